@@ -99,7 +99,8 @@ Host::Host(const Options& options)
       standalone_(options.standalone ? std::make_unique<standalone::FrontEnd>(*options.standalone, note)
                                      : nullptr),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
-      inputs_(front_end_, options.systems, options.correlator.empty()),
+      inputs_(front_end_, options.systems, options.correlator.empty(),
+              standalone_ ? std::nullopt : options.sample_delay_s),
       correlator_(open_correlator(options, front_end_)),
       network_(
           os::parse_udp_address(options.solo ? kUnusedPort : options.udp),

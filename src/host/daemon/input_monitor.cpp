@@ -1,7 +1,11 @@
 #include "daemon/input_monitor.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <bitset>
+
+#include "frontend/sample_delay.h"
 
 namespace canopy::daemon {
 namespace {
@@ -9,12 +13,29 @@ namespace {
 // Any sample source holds these. After a longer pause of this process, older frames say nothing of the radio.
 constexpr std::int64_t kMostFramesChecked = 300;
 
+void require_sample_delay(const std::optional<double>& delay_s) {
+  if (!delay_s) {
+    throw InputError(
+        "the front end's driver does not state how late its samples are, so no deadline is sure. Give "
+        "--sample-delay-s: the most seconds by which they lag the antenna, like 0.1");
+  }
+  if (!(*delay_s >= 0 && *delay_s <= hal::kMostSampleDelayS)) {
+    throw InputError(fmt::format("the front end's driver states a sample_delay_s of {}. It must be 0 to {}",
+                                 *delay_s, hal::kMostSampleDelayS));
+  }
+}
+
 }  // namespace
 
 hal::Readings InputMonitor::poll() {
   hal::Readings readings = front_end_.poll();
   rangings_ += readings.ranging.size();
-  if (readings.assistance) assistance_ = readings.assistance;
+  if (readings.assistance) {
+    if (sample_delay_s_)
+      readings.assistance = frontend::with_sample_delay(*readings.assistance, *sample_delay_s_);
+    require_sample_delay(readings.assistance->sample_delay_s);
+    assistance_ = readings.assistance;
+  }
   if (readings.navigation) {
     all_systems_ = readings.navigation;
     navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*readings.navigation));

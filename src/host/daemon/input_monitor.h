@@ -11,11 +11,16 @@ namespace canopy::daemon {
 
 class InputMonitor final : public hal::Hardware {
  public:
-  // A front end that correlates by itself has no samples to watch.
-  InputMonitor(frontend::Receiver& front_end, standalone::Systems systems, bool has_samples)
-      : front_end_(front_end), systems_(std::move(systems)), has_samples_(has_samples) {}
+  // A front end that correlates by itself has no samples to watch. `sample_delay_s` is the user's limit.
+  InputMonitor(frontend::Receiver& front_end, standalone::Systems systems, bool has_samples,
+               std::optional<double> sample_delay_s = {})
+      : front_end_(front_end),
+        systems_(std::move(systems)),
+        has_samples_(has_samples),
+        sample_delay_s_(sample_delay_s) {}
 
   LocalNs now() override { return front_end_.now(); }
+  // Throws InputError if neither the driver nor the user has limited the delay of the samples.
   hal::Readings poll() override;
   void request_ranging(DeviceId peer) override { front_end_.request_ranging(peer); }
 
@@ -31,6 +36,7 @@ class InputMonitor final : public hal::Hardware {
   frontend::Receiver& front_end_;
   standalone::Systems systems_;
   bool has_samples_;
+  std::optional<double> sample_delay_s_;
   std::optional<std::int64_t> end_frame_;  // once one has come
   std::int64_t frame_seen_ns_ = os::monotonic_ns();
   std::uint64_t lost_frames_ = 0;

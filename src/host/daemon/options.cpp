@@ -78,6 +78,11 @@ void add_device_options(CLI::App& app, Options& o) {
   app.add_option("--air-mbit-s", o.multicast.air_mbit_s, "The rate of a channel that neighbours share")
       ->check(CLI::Range(0.001, 1e5).description(""));
 
+  app.option_defaults()->group("The radio");
+  app.add_option("--sample-delay-s", o.sample_delay_s,
+                 "The most by which live samples lag the antenna. Required, unless a driver states it")
+      ->check(CLI::Range(0.0, hal::kMostSampleDelayS).description(""));
+
   app.option_defaults()->group("A front end in another process");
   add_path(app, "--frontend", o.frontend, "Its shared memory");
   app.add_option("--correlator", o.correlator, "Its correlator, in place of samples")
@@ -111,9 +116,6 @@ void add_standalone_options(CLI::App& app, Typed& typed) {
       ->expected(3);
   app.add_option("--time", typed.time, "UTC of a recording's first sample. Without one, samples are live");
   for (const standalone::NumberSetting& setting : standalone::kNumberSettings) add_number(app, setting, s);
-  app.add_option("--sample-delay-s", s.sample_delay_s,
-                 "The most by which live samples lag the antenna. Default: measured on the wall clock")
-      ->check(CLI::Range(0.0, 0.5).description(""));
   app.add_option("--start-at", s.play_at_unix_s, "Play a recording's first sample at this Unix time");
   app.add_option("--peers", typed.peers, "Neighbours, each like 7=192.0.2.7:4710")
       ->type_name(kListType)
@@ -157,6 +159,12 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   }
   if (s.navigation.empty()) throw InputError("--navigation is required: a RINEX navigation file");
   s.position = rough_position(typed, s.samples);
+  if (s.live() && !options.sample_delay_s) {
+    throw InputError(
+        "live samples need --sample-delay-s (`sample_delay_s` in a config file): the most seconds by which "
+        "they lag the antenna, like 0.1. No deadline is sure without it. A recording needs --time instead");
+  }
+  s.sample_delay_s = options.sample_delay_s.value_or(0);
   s.peers = other_peers(typed, options.id);
   for (const frontend::Neighbour& peer : s.peers) {
     if (!peer.address.ipv6 || options.solo || os::parse_udp_address(options.udp).ipv6) continue;

@@ -22,6 +22,7 @@ struct Options {
   std::string frontend;
   std::string correlator;
   std::optional<standalone::Settings> standalone;  // in place of `frontend`
+  std::optional<double> sample_delay_s;            // the most by which live samples lag the antenna
   standalone::Systems systems;
   std::string udp = "0.0.0.0:4710";
   MulticastSettings multicast;
@@ -29,7 +30,7 @@ struct Options {
   std::string nmea;
   Admission readers;  // of `listen` and `nmea`
   std::string metrics;
-  // Needs no key and sends nothing. It is off because pooling is the product: a station has 45% good fixes
+  // Needs no key and sends nothing. It is off because pooling is the product: a station has 11% good fixes
   // alone. Turn it on for a lone receiver, or as a baseline. See journal/position/fusion-limit-results.md.
   bool solo = false;
   bool coherent = true;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "frontend/sample_delay.h"
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "standalone/worker.h"
@@ -22,23 +23,20 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
                                                  : gnss::gps_from_unix(wall_clock_unix_s());
   // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
   const double drift_s = s.live() ? 0 : elapsed_s * s.frequency_limit_ppm * 1e-6;
-  // The oscillator reads the newest live sample, which was taken up to the stated delay ago.
-  const double half_delay_s = s.live() ? s.sample_delay_s.value_or(0) / 2 : 0;
   // A recording's count runs on through a leap second.
   const int leap_s = gnss::unlisted_leap_seconds(navigation, s.samples.start.value_or(by_table));
-  return {now,
-          by_table + (leap_s - half_delay_s),
-          s.time_limit_s + drift_s + half_delay_s,
-          s.position,
-          s.position_limit_m,
-          s.frequency_ppm,
-          s.frequency_limit_ppm,
-          s.link_kbit_s,
-          s.live() ? s.sample_delay_s : 0,
-          s.link_range_m,
-          s.tuner_limit_hz,
-          false,
-          s.live()};
+  const hal::Assistance assistance{.at = now,
+                                   .time = by_table + leap_s,
+                                   .time_limit_s = s.time_limit_s + drift_s,
+                                   .position = s.position,
+                                   .position_limit_m = s.position_limit_m,
+                                   .frequency_ppm = s.frequency_ppm,
+                                   .frequency_limit_ppm = s.frequency_limit_ppm,
+                                   .link_kbit_s = s.link_kbit_s,
+                                   .sample_delay_s = s.live() ? std::nullopt : std::optional(0.0),
+                                   .link_range_m = s.link_range_m,
+                                   .tuner_limit_hz = s.tuner_limit_hz};
+  return s.live() ? frontend::with_sample_delay(assistance, s.sample_delay_s) : assistance;
 }
 
 double wall_clock_unix_s() {

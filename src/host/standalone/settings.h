@@ -19,7 +19,8 @@ struct Settings {
   gnss::Geodetic position;
   double position_limit_m = 3000;
   double time_limit_s = 0.2;
-  std::optional<double> sample_delay_s;  // the most by which live samples arrive after they were taken
+  double sample_delay_s =
+      hal::kMostSampleDelayS;  // the most by which live samples arrive after they were taken
   double frequency_ppm = 0;
   double frequency_limit_ppm = 2;
   double tuner_limit_hz = hal::kMostCarrierOffsetHz;

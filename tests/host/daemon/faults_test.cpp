@@ -25,8 +25,10 @@ constexpr std::int64_t kDeadlineNs = 1250 * kNsPerMs;
 // By then a device that still has no fix is stuck.
 constexpr int kLimitS = kWorldS - 30;
 
-// A daemon has seen a step of its wall clock within this, unless it is behind and gives no fix.
-constexpr double kStepSeenS = 3;
+// Each daemon is told its radio's delay, and this much more for a machine that is busy.
+constexpr std::int64_t kStatedLagMs = 80;
+
+std::int64_t stated_delay_ms(DeviceId id) { return std::llround(Venue::delay_s(id) * 1e3) + kStatedLagMs; }
 
 int seed() { return 1 + GTEST_FLAG_GET(random_seed); }
 
@@ -43,8 +45,7 @@ class LiveCluster : public ::testing::Test {
     std::optional<Epoch> answered{};     // last, on the wire
     std::vector<hal::Output> outputs{};  // from the library
     std::map<std::string, Bytes> logged{};
-    double clock_behind_until_s = 0;
-    std::int64_t unseen_lag_ms = 0;
+    std::int64_t most_lag_ms = 0;
   };
 
   LiveCluster() {
@@ -99,6 +100,8 @@ class LiveCluster : public ::testing::Test {
                 "ci8",
                 "--rate",
                 "2048000",
+                "--sample-delay-s",
+                std::to_string(static_cast<double>(stated_delay_ms(id)) * 1e-3),
                 "--sensors",
                 file(id, ".sensors"),
                 "--navigation",
@@ -119,12 +122,9 @@ class LiveCluster : public ::testing::Test {
     read_log(device);
   }
 
-  // Even without a step, it is behind by the samples' delay, which is within its limit and hides that delay.
+  // Even without a step, it is behind by the samples' delay, so that it shows nothing of that delay.
   void set_wall_clock(Device& device, double step_s) const {
     const double error_s = step_s - Venue::delay_s(device.id);
-    if (step_s < 0 && device.radio) device.radio->take_most_lag_ms();
-    if (step_s < 0 || device.clock_behind_until_s > venue_.now_s())
-      device.clock_behind_until_s = step_s < 0 ? kWorldS : venue_.now_s() + kStepSeenS;
     // Readings that the scheduler came between are taken again.
     for (double read_s = -1; venue_.now_s() - read_s > 0.01;) {
       read_s = venue_.now_s();
@@ -133,13 +133,11 @@ class LiveCluster : public ::testing::Test {
     }
   }
 
-  // From the start of the window. A wall clock that is behind by more than its limit cannot show that the
-  // samples' delay has grown.
-  std::int64_t deadline_ns(Device& device, Epoch epoch) const {
-    if (static_cast<double>(epoch - venue_.world.first_epoch()) > device.clock_behind_until_s)
-      return kDeadlineNs;
-    if (device.radio) device.unseen_lag_ms = std::max(device.unseen_lag_ms, device.radio->take_most_lag_ms());
-    return kDeadlineNs + device.unseen_lag_ms * kNsPerMs;
+  // From the start of the window, under any wall clock. It is later only by as much as a starved radio has
+  // broken the limit that its daemon was given.
+  static std::int64_t deadline_ns(Device& device) {
+    if (device.radio) device.most_lag_ms = std::max(device.most_lag_ms, device.radio->take_most_lag_ms());
+    return kDeadlineNs + std::max<std::int64_t>(device.most_lag_ms - kStatedLagMs, 0) * kNsPerMs;
   }
 
   void judge_sent(Device& device, const client::Line& line) {
@@ -149,7 +147,7 @@ class LiveCluster : public ::testing::Test {
     if (output.status == hal::Status::kMissed) return;
     const std::int64_t began_ns = venue_.window_start_ns(output.epoch);
     EXPECT_LE(line.due_monotonic_ns.value_or(std::numeric_limits<std::int64_t>::max()) - began_ns,
-              deadline_ns(device, output.epoch));
+              deadline_ns(device));
     ASSERT_GE(os::monotonic_ns(), began_ns);
     if (output.status != hal::Status::kFix) return;
     const gnss::Geodetic place =
@@ -166,8 +164,7 @@ class LiveCluster : public ::testing::Test {
       EXPECT_EQ(output.epoch, device.outputs.back().epoch + 1) << device.id;
     }
     if (output.status == hal::Status::kFix) {
-      EXPECT_LE(client_.arrival_ns() - venue_.window_start_ns(output.epoch),
-                deadline_ns(device, output.epoch))
+      EXPECT_LE(client_.arrival_ns() - venue_.window_start_ns(output.epoch), deadline_ns(device))
           << device.id;
     }
     device.outputs.push_back(output);

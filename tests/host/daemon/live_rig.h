@@ -21,7 +21,7 @@ struct Venue {
 
   explicit Venue(const std::string& scenario) : world(world::parse_scenario(scenario)) {}
 
-  // Of the samples, behind the antenna. No daemon is told.
+  // Of the samples, behind the antenna.
   static double delay_s(DeviceId id) { return 0.04 * (id - 1); }
 
   double now_s() const { return static_cast<double>(os::monotonic_ns() - start_ns) * 1e-9; }

@@ -45,10 +45,11 @@ class LiveDaemon : public Daemons {
     return start_again(more);
   }
   Running start_again(const Words& more = {}) const {
-    return Running(bare(1) + more +
-                       Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000",
-                             "--position", "47.6,-122.34,20", "--metrics", own_address(9471)},
-                   shim_.environment());
+    return Running(
+        bare(1) + more +
+            Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000", "--position",
+                  "47.6,-122.34,20", "--sample-delay-s", delay_s_, "--metrics", own_address(9471)},
+        shim_.environment());
   }
   void step_wall_clock(double seconds) { shim_.set_clock_step_s(wall_offset_s_ += seconds); }
   bool shows_problem(const char* code) const {
@@ -83,6 +84,7 @@ class LiveDaemon : public Daemons {
   }
 
   std::string pipe_ = dir_ / "samples";
+  std::string delay_s_ = "0.02";
   int cn0_dbhz_ = 28;
   std::int64_t start_ns_ = 0;
   std::int64_t buffer_ms_ = 8;
@@ -129,10 +131,11 @@ TEST_F(LiveDaemon, NamesALimitOnTheSizeOfFilesThatIsTooLowForItsSharedMemory) {
 TEST_F(LiveDaemon, FixesInEveryEpochFromBuffersOf64MsAtTheDefaultTimeLimit) {
   buffer_ms_ = 64;
   cn0_dbhz_ = 35;
+  delay_s_ = "0.2";
   const Running daemon = start(50, {"--time-limit-s", "0.2"});
   const std::jthread driver = start_driver();
   read_lines(daemon, 1, is_fix);
-  // The default time limit leaves under 50 ms for the work. Buffers.Of64MsCostNoFix counts on a fake clock.
+  // That delay leaves under 50 ms for the work. Buffers.Of64MsCostNoFix counts on a fake clock.
   if (testing::kInstrumented) return;
   // A busy machine may still cost some.
   EXPECT_LE(read_lines(daemon, 8, is_fix).size(), 12U);
@@ -196,7 +199,9 @@ INSTANTIATE_TEST_SUITE_P(Milliseconds, LosingSamples, ::testing::Values(4, 200))
 class LateSamples : public LiveDaemon, public ::testing::WithParamInterface<int> {};
 
 TEST_P(LateSamples, GiveFixesByTheTrueDeadline) {
+  delay_s_ = std::to_string((GetParam() + 10) * 1e-3);
   const Running daemon = start(50, {"--time-limit-s", "0.2"});  // the default
+  step_wall_clock(-0.3);                                        // which would hide the delay
   const std::jthread driver = start_driver(GetParam());
   const Epoch first = gnss::parse_utc("2024-03-01T08:00:00Z").seconds;
   for (const client::Line& line : read_lines(daemon, 3, is_fix)) {
@@ -207,17 +212,6 @@ TEST_P(LateSamples, GiveFixesByTheTrueDeadline) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, LateSamples, ::testing::Values(30, 100));
-
-TEST_F(LiveDaemon, PromisesNoDeadlineIfNothingBoundsTheDelayOfItsSamples) {
-  const Running daemon = start(50);
-  step_wall_clock(-1);
-  const std::jthread driver = start_driver(100);
-  const auto is_named = [](const hal::Output& output) {
-    return output.reason_code == hal::Reason::kSamplesLate;
-  };
-  for (const client::Line& line : read_lines(daemon, 3, is_named))
-    EXPECT_EQ(line.output.status, hal::Status::kMissed);
-}
 
 // The parameter says whether the disk is kept.
 class Restarting : public LiveDaemon, public ::testing::WithParamInterface<bool> {
@@ -241,8 +235,7 @@ TEST_P(Restarting, WithTheWallClockBackAnswersAndLogsNoEpochTwice) {
   if (!GetParam()) std::filesystem::remove_all(file(1, ".data"));
 
   step_wall_clock(-10);
-  // A wall clock that is wrong cannot show how late the samples are.
-  Running second = start_again({"--sample-delay-s", "0.02"});
+  Running second = start_again();
   EXPECT_THAT(answered(second), ::testing::Each(::testing::Gt(before.back())));
   const std::vector<hal::GridRecord> grids = store::read_log(file(1, ".data")).grids;
   ASSERT_GT(grids.size(), GetParam() ? logged.size() : 0);

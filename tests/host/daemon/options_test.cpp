@@ -161,6 +161,9 @@ TEST_F(Daemons, BadInputIsRefusedWithItsCause) {
   const std::pair<Words, const char*> cases[] = {
       {bare(1), "either --samples or --frontend"},
       {bare(1) + raw + place, "needs --time"},
+      {bare(1) + Words{"--samples", "-", "--format", "ci8", "--rate", "2e6"} + place,
+       "need --sample-delay-s"},
+      {playing(1) + Words{"--sample-delay-s", "0.6"}, "--sample-delay-s"},
       {bare(1) + raw + time, "--position is required"},
       {bare(1) + raw + time + Words{"--position", "147.6,-122.3,20"}, "latitude, longitude and height"},
       {bare(1) + Words{"--frontend", file(1, ".sigmf-data")}, "use --samples"},

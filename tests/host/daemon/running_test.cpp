@@ -123,6 +123,27 @@ TEST_F(Daemons, ExitsWhenADriverThatNeverClosedItsFrontEndHasRestarted) {
   EXPECT_THAT(daemon.printed(), HasSubstr("driver has restarted"));
 }
 
+TEST_F(Daemons, RunsBehindADriverOnlyIfItOrTheUserLimitsTheDelayOfItsSamples) {
+  frontend::Feeder feeder(2048, dir_ / "block");
+  feeder.set_clock(os::monotonic_ns(), 0);
+  const Words words{kCanopyd,     "--id",           "1",        "--solo",
+                    "--data",     file(1, ".data"), "--listen", file(1, ".socket"),
+                    "--frontend", dir_ / "block"};
+  hal::Assistance assistance;
+  assistance.time = gnss::parse_utc("2024-03-01T08:00:00Z");
+  for (const auto& [delay_s, cause] :
+       {std::pair<std::optional<double>, const char*>{0.6, "sample_delay_s of 0.6"},
+        {std::nullopt, "Give --sample-delay-s"}}) {
+    assistance.sample_delay_s = delay_s;
+    feeder.set_assistance(assistance);
+    const testing::Outcome outcome = testing::run_program(words);
+    EXPECT_EQ(outcome.status, 2);
+    EXPECT_THAT(outcome.err, HasSubstr(cause));
+  }
+  const Running daemon(words + Words{"--sample-delay-s", "0.1"});
+  EXPECT_TRUE(eventually([&] { return status(1).value("state", "") == "searching"; })) << daemon.printed();
+}
+
 TEST_F(Daemons, EmbeddingExampleGetsTheTruePlace) {
   generate(1, 16, 35);
   const testing::Outcome outcome =
