@@ -14,20 +14,22 @@ struct CheckOptions {
   std::vector<std::filesystem::path> paths;
   bool json = false;
   std::filesystem::path summary;
-  double warm_up_s = check::kWarmUpS;
+  check::Span span;
   std::vector<std::pair<double, double>> faults;
 };
 
 check::Summary read_machine(const std::filesystem::path& path, const CheckOptions& options) {
-  if (std::filesystem::is_directory(path)) return check::check_folder(path, options.warm_up_s);
-  if (options.warm_up_s != check::kWarmUpS) {
-    throw InputError(fmt::format("--from needs folders, and {} is not one", path.string()));
+  if (std::filesystem::is_directory(path)) return check::check_folder(path, options.span);
+  check::Summary summary = check::read_summary(path);
+  if (options.span != check::Span{} && options.span != summary.span) {
+    throw InputError(fmt::format("--from needs folders, as does --to, and {} is not one", path.string()));
   }
-  return check::read_summary(path);
+  return summary;
 }
 
 // Returns whether every promise held.
 bool run_check(const CheckOptions& options) {
+  check::require_seconds(options.span);
   if (!options.summary.empty() && options.paths.size() != 1) {
     throw InputError("--summary is for one machine's folder at a time");
   }
@@ -59,6 +61,14 @@ bool run_check(const CheckOptions& options) {
 
 }  // namespace
 
+void add_span_options(CLI::App& command, check::Span& span) {
+  command
+      .add_option("--from", span.from_s,
+                  "Count the figures from this second of the run; default: 30, and 0 for any age")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--to", span.to_s, "Count the figures up to this second")->check(CLI::NonNegativeNumber);
+}
+
 void add_check_command(CLI::App& app) {
   const auto options = std::make_shared<CheckOptions>();
   CLI::App* command = app.add_subcommand("check", "Hold a run against the promises and print its figures");
@@ -67,9 +77,7 @@ void add_check_command(CLI::App& app) {
   command->add_flag("--json", options->json, "Print the figures as JSON");
   command->add_option("--summary", options->summary,
                       "Judge this machine's share alone, and write its summary");
-  command->add_option("--from", options->warm_up_s, "Count the figures from this second of the run")
-      ->check(CLI::NonNegativeNumber)
-      ->capture_default_str();
+  add_span_options(*command, options->span);
   command->add_option("--fault", options->faults, "A fault from outside the scenario, to give figures for")
       ->delimiter(':')
       ->allow_extra_args(false)

@@ -3,12 +3,16 @@
 
 #include <CLI/CLI.hpp>
 
+#include "check/span.h"
 #include "daemon/version.h"
 
 namespace canopy::cli {
 
 // The exit code after the user has stopped a run.
 inline constexpr int kInterrupted = 130;
+
+// --from and --to.
+void add_span_options(CLI::App& command, check::Span& span);
 
 void add_run_command(CLI::App& app);
 void add_pool_command(CLI::App& app);

@@ -90,6 +90,7 @@ void add_plan_command(CLI::App& app) {
   command->add_option("--first-sky", request.first_sky, "The first sky's number, which is its seed")
       ->check(sky_numbers)
       ->capture_default_str();
+  add_span_options(*command, request.span);
   command->add_flag("--keep-origin", request.keep_origin, "Stay at the scenario's own place on Earth");
   command->add_option("--signal", arguments->signal, "IQ samples, or correlator outputs drawn directly")
       ->check(CLI::IsMember({"samples", "correlator"}))

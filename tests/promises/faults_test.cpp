@@ -36,7 +36,7 @@ class Cluster : public ::testing::Test {
     const check::RunFolder folder(scratch_ / "run");
     info_ = folder.run();
     const check::Verdict verdict = check::conclude(check::check_folder(
-        folder, 0, [&](const check::DeviceRecords& records) { devices_.push_back(records); }));
+        folder, {0}, [&](const check::DeviceRecords& records) { devices_.push_back(records); }));
     EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
     EXPECT_EQ(verdict.tally.uncovered_fixes, 0) << "the bounds were not tested";
   }

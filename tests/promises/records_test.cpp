@@ -42,7 +42,7 @@ class TwoFiles : public ::testing::Test {
     const check::RunFolder folder(scratch_ / "run");
     start_ = folder.run().start_epoch;
     const check::Verdict verdict =
-        check::conclude(check::check_folder(folder, 0, [&](const check::DeviceRecords& records) {
+        check::conclude(check::check_folder(folder, {0}, [&](const check::DeviceRecords& records) {
           if (records.device == kWeak) weak_ = records;
         }));
     EXPECT_TRUE(verdict.passed()) << check::describe(verdict);

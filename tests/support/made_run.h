@@ -130,8 +130,8 @@ struct MadeRun {
     return part;
   }
 
-  check::Summary summary() const {
-    check::Checker checker(info);
+  check::Summary summary(const check::Span& span = {}) const {
+    check::Checker checker(info, span);
     for (const auto& [id, device] : devices) {
       for (const hal::GridRecord& record : device.log) checker.add_logged(check::logged_grid(id, record));
       for (const check::AuditRecord& record : device.audit) checker.add_audit(record);

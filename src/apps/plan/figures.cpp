@@ -65,18 +65,40 @@ std::vector<double> sorted_values(std::span<const Figures> skies, const std::str
   return values;
 }
 
+void drop_unmeasured(FiguresByVenue& all) {
+  for (auto& [name, figures] : all)
+    std::erase_if(figures.values, [](const auto& entry) { return std::isnan(entry.second); });
+}
+
+void add_riders(const check::RiderTally& riders, Figures& figures) {
+  figures.values.insert({{"any_age_rate", riders.any_age.value()},
+                         {"sound_rate", riders.sound.value()},
+                         {"wait_p50_s", riders.waits.percentile(50)},
+                         {"wait_p90_s", riders.waits.percentile(90)},
+                         {"longest_wait_s", riders.waits.percentile(100)},
+                         {"waits", static_cast<double>(riders.waits.count())},
+                         {"infinite_waits", static_cast<double>(riders.waits.infinite)}});
+}
+
+// The values are in order, and there is at least one.
+double combine(const std::vector<double>& values, Figure::Kind kind) {
+  if (kind == Figure::kWorst) return values.back();
+  if (kind == Figure::kMeasure) return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+  const double sum = std::accumulate(values.begin(), values.end(), 0.0);
+  return kind == Figure::kRate ? sum / static_cast<double>(values.size()) : sum;
+}
+
 }  // namespace
 
 double Figures::operator[](const std::string& key) const {
   return values.contains(key) ? values.at(key) : std::numeric_limits<double>::quiet_NaN();
 }
 
-FiguresByVenue measure(const world::World& world, const check::Verdict& verdict,
-                       const sweep::SecondsByDevice& seconds) {
+FiguresByVenue measure(const check::Verdict& verdict, const sweep::SecondsByDevice& seconds) {
   std::map<std::string, Counts> counts{{"", {}}};
   for (const auto& [id, of_device] : seconds) {
-    for (Counts* sum : {&counts[""], &counts[world.device(id).venue().name]}) {
-      for (const auto& [epoch, second] : of_device) {
+    for (const auto& [epoch, second] : of_device) {
+      for (Counts* sum : {&counts[""], &counts[verdict.run.without_copy_number(second.venue)]}) {
         if (second.eligible) sum->add(second);
       }
     }
@@ -92,23 +114,29 @@ FiguresByVenue measure(const world::World& world, const check::Verdict& verdict,
                               {"fixes", static_cast<double>(tally.fixes)},
                               {"violations", static_cast<double>(tally.violations)},
                               {"breaches", static_cast<double>(tally.breaches())}});
-  for (auto& [venue, figures] : by_venue)
-    std::erase_if(figures.values, [](const auto& entry) { return std::isnan(entry.second); });
+  add_riders(tally.riders, by_venue[""]);
+  for (const auto& [venue, riders] : verdict.riders.by_venue) add_riders(riders, by_venue[venue]);
+  drop_unmeasured(by_venue);
   return by_venue;
+}
+
+FiguresByVenue measure_groups(const check::Verdict& verdict) {
+  FiguresByVenue by_group;
+  for (const auto& [group, riders] : verdict.riders.by_group) add_riders(riders, by_group[group]);
+  drop_unmeasured(by_group);
+  return by_group;
 }
 
 Figures over_skies(std::span<const Figures> skies) {
   Figures all;
-  for (const Figure& figure : kFigures) {
-    const std::vector<double> values = sorted_values(skies, figure.key);
-    if (values.empty()) continue;
-    const double sum = std::accumulate(values.begin(), values.end(), 0.0);
-    const double median = (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
-    all.values[figure.key] =
-        figure.kind == Figure::kMeasure
-            ? median
-            : sum / (figure.kind == Figure::kRate ? static_cast<double>(values.size()) : 1);
+  for (const std::span<const Figure> list : {std::span<const Figure>(kFigures), {kRiderFigures}}) {
+    for (const Figure& figure : list) {
+      const std::vector<double> values = sorted_values(skies, figure.key);
+      if (!values.empty()) all.values[figure.key] = combine(values, figure.kind);
+    }
   }
+  const std::vector<double> any_age = sorted_values(skies, "any_age_rate");
+  if (!any_age.empty()) all.values["worst_any_age_rate"] = any_age.front();
   const std::vector<double> good = sorted_values(skies, "good_fix_rate");
   if (!good.empty()) all.values["worst_good_fix_rate"] = good.front();
   for (const Figures& sky : skies) {

@@ -9,7 +9,7 @@
 namespace canopy::plan {
 
 struct Figure {
-  enum Kind { kRate, kMeasure, kCount };  // over skies: the mean, the median and the sum
+  enum Kind { kRate, kMeasure, kCount, kWorst };  // over skies: the mean, the median, the sum and the largest
   const char* key;
   const char* heading;
   Kind kind;
@@ -34,6 +34,17 @@ inline constexpr std::array<Figure, 15> kFigures{{
     {"breaches", "broken", Figure::kCount, false},
 }};
 
+// Of a venue, a group or the whole scenario.
+inline constexpr std::array<Figure, 7> kRiderFigures{{
+    {"any_age_rate", "any-age", Figure::kRate, true},
+    {"sound_rate", "sound", Figure::kRate, true},
+    {"wait_p50_s", "wait p50", Figure::kMeasure, true},
+    {"wait_p90_s", "wait p90", Figure::kMeasure, true},
+    {"longest_wait_s", "longest", Figure::kWorst, true},
+    {"waits", "waits", Figure::kCount, true},
+    {"infinite_waits", "never", Figure::kCount, true},
+}};
+
 struct Figures {
   std::map<std::string, double> values;  // by key; one that could not be measured is absent
   std::map<std::string, double> limits;  // the share of eligible seconds that each cause kept from being good
@@ -45,9 +56,9 @@ struct Figures {
 // By the venue's name. The whole scenario has the empty name, which no venue can have.
 using FiguresByVenue = std::map<std::string, Figures>;
 
-FiguresByVenue measure(const world::World& world, const check::Verdict& verdict,
-                       const sweep::SecondsByDevice& seconds);
-// Adds "worst_good_fix_rate".
+FiguresByVenue measure(const check::Verdict& verdict, const sweep::SecondsByDevice& seconds);
+FiguresByVenue measure_groups(const check::Verdict& verdict);
+// Adds "worst_good_fix_rate" and "worst_any_age_rate".
 Figures over_skies(std::span<const Figures> skies);
 
 // The names of the largest limits, with the largest first.

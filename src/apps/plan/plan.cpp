@@ -12,7 +12,7 @@
 
 namespace canopy::plan {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sky, number, pooled, solo, faults)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sky, number, pooled, solo, faults, pooled_groups, solo_groups)
 
 namespace {
 
@@ -64,7 +64,7 @@ class TemporaryFolder {
 };
 
 check::Summary run_in_real_time(const world::World& world, const run::Options& options,
-                                const check::SecondsObserver& observe) {
+                                const check::SecondsObserver& observe, const check::Span& span) {
   const TemporaryFolder temporary;
   run::Folder folder(temporary.path());
   run::Manifest manifest(world, options, "plan", "");
@@ -74,7 +74,7 @@ check::Summary run_in_real_time(const world::World& world, const run::Options& o
       realtime::run_share(world, options, {}, sweep::usable_cores(), manifest, folder, progress);
   if (!manifest.info.complete) throw std::runtime_error("it was stopped");
   if (crashes > 0) throw std::runtime_error(fmt::format("canopyd ended by itself {} times", crashes));
-  return check::check_folder(check::RunFolder(folder.path()), check::kWarmUpS, {}, observe);
+  return check::check_folder(check::RunFolder(folder.path()), span, {}, observe);
 }
 
 Sky run_sky(const Request& request, const world::Scenario& scenario, int number) {
@@ -84,8 +84,8 @@ Sky run_sky(const Request& request, const world::Scenario& scenario, int number)
     options.solo = solo;
     options.audit = true;
     const check::SecondsObserver keep = sweep::keep_in(seconds);
-    return check::conclude(request.real_time ? run_in_real_time(world, options, keep)
-                                             : sweep::simulate_and_check(world, options, keep));
+    return check::conclude(request.real_time ? run_in_real_time(world, options, keep, request.span)
+                                             : sweep::simulate_and_check(world, options, keep, request.span));
   };
   Sky sky{number, {}, {}, {}};
   const auto note = [&](const check::Verdict& verdict, std::string_view mode) {
@@ -98,10 +98,12 @@ Sky run_sky(const Request& request, const world::Scenario& scenario, int number)
     sweep::SecondsByDevice solo_seconds;
     const check::Verdict solo = run_once(true, solo_seconds);
     sweep::check_never_worse(world, pooled_seconds, solo_seconds, pooled.tally);
-    sky.solo = measure(world, solo, solo_seconds);
+    sky.solo = measure(solo, solo_seconds);
+    sky.solo_groups = measure_groups(solo);
     note(solo, "solo: ");
   }
-  sky.pooled = measure(world, pooled, pooled_seconds);
+  sky.pooled = measure(pooled, pooled_seconds);
+  sky.pooled_groups = measure_groups(pooled);
   note(pooled, "");
   return sky;
 }
@@ -118,6 +120,7 @@ Figures Case::figures(const std::string& venue, FiguresByVenue Sky::*mode) const
 
 std::vector<Case> run_plan(const Request& request,
                            const std::function<void(std::size_t, std::size_t)>& progress) {
+  check::require_seconds(request.span);
   std::vector<Case> cases;
   for (const std::filesystem::path& file : request.scenarios) {
     for (const Changes& changes : combinations(request)) {

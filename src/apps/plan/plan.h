@@ -18,6 +18,7 @@ struct Request {
   bool solo = true;  // run each sky a second time, without links
   bool real_time = false;
   run::Options options;
+  check::Span span;
   int jobs = 1;
 };
 
@@ -27,6 +28,8 @@ struct Sky {
   FiguresByVenue pooled;
   FiguresByVenue solo;
   std::vector<std::string> faults;  // broken promises, or why it did not finish
+  FiguresByVenue pooled_groups{};   // a rider's figures, by the name of an event's group
+  FiguresByVenue solo_groups{};
 };
 
 // One scenario with one combination of values.

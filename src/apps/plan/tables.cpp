@@ -48,6 +48,42 @@ Table make_table(const Request& request, std::span<const Case> cases, std::optio
   return table;
 }
 
+std::set<std::string> groups_of(const Case& one) {
+  std::set<std::string> groups;
+  for (const Sky& sky : one.skies) {
+    for (const auto& [group, figures] : sky.pooled_groups) groups.insert(group);
+  }
+  return groups;
+}
+
+// A row for each venue and group, and one for all devices.
+Table make_rider_table(const Request& request, std::span<const Case> cases) {
+  std::vector<Figure> columns(kRiderFigures.begin(), kRiderFigures.end());
+  columns.insert(columns.begin() + 1, {"worst_any_age_rate", "worst sky", Figure::kRate, true});
+  Table table{cases.front().scenario + ", at any age", std::nullopt, cases, {{"", ""}}};
+  for (const Figure& column : columns) table.rows[0].emplace_back(column.heading);
+  table.rows[0].emplace_back("");
+  for (const Case& one : cases) {
+    const std::size_t first_row = table.rows.size();
+    const auto add_row = [&](const std::string& label, const Figures& figures) {
+      std::vector<std::string> row{table.rows.size() == first_row ? one.changes : "", label};
+      for (const Figure& column : columns) row.push_back(cell(figures[column.key], column.kind));
+      table.rows.emplace_back(std::move(row)).emplace_back("");
+    };
+    const auto add_rows = [&](const std::string& label, const std::string& name, auto pooled, auto solo) {
+      add_row(label + ", pooled", one.figures(name, pooled));
+      if (request.solo) add_row(label + ", solo", one.figures(name, solo));
+    };
+    add_rows("all", "", &Sky::pooled, &Sky::solo);
+    for (const std::string& venue : one.venues) {
+      if (one.venues.size() > 1) add_rows("venue " + venue, venue, &Sky::pooled, &Sky::solo);
+    }
+    for (const std::string& group : groups_of(one))
+      add_rows("group " + group, group, &Sky::pooled_groups, &Sky::solo_groups);
+  }
+  return table;
+}
+
 // The names and the limits stand to the left, and the numbers to the right.
 std::string aligned(const Table& table) {
   std::vector<std::size_t> widths(table.rows[0].size());
@@ -70,11 +106,12 @@ std::string aligned(const Table& table) {
 
 std::string label(const Request& request) {
   return fmt::format(
-      "Skies {} to {}, {}, {} time{}. Rates are the mean over skies, counts the sum, and other figures the "
+      "Skies {} to {}, {}, {} time{}{}. Rates are the mean over skies, counts the sum, and other figures the "
       "median, in "
       "metres, hertz and seconds.",
       request.first_sky, request.first_sky + request.skies - 1, signal_name(request),
-      request.real_time ? "real" : "virtual", request.options.coherent ? "" : ", noncoherent");
+      request.real_time ? "real" : "virtual", request.options.coherent ? "" : ", noncoherent",
+      request.span == check::Span{} ? "" : ", " + in_words(request.span));
 }
 
 std::vector<Table> make_tables(const Request& request, std::span<const Case> cases) {
@@ -84,6 +121,7 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
     for (std::size_t venue = 0; venue < cases.front().venues.size(); ++venue)
       tables.push_back(make_table(request, cases.first(each), venue));
     tables.push_back(make_table(request, cases.first(each), std::nullopt));
+    tables.push_back(make_rider_table(request, cases.first(each)));
   }
   return tables;
 }
@@ -133,21 +171,26 @@ std::string format_json(const Request& request, std::span<const Case> cases) {
   json all = {{"signal", signal_name(request)},
               {"time", request.real_time ? "real" : "virtual"},
               {"coherent", request.options.coherent},
+              {"span", in_words(request.span)},
               {"passed", passed(cases)},
               {"advice", advice_lines(cases)}};
   for (const Case& one : cases) {
-    const auto modes = [&](const std::string& venue) {
-      json both = {{"pooled", one.figures(venue, &Sky::pooled)}};
-      if (request.solo) both["solo"] = one.figures(venue, &Sky::solo);
+    const auto modes = [&](const std::string& name, bool is_group = false) {
+      json both = {{"pooled", one.figures(name, is_group ? &Sky::pooled_groups : &Sky::pooled)}};
+      if (request.solo) both["solo"] = one.figures(name, is_group ? &Sky::solo_groups : &Sky::solo);
       return both;
     };
     json entry = modes("");
     entry.update({{"scenario", one.scenario}, {"changes", one.changes}});
     for (const std::string& venue : one.venues) entry["venues"][venue] = modes(venue);
+    for (const std::string& group : groups_of(one)) entry["groups"][group] = modes(group, true);
     for (const Sky& sky : one.skies) {
       json& added = entry["skies"].emplace_back(json{{"sky", sky.number}, {"faults", sky.faults}});
       if (sky.pooled.contains("")) added["pooled"] = sky.pooled.at("");
       if (sky.solo.contains("")) added["solo"] = sky.solo.at("");
+      for (const std::string& venue : one.venues) {
+        if (sky.pooled.contains(venue)) added["venues"][venue]["pooled"] = sky.pooled.at(venue);
+      }
     }
     all["cases"].push_back(std::move(entry));
   }

@@ -17,7 +17,7 @@ struct Table {
 
 // Says how the figures were taken.
 std::string label(const Request& request);
-// For each scenario, a table for each venue and one for the whole.
+// For each scenario, a table for each venue, one for the whole, and one of a rider's figures.
 std::vector<Table> make_tables(const Request& request, std::span<const Case> cases);
 // A line for each cause that limits a venue when it pools, and then the plan's assumptions.
 std::vector<std::string> advice_lines(std::span<const Case> cases);

@@ -163,6 +163,8 @@ OutputLine parse_output(std::string_view line) {
     output.place = place;
   output.bound_h_m = number("bound_h_m");
   output.bound_v_m = number("bound_v_m");
+  output.sound_bound_h_m = optional_field<double>(object, "sound_bound_h_m").value_or(output.bound_h_m);
+  output.sound_bound_v_m = optional_field<double>(object, "sound_bound_v_m").value_or(output.bound_v_m);
   output.bound_h_hypothesis = text("bound_h_hypothesis");
   output.bound_v_hypothesis = text("bound_v_hypothesis");
   output.confidence = number("confidence");

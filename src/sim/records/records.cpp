@@ -75,6 +75,8 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.place = Place{fix.position.lat_deg, fix.position.lon_deg, fix.position.height_m};
   line.bound_h_m = fix.bound_h_m;
   line.bound_v_m = fix.bound_v_m;
+  line.sound_bound_h_m = fix.sound_bound_h_m > 0 ? fix.sound_bound_h_m : fix.bound_h_m;
+  line.sound_bound_v_m = fix.sound_bound_v_m > 0 ? fix.sound_bound_v_m : fix.bound_v_m;
   line.bound_h_hypothesis = fix.bound_h_hypothesis;
   line.bound_v_hypothesis = fix.bound_v_hypothesis;
   line.confidence = fix.confidence;

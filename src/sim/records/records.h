@@ -82,6 +82,9 @@ struct OutputLine {
   std::optional<Place> place;
   double bound_h_m = 0;
   double bound_v_m = 0;
+  // A fix that states none, as those of early versions, has its other bounds here.
+  double sound_bound_h_m = 0;
+  double sound_bound_v_m = 0;
   std::string bound_h_hypothesis;
   std::string bound_v_hypothesis;
   double confidence = 0;
@@ -118,6 +121,7 @@ struct EventInfo {
   std::vector<DeviceId> devices;  // those that it drew; this machine's are enough
   double kbit_s = 0;              // the budget that a link event sets, or 0
   double time_s = 0;              // how wrong a bad_assist event makes the time
+  std::string group{};            // events with one name draw the same devices
 };
 
 struct CpuUse {

@@ -29,6 +29,7 @@ json event_to_json(const EventInfo& event) {
                  {"devices", devices}};
   if (event.kbit_s > 0) object["kbit_s"] = event.kbit_s;
   if (event.time_s != 0) object["time_s"] = event.time_s;
+  if (!event.group.empty()) object["group"] = event.group;
   return object;
 }
 
@@ -39,7 +40,8 @@ EventInfo event_from_json(const json& object) {
                   object.value("venue", ""),
                   {},
                   object.value("kbit_s", 0.0),
-                  object.value("time_s", 0.0)};
+                  object.value("time_s", 0.0),
+                  object.value("group", "")};
   for (const json& device : object.at("devices"))
     event.devices.push_back(parse_device(device.get<std::string>()));
   return event;

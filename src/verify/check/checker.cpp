@@ -16,9 +16,9 @@ namespace canopy::check {
 
 class Checker::State {
  public:
-  State(RunInfo run, double warm_up_s, const world::World* world) : warm_up_s_(warm_up_s), world_(world) {
+  State(RunInfo run, const Span& span, const world::World* world) : world_(world) {
     summary_.run = std::move(run);
-    summary_.warm_up_s = warm_up_s;
+    summary_.span = span;
     summary_.logs_lag = summary_.run.logs_lag;
     summary_.good_of_drawn.resize(summary_.run.events.size());
     for (EventInfo& event : summary_.run.events) std::ranges::sort(event.devices);
@@ -64,7 +64,9 @@ class Checker::State {
       check_no_coasting(device, history);
       if (history.seconds().empty()) continue;
       if (observe) observe(device, history.seconds());
-      count_in_venue(history);
+      count_in_venues(history.seconds());
+      count_rider(device, history.seconds(), summary_.run, summary_.span, summary_.tally.riders,
+                  summary_.riders);
       count_in_events(device, history.seconds());
     }
     for (const auto& [venue, epochs] : fixed_epochs_) {
@@ -83,7 +85,7 @@ class Checker::State {
 
  private:
   DeviceHistory& history_of(DeviceId device) {
-    return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
+    return devices_.try_emplace(device, device, summary_.run, summary_.span, summary_.tally).first->second;
   }
 
   // Who was present is known from the truth alone, so records that have lost some would hide its breaches.
@@ -142,15 +144,14 @@ class Checker::State {
     }
   }
 
-  void count_in_venue(const DeviceHistory& history) {
-    Rate& good = summary_.venues[history.venue()].good;
-    std::set<Epoch>& fixed_epochs = fixed_epochs_[history.venue()];
-    Timeline& timeline = summary_.timelines[summary_.run.without_copy_number(history.venue())];
-    for (const auto& [epoch, second] : history.seconds()) {
+  void count_in_venues(const Seconds& seconds) {
+    for (const auto& [epoch, second] : seconds) {
+      Rate& good = summary_.venues[second.venue].good;
+      Timeline& timeline = summary_.timelines[summary_.run.without_copy_number(second.venue)];
       const auto index = static_cast<std::size_t>(epoch - summary_.run.start_epoch);
       timeline.good.resize(std::max(timeline.good.size(), index + 1));
       timeline.fixing.resize(timeline.good.size());
-      if (second.fix) fixed_epochs.insert(epoch);
+      if (second.fix) fixed_epochs_[second.venue].insert(epoch);
       if (second.running) timeline.fixing[index].add(second.fix);
       if (!second.eligible) continue;
       timeline.good[index].add(second.good);
@@ -170,7 +171,6 @@ class Checker::State {
     }
   }
 
-  double warm_up_s_;
   const world::World* world_;
   std::map<std::pair<DeviceId, Epoch>, claims::Record> waiting_claims_;
   std::set<std::pair<DeviceId, Epoch>> claimed_;  // until the fix has come
@@ -181,8 +181,8 @@ class Checker::State {
   std::map<std::string, std::set<Epoch>> fixed_epochs_;
 };
 
-Checker::Checker(RunInfo run, double warm_up_s, const world::World* world)
-    : state_(std::make_unique<State>(std::move(run), warm_up_s, world)) {}
+Checker::Checker(RunInfo run, const Span& span, const world::World* world)
+    : state_(std::make_unique<State>(std::move(run), span, world)) {}
 Checker::~Checker() = default;
 
 void Checker::add_truth(TruthLine truth) { state_->add_truth(std::move(truth)); }

@@ -18,7 +18,7 @@ using SecondsObserver = std::function<void(DeviceId, const Seconds&)>;
 class Checker {
  public:
   // Claims are judged against `world`, and are ignored without one.
-  explicit Checker(RunInfo run, double warm_up_s = kWarmUpS, const world::World* world = nullptr);
+  explicit Checker(RunInfo run, const Span& span = {}, const world::World* world = nullptr);
   ~Checker();
 
   // In order of epochs.

@@ -49,6 +49,13 @@ std::string headline(const json& all) {
       row("good-fix rate", fmt::format("{} of {} eligible device-seconds", percent(all["good_fix_rate"]),
                                        text(all["eligible_seconds"])));
   out += row("availability", percent(all["availability"]));
+  out += row("any-age rate", fmt::format("{} of {} device-seconds with signal", percent(all["any_age_rate"]),
+                                         text(all["any_age_seconds"])));
+  out += row("sound rate", percent(all["sound_rate"]) + ", by the bound for sound signals and peers");
+  const json& wait = all["wait_s"];
+  out += row("wait for a good fix",
+             fmt::format("{} s at the median, {} s at 90%; {} of {} never ended", decimal(wait["p50"]),
+                         decimal(wait["p90"]), text(wait["infinite"]), text(wait["count"])));
   out += row("height", decimal(all["height_m"]) + " m at the 80th percentile");
   out += row("missed", percent(all["missed_share"]));
   out +=
@@ -123,6 +130,37 @@ std::string venues(const json& all) {
   if (all["worst_venues"].size() == all["good_by_venue"].size()) return out;
   out += "\nWorst venues\n";
   for (const json& venue : all["worst_venues"]) out += row(text(venue["venue"]), rate(venue));
+  return out;
+}
+
+std::string wait_cells(const json& wait) {
+  return fmt::format("{:>8}{:>8}{:>8}{:>8}{:>8}", decimal(wait["p50"]), decimal(wait["p90"]),
+                     decimal(wait["max"]), text(wait["count"]), text(wait["infinite"]));
+}
+
+std::string riders(const json& all) {
+  const auto line = [](std::string_view name, std::string_view first, std::string_view second,
+                       std::string_view rest) {
+    return row(name, fmt::format("{:>9}{:>9}{}", first, second, rest));
+  };
+  const std::string headings =
+      wait_cells({{"p50", "p50"}, {"p90", "p90"}, {"max", "max"}, {"count", "waits"}, {"infinite", "never"}});
+  std::string out;
+  if (all["riders_by_venue"].size() > 1 || !all["riders_by_group"].empty()) {
+    out += "\nRates at any age, and waits in seconds\n" + line("", "any-age", "sound", headings);
+    for (const auto& [key, label] : {std::pair{"riders_by_venue", ""}, {"riders_by_group", "group "}}) {
+      for (const auto& [name, some] : all[key].items()) {
+        out += line(label + text(name), percent(some["any_age_rate"]), percent(some["sound_rate"]),
+                    wait_cells(some["wait_s"]));
+      }
+    }
+  }
+  if (all["waits_by_start"].size() < 2) return out;
+  out += "\nWaits by their start, in seconds\n" + line("", "after", "at, s", headings);
+  for (const json& start : all["waits_by_start"]) {
+    out += line(text(start["venue"]), text(start["cause"]),
+                start["at_s"].is_null() ? "later" : decimal(start["at_s"]), wait_cells(start["wait_s"]));
+  }
   return out;
 }
 
@@ -209,12 +247,13 @@ std::string describe(const Verdict& verdict) {
       fmt::format("{}, seed {}, {} s: {}, {} time{}{}{}\n", text(run.name), run.seed, run.duration_s,
                   text(run.signal), text(all["time"]), run.solo ? ", solo" : "", run.audit ? ", audited" : "",
                   run.hosts.size() > 1 ? fmt::format(", {} machines", run.hosts.size()) : "");
+  if (verdict.span != Span{}) out += fmt::format("The figures count {}.\n", in_words(verdict.span));
   if (!run.scored) out += "No truth was given, so no error is known and no bound is checked.\n";
   out += headline(all);
   out += row("half had a fix after", decimal(all["cluster_start_s"], 0) + " s");
   out += row("devices per core", fmt::format("{} in all; canopyd {}, world {}", decimal(cores["together"]),
                                              decimal(cores["canopyd"]), decimal(cores["world"])));
-  out += percentiles(all) + breakdowns(all) + venues(all) + events(all) + "\n";
+  out += percentiles(all) + breakdowns(all) + venues(all) + riders(all) + events(all) + "\n";
   out += machines(all["rejoined_machines"], "Machines that lost power and rejoined", kMaxListed);
   out += machines(all["crashing_machines"], "Machines on which a daemon ended by itself", kMaxListed);
   out += machines(all["unfinished_machines"], "Machines whose records stop early", kMaxListed);

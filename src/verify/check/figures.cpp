@@ -36,6 +36,41 @@ json percentiles(const Histogram& histogram) {
           {"max", number(histogram.percentile(100))}};
 }
 
+json waits(const Waits& all) {
+  return {{"count", all.count()},
+          {"infinite", all.infinite},
+          {"p50", number(all.percentile(50))},
+          {"p90", number(all.percentile(90))},
+          {"max", number(all.percentile(100))}};
+}
+
+json riders(const RiderTally& tally) {
+  return {{"any_age_rate", number(tally.any_age.value())},
+          {"sound_rate", number(tally.sound.value())},
+          {"any_age_seconds", tally.any_age.of},
+          {"wait_s", waits(tally.waits)}};
+}
+
+json riders(const std::map<std::string, RiderTally>& by_name) {
+  json object = json::object();
+  for (const auto& [name, tally] : by_name) object[name] = riders(tally);
+  return object;
+}
+
+json waits_by_start(const std::map<Start, Waits>& by_start) {
+  json list = json::array();
+  for (const auto& [start, all] : by_start) {
+    const bool is_spread = start.at_ms == Start::kLaterEntries;
+    list.push_back({{"at_s", is_spread ? json() : json(static_cast<double>(start.at_ms) / 1000)},
+                    {"venue", start.venue},
+                    {"cause", start.cause == Start::Cause::kEntry    ? "entry"
+                              : start.cause == Start::Cause::kReturn ? "return"
+                                                                     : "signal"},
+                    {"wait_s", waits(all)}});
+  }
+  return list;
+}
+
 json worst(const Worst& found) {
   return {{"value", found.value}, {"device", std::to_string(found.device)}, {"epoch", found.epoch}};
 }
@@ -119,51 +154,56 @@ void drop_errors(json& all) {
   for (const char* key : {"good_during_events", "good_outside_events"}) all[key] = rate({});
   all["good_by_venue"] = json::object();
   all["uncovered_fixes"] = 0;
+  all.update(riders(RiderTally()));
+  all["riders_by_venue"] = all["riders_by_group"] = json::object();
+  all["waits_by_start"] = json::array();
 }
 
 }  // namespace
 
 json figures(const Tally& tally) {
-  return {{"good_fix_rate", number(tally.good.value())},
-          {"availability", number(tally.available.value())},
-          {"missed_share", number(tally.missed.value())},
-          {"pooled_share", number(tally.pooled.value())},
-          {"coherent_share", number(tally.coherent.value())},
-          {"mean_peers", mean(static_cast<double>(tally.peers_sum), tally.pooled.of)},
-          {"eligible_seconds", tally.good.of},
-          {"device_seconds", tally.device_seconds},
-          {"error_h_m", percentiles(tally.error_h_m)},
-          {"error_v_m", percentiles(tally.error_v_m)},
-          {"height_m", number(tally.height_error_m.percentile(kHeightPercentile))},
-          {"bound_h_m", percentiles(tally.bound_h_m)},
-          {"bound_v_m", percentiles(tally.bound_v_m)},
-          {"code_phase_m", percentiles(tally.code_phase_m)},
-          {"doppler_hz", percentiles(tally.doppler_hz)},
-          {"latency_ms", percentiles(tally.latency_ms)},
-          {"first_fix_s", percentiles(tally.first_fix_s)},
-          {"restart_fix_s", percentiles(tally.restart_fix_s)},
-          {"fixes", tally.fixes},
-          {"cluster_epochs", tally.cluster_epochs},
-          {"violations", tally.violations},
-          {"false_claims", tally.false_claims()},
-          {"claims", claims(tally)},
-          {"uncovered_fixes", tally.uncovered_fixes},
-          {"uncovered_violations", tally.uncovered_violations},
-          {"tunnel_fixes", tally.tunnel_fixes},
-          {"worst_error_over_bound", worst(tally.error_over_bound)},
-          {"link_kbit_s", worst(tally.link_kbit_s)},
-          {"longest_outage_s", worst(tally.outage_s)},
-          {"grids_verified", tally.grids_verified},
-          {"grids_unverifiable", tally.grids_unverifiable},
-          {"cut_offs",
-           {{"count", tally.cut_offs.count},
-            {"confidence_before", mean(tally.cut_offs.before_sum, tally.cut_offs.count)},
-            {"confidence_after", mean(tally.cut_offs.after_sum, tally.cut_offs.count)}}},
-          {"calibration", calibration(tally)},
-          {"good_by_cluster_size", by_cluster_size(tally)},
-          {"reasons", tally.reasons},
-          {"breaches", tally.breaches()},
-          {"broken", broken_promises(tally)}};
+  json object = {{"good_fix_rate", number(tally.good.value())},
+                 {"availability", number(tally.available.value())},
+                 {"missed_share", number(tally.missed.value())},
+                 {"pooled_share", number(tally.pooled.value())},
+                 {"coherent_share", number(tally.coherent.value())},
+                 {"mean_peers", mean(static_cast<double>(tally.peers_sum), tally.pooled.of)},
+                 {"eligible_seconds", tally.good.of},
+                 {"device_seconds", tally.device_seconds},
+                 {"error_h_m", percentiles(tally.error_h_m)},
+                 {"error_v_m", percentiles(tally.error_v_m)},
+                 {"height_m", number(tally.height_error_m.percentile(kHeightPercentile))},
+                 {"bound_h_m", percentiles(tally.bound_h_m)},
+                 {"bound_v_m", percentiles(tally.bound_v_m)},
+                 {"code_phase_m", percentiles(tally.code_phase_m)},
+                 {"doppler_hz", percentiles(tally.doppler_hz)},
+                 {"latency_ms", percentiles(tally.latency_ms)},
+                 {"first_fix_s", percentiles(tally.first_fix_s)},
+                 {"restart_fix_s", percentiles(tally.restart_fix_s)},
+                 {"fixes", tally.fixes},
+                 {"cluster_epochs", tally.cluster_epochs},
+                 {"violations", tally.violations},
+                 {"false_claims", tally.false_claims()},
+                 {"claims", claims(tally)},
+                 {"uncovered_fixes", tally.uncovered_fixes},
+                 {"uncovered_violations", tally.uncovered_violations},
+                 {"tunnel_fixes", tally.tunnel_fixes},
+                 {"worst_error_over_bound", worst(tally.error_over_bound)},
+                 {"link_kbit_s", worst(tally.link_kbit_s)},
+                 {"longest_outage_s", worst(tally.outage_s)},
+                 {"grids_verified", tally.grids_verified},
+                 {"grids_unverifiable", tally.grids_unverifiable},
+                 {"cut_offs",
+                  {{"count", tally.cut_offs.count},
+                   {"confidence_before", mean(tally.cut_offs.before_sum, tally.cut_offs.count)},
+                   {"confidence_after", mean(tally.cut_offs.after_sum, tally.cut_offs.count)}}},
+                 {"calibration", calibration(tally)},
+                 {"good_by_cluster_size", by_cluster_size(tally)},
+                 {"reasons", tally.reasons},
+                 {"breaches", tally.breaches()},
+                 {"broken", broken_promises(tally)}};
+  object.update(riders(tally.riders));
+  return object;
 }
 
 json figures(const Verdict& verdict) {
@@ -187,6 +227,10 @@ json figures(const Verdict& verdict) {
        {"cluster_start_s", number(verdict.cluster_start_s)},
        {"good_by_venue", rates(verdict.good_by_venue)},
        {"worst_venues", worst_venues(verdict)},
+       {"span", in_words(verdict.span)},
+       {"riders_by_venue", riders(verdict.riders.by_venue)},
+       {"riders_by_group", riders(verdict.riders.by_group)},
+       {"waits_by_start", waits_by_start(verdict.riders.by_start)},
        {"good_during_events", rate(verdict.good_during_events)},
        {"good_outside_events", rate(verdict.good_outside_events)},
        {"events", events(verdict)},

@@ -200,11 +200,11 @@ std::vector<store::LogContent> RunFolder::logs(DeviceId device) const {
   return copies;
 }
 
-Summary check_folder(const RunFolder& folder, double warm_up_s,
+Summary check_folder(const RunFolder& folder, const Span& span,
                      const std::function<void(const DeviceRecords&)>& observe,
                      const SecondsObserver& observe_seconds) {
   const std::unique_ptr<const world::World> world = folder.build_world();
-  Checker checker(folder.run(), warm_up_s, world.get());
+  Checker checker(folder.run(), span, world.get());
   read_ahead(
       folder.devices(), [&](DeviceId device) { return read_device(folder, world.get(), device); },
       [&](DeviceRecords records) {

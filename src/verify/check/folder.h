@@ -47,11 +47,11 @@ struct DeviceRecords {
 };
 
 // `observe` is shown each device's records in turn.
-Summary check_folder(const RunFolder& folder, double warm_up_s = kWarmUpS,
+Summary check_folder(const RunFolder& folder, const Span& span = {},
                      const std::function<void(const DeviceRecords&)>& observe = {},
                      const SecondsObserver& observe_seconds = {});
-inline Summary check_folder(const std::filesystem::path& path, double warm_up_s = kWarmUpS) {
-  return check_folder(RunFolder(path), warm_up_s);
+inline Summary check_folder(const std::filesystem::path& path, const Span& span = {}) {
+  return check_folder(RunFolder(path), span);
 }
 
 }  // namespace canopy::check

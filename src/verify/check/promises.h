@@ -39,6 +39,8 @@ inline constexpr double kAvailableBoundM = 250;
 inline constexpr double kHeightPercentile = 80;
 inline constexpr double kWarmUpS = 30;
 inline constexpr double kEligibleAgeS = 10;
+// A device that stops sooner than this without a fix says nothing about the time to one.
+inline constexpr double kFairWaitS = 10;
 inline constexpr int kLineMarginS = 3;
 inline constexpr int kRateWindowS = 5;
 inline constexpr double kRecoveredWithin = 0.03;

@@ -54,19 +54,21 @@ void from_json(const json& pair, UsedGrids& used) {
   if (used.has_digest) pair.at(1).get_to(used.digest);
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waits, by_ms, infinite)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiderTally, any_age, sound, waits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Start, at_ms, venue, cause)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiderBreakdown, by_venue, by_group, by_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worst, value, device, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breaches, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClaimTally, checked, wrong, rare, allowed, worst, is_region)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConfidenceTenth, within_15_m, confidence_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutOffs, count, before_sum, after_sum)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, good, available, missed, coherent, pooled, peers_sum,
-                                                error_h_m, error_v_m, height_error_m, bound_h_m, bound_v_m,
-                                                code_phase_m, doppler_hz, latency_ms, calibration,
-                                                good_by_cluster, reasons, outage_s, device_seconds, fixes,
-                                                violations, uncovered_fixes, uncovered_violations,
-                                                tunnel_fixes, cluster_epochs, grids_verified,
-                                                grids_unverifiable, error_over_bound, link_kbit_s,
-                                                first_fix_s, restart_fix_s, cut_offs, plot, claims, broken)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    Tally, good, available, missed, coherent, pooled, peers_sum, error_h_m, error_v_m, height_error_m,
+    bound_h_m, bound_v_m, code_phase_m, doppler_hz, latency_ms, calibration, good_by_cluster, reasons,
+    outage_s, device_seconds, fixes, violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
+    cluster_epochs, grids_verified, grids_unverifiable, error_over_bound, link_kbit_s, first_fix_s,
+    restart_fix_s, cut_offs, plot, claims, broken, riders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, good, fixing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VenueTally, good, fixed_epochs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoggedGrids, epochs, fingerprints)
@@ -96,7 +98,9 @@ std::string read_gzipped(const std::filesystem::path& file) {
 std::string gzipped(const Summary& summary) {
   json object = summary;
   object["canopy_summary"] = kFormatVersion;
-  object["warm_up_s"] = summary.warm_up_s;
+  object["riders"] = summary.riders;
+  if (summary.span.from_s) object["from_s"] = *summary.span.from_s;
+  if (summary.span.to_s) object["to_s"] = *summary.span.to_s;
   object["logs_lag"] = summary.logs_lag;
   std::string text = object.dump(-1, ' ', false, json::error_handler_t::replace);
   constexpr int kGzipWindow = MAX_WBITS + 16;
@@ -152,8 +156,12 @@ Summary read_summary(const std::filesystem::path& file) {
     if (!object.contains("canopy_summary")) throw InputError("it is neither a summary nor a run's folder");
     if (object["canopy_summary"] != kFormatVersion) throw InputError("it is of a later format");
     auto summary = object.get<Summary>();
-    // Version 0.2 wrote neither.
-    summary.warm_up_s = object.value("warm_up_s", kWarmUpS);
+    // Earlier versions wrote none of these, or `warm_up_s` in place of `from_s`.
+    summary.riders = object.value("riders", RiderBreakdown());
+    if (object.value("warm_up_s", kWarmUpS) != kWarmUpS)
+      summary.span.from_s = object["warm_up_s"].get<double>();
+    if (object.contains("from_s")) summary.span.from_s = object["from_s"].get<double>();
+    if (object.contains("to_s")) summary.span.to_s = object["to_s"].get<double>();
     summary.logs_lag = object.value("logs_lag", false);
     return summary;
   } catch (const std::exception& error) {

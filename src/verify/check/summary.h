@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "check/promises.h"
+#include "check/riders.h"
 #include "check/rules/epoch_set.h"
 #include "check/tally.h"
 
@@ -42,11 +43,12 @@ struct SenderLog {
 
 struct Summary {
   RunInfo run;
-  double warm_up_s = kWarmUpS;
+  Span span;
   bool logs_lag = false;  // as in `run`, whose stored form lacks it
   Tally tally;
   std::map<std::string, Timeline> timelines;
   std::map<std::string, VenueTally> venues;
+  RiderBreakdown riders;
   std::vector<Rate> good_of_drawn;  // for each event: its own devices, while it lasted
   std::map<DeviceId, SenderLog> logged;
   std::map<DeviceId, std::map<std::string, UsedGrids>> used;  // of senders on other machines, by part

@@ -44,6 +44,35 @@ void merge_whole_run(Tally& sum, const Tally& other) {
 
 }  // namespace
 
+void Waits::add(double wait_s) { ++(wait_s < kInfinity ? by_ms[std::llround(1000 * wait_s)] : infinite); }
+
+void Waits::merge(const Waits& other) {
+  for (const auto& [wait_ms, count] : other.by_ms) by_ms[wait_ms] += count;
+  infinite += other.infinite;
+}
+
+std::uint64_t Waits::count() const {
+  std::uint64_t total = infinite;
+  for (const auto& [wait_ms, count] : by_ms) total += count;
+  return total;
+}
+
+double Waits::percentile(double percent) const {
+  const double rank = percent * static_cast<double>(count()) / 100;
+  std::uint64_t seen = 0;
+  for (const auto& [wait_ms, count] : by_ms) {
+    seen += count;
+    if (static_cast<double>(seen) >= rank) return static_cast<double>(wait_ms) / 1000;
+  }
+  return infinite > 0 ? kInfinity : std::numeric_limits<double>::quiet_NaN();
+}
+
+void RiderTally::merge(const RiderTally& other) {
+  any_age.merge(other.any_age);
+  sound.merge(other.sound);
+  waits.merge(other.waits);
+}
+
 void ClaimTally::merge(const ClaimTally& other) {
   checked += other.checked;
   wrong += other.wrong;
@@ -55,6 +84,7 @@ void ClaimTally::merge(const ClaimTally& other) {
 
 void Tally::merge(const Tally& other) {
   merge_eligible(*this, other);
+  riders.merge(other.riders);
   merge_whole_run(*this, other);
   for (const auto& [promise, found] : other.broken) {
     Breaches& sum = broken[promise];

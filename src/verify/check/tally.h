@@ -26,6 +26,28 @@ struct Rate {
   double value() const { return share(static_cast<double>(hits), static_cast<double>(of)); }
 };
 
+// Seconds until a good fix. They are kept to the millisecond, since a histogram would round 3 s up past a
+// target of 3 s.
+struct Waits {
+  std::map<std::int64_t, std::uint64_t> by_ms;
+  std::uint64_t infinite = 0;
+
+  void add(double wait_s);
+  void merge(const Waits& other);
+  std::uint64_t count() const;
+  // By nearest rank. Not-a-number if there are none.
+  double percentile(double percent) const;
+};
+
+// Over the seconds in which a device runs and has signal.
+struct RiderTally {
+  Rate any_age;
+  Rate sound;
+  Waits waits;
+
+  void merge(const RiderTally& other);
+};
+
 // The largest value seen, and where.
 struct Worst {
   double value = 0;
@@ -92,6 +114,8 @@ struct Tally {
   std::map<int, Rate> good_by_cluster;           // by the smallest size of each class
   std::map<std::string, std::uint64_t> reasons;  // "missed: code" or "no_fix: code"
   Worst outage_s;                                // with the epoch at which it began
+
+  RiderTally riders;
 
   // Over the whole run.
   std::uint64_t device_seconds = 0;

@@ -41,10 +41,11 @@ void require_same_run(const Summary& first, const Summary& other) {
         "machines {} and {} are not of one run: they differ in their --start-at, scenario, options or hosts",
         first.run.host_index, other.run.host_index));
   }
-  if (first.warm_up_s != other.warm_up_s) {
-    throw InputError(fmt::format("machines {} and {} were checked with different --from: {} and {}",
-                                 first.run.host_index, other.run.host_index, first.warm_up_s,
-                                 other.warm_up_s));
+  if (first.span != other.span) {
+    const auto words = [](const Span& span) { return span == Span{} ? "by default" : in_words(span); };
+    throw InputError(fmt::format("machines {} and {} were checked with different --from or --to: {}, and {}",
+                                 first.run.host_index, other.run.host_index, words(first.span),
+                                 words(other.span)));
   }
 }
 
@@ -92,6 +93,7 @@ Timelines add_machines(std::span<const Summary> machines, Verdict& verdict) {
   for (const EventInfo& event : verdict.run.events) verdict.events.push_back({event, {}, {}, {}, 0});
   for (const Summary& machine : machines) {
     verdict.tally.merge(machine.tally);
+    verdict.riders.merge(machine.riders);
     verdict.run.cpu.device_seconds += machine.run.cpu.device_seconds;
     verdict.run.cpu.canopyd_s += machine.run.cpu.canopyd_s;
     verdict.run.cpu.world_s += machine.run.cpu.world_s;
@@ -158,6 +160,7 @@ double recovery_s(const EventInfo& event, double first_event_s, const Timelines&
     if (static_cast<double>(t) < end_s) continue;
     Rate window;
     for (const Rate& second : std::span(good).subspan(t, kRateWindowS)) window.merge(second);
+    if (window.of == 0) continue;
     if (window.value() >= target) return static_cast<double>(t) - end_s;
     result_s = kInfinity;
   }
@@ -206,6 +209,7 @@ Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> f
   if (machines.empty()) throw InputError("there is no run to check");
   Verdict verdict;
   verdict.run = machines.front().run;
+  verdict.span = machines.front().span;
   take_roll(machines, verdict);
   const Timelines timelines = add_machines(machines, verdict);
   verify_across_machines(machines, verdict.tally);

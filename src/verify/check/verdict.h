@@ -15,7 +15,9 @@ struct EventFigures {
 
 struct Verdict {
   RunInfo run;  // with the CPU use of all machines
+  Span span;
   Tally tally;
+  RiderBreakdown riders;
   std::map<std::string, Rate> good_by_venue;  // a venue with all its copies
   std::map<std::string, Rate> good_by_copy;
   std::vector<EventFigures> events;

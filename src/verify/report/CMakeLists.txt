@@ -2,7 +2,7 @@ canopy_library(report canopy_base canopy_check canopy_client canopy_gnss canopy_
 
 # The page's files are compiled in, so that the program needs none beside it.
 set(script "")
-foreach(name chart.js run.js gestures.js map.js images.js bounds.js timeline.js tables.js verdict.js page.js)
+foreach(name chart.js run.js gestures.js map.js images.js bounds.js timeline.js tables.js waits.js verdict.js page.js)
   file(READ page/${name} text)
   string(APPEND script "${text}\n")
 endforeach()

@@ -95,7 +95,7 @@ json page_data(std::span<const check::RunFolder> machines, std::optional<DeviceI
       tracks.add_rates(id, seconds);
       venues.add(id, seconds);
     };
-    summaries.push_back(check::check_folder(machine, check::kWarmUpS, add_records, add_seconds));
+    summaries.push_back(check::check_folder(machine, {}, add_records, add_seconds));
   }
   const check::Verdict verdict = check::conclude(summaries);
 

@@ -29,10 +29,10 @@ class CheckerKeeper final : public simulation::Keeper, private run::Records {
 }  // namespace
 
 check::Summary simulate_and_check(const world::World& world, const run::Options& options,
-                                  const check::SecondsObserver& observe) {
+                                  const check::SecondsObserver& observe, const check::Span& span) {
   check::RunInfo info = run::run_info(world, options);
   info.virtual_time = true;
-  check::Checker checker(std::move(info), check::kWarmUpS, &world);
+  check::Checker checker(std::move(info), span, &world);
   simulation::simulate(world, options,
                        [&](DeviceId id) { return std::make_unique<CheckerKeeper>(checker, id); });
   return checker.finish(observe);

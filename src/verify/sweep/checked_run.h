@@ -9,6 +9,6 @@ namespace canopy::sweep {
 
 // On the calling thread, with no files.
 check::Summary simulate_and_check(const world::World& world, const run::Options& options,
-                                  const check::SecondsObserver& observe = {});
+                                  const check::SecondsObserver& observe = {}, const check::Span& span = {});
 
 }  // namespace canopy::sweep

@@ -121,6 +121,12 @@ TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   EXPECT_EQ(json["cases"][1]["pooled"]["availability"], 0.5);
   EXPECT_EQ(json["cases"][1]["venues"]["<street>"]["solo"]["availability"], 1);
   EXPECT_EQ(json["cases"][1]["venues"]["tunnel"]["pooled"]["error_p50_m"], "inf");
+  const nlohmann::json& street = json["cases"][1]["venues"]["<street>"]["pooled"];
+  EXPECT_LT(street["wait_p90_s"], 36);
+  EXPECT_NEAR(street["any_age_rate"], 1 - (street["wait_p50_s"].get<double>() - 1) / 36, 0.1);
+  EXPECT_EQ(json["cases"][1]["pooled"]["infinite_waits"], 2);
+  EXPECT_EQ(json["cases"][1]["pooled"]["longest_wait_s"], "inf");
+  EXPECT_THAT(describe(request, cases), ::testing::ContainsRegex("venue tunnel, pooled +0.00%"));
   EXPECT_THAT(describe(request, cases), ::testing::AllOf(HasSubstr("no fix: "), HasSubstr("Try more devices"),
                                                          HasSubstr("handsets lack")));
   EXPECT_THAT(
@@ -137,9 +143,11 @@ TEST(Plan, FollowsAVenueWhoseNameIsVaried) {
   request.sets = {"venue.name='a','b'"};
   request.skies = request.jobs = 1;
   request.options.signal = run::Signal::kCorrelator;
+  request.span = {25};
   const std::vector<Case> cases = run_plan(request, [](std::size_t, std::size_t) {});
   EXPECT_THAT(make_tables(request, cases).front().rows.back(), Not(::testing::Contains("-")));
-  EXPECT_THAT(label(request), HasSubstr("counts the sum"));
+  EXPECT_THAT(label(request), ::testing::AllOf(HasSubstr("counts the sum"), HasSubstr("from 25 s")));
+  EXPECT_EQ(cases[0].figures("a", &Sky::pooled)["waits"], 0);
   request.sets.emplace_back("venue.name='c'");
   EXPECT_THROW(scenario_of(request, 1), InputError);
 }

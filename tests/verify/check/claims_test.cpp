@@ -230,7 +230,7 @@ TEST(Claims, OfUncoveredFixesAreNotJudged) {
     RunInfo run;
     run.start_epoch = world.first_epoch();
     run.duration_s = world.scenario().duration_s;
-    Checker checker(run, kWarmUpS, &world);
+    Checker checker(run, {}, &world);
     claims::Record record{world.first_epoch() + kDuring, 0, {}};
     record.claims.peers = {2, 3};
     record.claims.limit("made", Quantity::kOwnSignalOffsetM, 0);
@@ -335,7 +335,7 @@ std::vector<std::string> broken_by(const world::World& world, RunInfo run, int s
   run.audit = true;
   run.start_epoch = world.first_epoch();
   run.duration_s = world.scenario().duration_s;
-  Checker checker(run, kWarmUpS, &world);
+  Checker checker(run, {}, &world);
   claims::Record record{world.first_epoch() + second, 0, {}};
   state(record.claims);
   checker.add_claims(kInRoom, record);

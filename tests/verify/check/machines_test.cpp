@@ -121,7 +121,7 @@ TEST_F(Machines, OfAnEarlierRunOfTheSameScenarioOrAnotherWarmUpAreRefused) {
   run.info.run_id = "today";
   std::vector<Summary> all = summaries();
   EXPECT_TRUE(conclude(all).passed());
-  all[2].warm_up_s = 0;
+  all[2].span.from_s = 0;
   write_summary(all[2], file);
   all[2] = read_summary(file);
   EXPECT_THROW(conclude(all), InputError);

@@ -73,6 +73,16 @@ class SimulatedRun(PageTest):
         self.assertEqual(self.find("#verdict.passed").text, "No promise was broken.")
         self.assertEqual(self.find("#headline dd").text, f"{100 * self.figures['good_fix_rate']:.2f}%")
 
+    def test_waits_are_the_checkers_and_lead_to_their_start(self) -> None:
+        hall = self.figures["riders_by_venue"]["hall"]
+        self.assertIn(f"Any-age rate {100 * hall['any_age_rate']:.2f}%", self.find("#any-age").text)
+        # The signal's return leaves under 10 s of the run, so it starts no wait.
+        self.assertEqual(self.texts("#waits td")[:3], ["Start at 0 s", "8", f"{hall['wait_s']['p50']:.1f} s"])
+        self.choose_venue("All")
+        self.assertEqual(self.texts("#waits a"), [f"{MARKUP}: Start at 0 s", "hall: Start at 0 s"])
+        self.click("#waits a")
+        self.wait(lambda: self.selected() == (LONE_DEVICE, 0))
+
     def test_loads_nothing_else(self) -> None:
         self.assertEqual(self.script("return performance.getEntriesByType('resource')"), [])
 

@@ -47,10 +47,10 @@ bool excused(const RunInfo& run, Epoch epoch) {
       run.down, [&](const Downtime& down) { return epoch >= down.from && epoch < down.to + kLineMarginS; });
 }
 
-DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally)
+DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally)
     : device_(device),
       run_(run),
-      warm_up_s_(warm_up_s),
+      span_(span),
       tally_(tally),
       wrong_time_(std::ranges::any_of(
           run.events, [&](const EventInfo& event) { return event.time_s != 0 && drew(event, device); })),
@@ -70,15 +70,16 @@ void DeviceHistory::add_truth(TruthLine truth) {
   }
   if (!first_truth_) first_truth_ = truth.epoch;
   last_truth_ = truth.epoch;
-  venue_ = truth.venue;
   if (truth.before) edges_[truth.epoch - 1] = {*truth.before, truth.covers_edges()};
   if (truth.after) edges_[truth.epoch + 1] = {*truth.after, truth.covers_edges()};
 
   Second& second = seconds_[truth.epoch];
   second.has_truth = true;
+  second.venue = truth.venue;
   second.running = truth.running;
   second.signal = truth.signal;
-  second.eligible = truth.running && truth.age_s >= kEligibleAgeS && since_start_s >= warm_up_s_;
+  second.eligible = truth.running && truth.age_s >= kEligibleAgeS && since_start_s >= span_.warm_up_s() &&
+                    span_.has_window(since_start_s);
   second.covered = truth.covered;
   second.cn0_dbhz = median_cn0_dbhz(truth);
   second.peer_power = truth.peer_power;
@@ -133,11 +134,14 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   }
   second.fix = true;
   second.good = error->good;
+  second.sound_good = error->sound_good;
   second.available = error->available;
   second.peers = output.peers;
   second.confidence = output.confidence;
   second.bound_h_m = output.bound_h_m;
   second.bound_v_m = output.bound_v_m;
+  second.sound_bound_h_m = output.sound_bound_h_m;
+  second.sound_bound_v_m = output.sound_bound_v_m;
   second.hypothesis = output.bound_h_hypothesis;
   second.error_h_m = error->horizontal_m;
   second.error_v_m = error->vertical_m;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "check/rules/fix_error.h"
+#include "check/span.h"
 #include "check/tally.h"
 
 namespace canopy::check {
@@ -16,6 +17,7 @@ struct Second {
   bool has_line = false;
   bool fix = false;
   bool good = false;
+  bool sound_good = false;  // good, with sound_bound_h_m in place of bound_h_m
   bool available = false;
   int cluster = 0;
   int peers = 0;
@@ -24,10 +26,13 @@ struct Second {
   double confidence = 0;
   double bound_h_m = 0;
   double bound_v_m = 0;
+  double sound_bound_h_m = 0;
+  double sound_bound_v_m = 0;
   double error_h_m = kInfinity;
   double error_v_m = kInfinity;
   double cn0_dbhz = 0;  // the median of the truth's satellites
   double peer_power = 0;
+  std::string venue;               // with the number of its copy
   std::string reason = "no line";  // its code, if there is no fix
   std::string hypothesis;          // that set bound_h_m
 };
@@ -40,14 +45,13 @@ bool excused(const RunInfo& run, Epoch epoch);
 class DeviceHistory {
  public:
   // The devices of the run's events are sorted.
-  DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally);
+  DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally);
 
   void add_truth(TruthLine truth);
   void add_output(OutputLine output);
   // Counts the epochs that had no line, and leaves in seconds() only those with a truth.
   void finish();
 
-  const std::string& venue() const { return venue_; }
   const Seconds& seconds() const { return seconds_; }
   // For each fix that it made without signal of its own, whose grids it used.
   const std::map<Epoch, std::vector<DeviceId>>& tunnel_fixes() const { return tunnel_fixes_; }
@@ -61,9 +65,8 @@ class DeviceHistory {
 
   DeviceId device_;
   const RunInfo& run_;
-  double warm_up_s_;
+  Span span_;
   Tally& tally_;
-  std::string venue_;
   Seconds seconds_;
   std::map<Epoch, std::vector<DeviceId>> tunnel_fixes_;
   std::map<Epoch, TruthLine> waiting_truth_;

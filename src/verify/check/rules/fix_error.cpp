@@ -21,8 +21,12 @@ std::optional<FixError> fix_error(const Place& truth, const OutputLine& line) {
                  std::abs(line.place->height_m - truth.height_m)};
   const bool on_time = line.latency_ms <= kDeadlineMs;
   error.inside_bounds = error.horizontal_m <= line.bound_h_m && error.vertical_m <= line.bound_v_m;
-  error.good =
-      on_time && error.inside_bounds && error.horizontal_m <= kGoodErrorM && line.bound_h_m <= kGoodBoundM;
+  const auto is_good_by = [&](double bound_h_m) {
+    return on_time && error.horizontal_m <= std::min(bound_h_m, kGoodErrorM) &&
+           error.vertical_m <= line.bound_v_m && bound_h_m <= kGoodBoundM;
+  };
+  error.good = is_good_by(line.bound_h_m);
+  error.sound_good = is_good_by(line.sound_bound_h_m);
   error.available = on_time && line.bound_h_m <= kAvailableBoundM;
   return error;
 }

@@ -12,7 +12,8 @@ struct FixError {
   double horizontal_m = 0;
   double vertical_m = 0;
   bool inside_bounds = false;
-  bool good = false;  // as the figures define these two
+  bool good = false;  // as the figures define these three
+  bool sound_good = false;
   bool available = false;
 };
 

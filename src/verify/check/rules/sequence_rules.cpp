@@ -11,9 +11,6 @@
 namespace canopy::check {
 namespace {
 
-// A device that leaves sooner than this without a fix says nothing about the time to one.
-constexpr double kFairWaitS = 10;
-
 // Neighbours with the scenario's budget cannot know of a smaller one before they have greeted its device, and
 // their greetings alone can pass a very small one. That is a known issue, which would hide all others.
 constexpr double kLeastOwnBudgetKbitS = 30;

@@ -47,6 +47,7 @@ function showVenue({ venue }) {
   timeline.drawVenue(venue);
   listDevices(venue, chooseDevice);
   listCauses(venue);
+  listWaits(venue);
 }
 
 // Draws only what the change touches.
