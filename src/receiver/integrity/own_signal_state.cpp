@@ -6,11 +6,10 @@
 namespace canopy::integrity {
 namespace {
 
-// Format 2 lacks the signal's time. Format 1 also held the assistance's place, and its way beside the
-// track's.
+// Format 1 lacks the signal's time, and holds the assistance's place and its way beside the track's.
 constexpr std::uint8_t kStateFormat = 3;
 constexpr std::uint8_t kFirstFormat = 1;
-// The only flag that counts. Format 2 may have another, which says that a process ended with this state.
+// The only flag that counts.
 constexpr std::uint8_t kJumped = 1;
 // In place of the signal's time.
 constexpr double kUntold = 0;
@@ -36,7 +35,7 @@ Bytes OwnSignal::state() const {
 void OwnSignal::read_state() {
   ByteReader in(restored_);
   const auto format = in.get<std::uint8_t>();
-  if (format < kFirstFormat || format > kStateFormat) return;
+  if (format != kFirstFormat && format != kStateFormat) return;
   if ((in.get<std::uint8_t>() & kJumped) != 0) raise(Latch::kMoved);
   const double ran_s = in.get<float>();
   // The oscillator starts again when the machine or a live stream does, and the assistance's time may be

@@ -353,7 +353,7 @@ TEST_F(OwnSignalTest, OpenWitnessesThatAreSilentDoNotWidenThePlaceWhileTheCensus
   meet_witnesses(0);
   witnesses_.undecided = 20;
   const double level_m = run(10, at(0, 80)).device->level_m;
-  testing::expect_failure([&] { EXPECT_LE(level_m, 40 + 30); });
+  testing::expect_failure("level_m", [&] { EXPECT_LE(level_m, 40 + 30); });
 }
 
 TEST_F(OwnSignalTest, WrongAssistanceWidensTheWitnessedPlaceByItsStep) {
@@ -380,7 +380,7 @@ TEST_F(OwnSignalTest, OpenAveragingNarrowsOnlyTheNoise) {
   by_peers.lasting_m = 30;
   const double level_m = run(500, at(0, 40), by_peers).device->level_m;
   EXPECT_GT(level_m, std::hypot(30, 40, 30));
-  testing::expect_failure([&] { EXPECT_LT(level_m, 75); });
+  testing::expect_failure("level_m", [&] { EXPECT_LT(level_m, 75); });
 }
 
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
@@ -426,12 +426,12 @@ TEST_F(OwnSignalTest, AFewWitnessesAmongSilentNeighboursDoNotLatchIt) {
 // In this test and the next, witnesses with little sky send what the deaf neighbours send.
 TEST_F(OwnSignalTest, OpenAFewWitnessesAmongDeafNeighboursDoNotLatchIt) {
   run_with_census(30, 12, 4);
-  testing::expect_failure([&] { EXPECT_FALSE(run_with_census(100, 0, 0).is_open); });
+  testing::expect_failure("is_open", [&] { EXPECT_FALSE(run_with_census(100, 0, 0).is_open); });
 }
 
 TEST_F(OwnSignalTest, OpenDeafNeighboursWithAClockDoNotLatchIt) {
   run_with_census(8, 12, 0);
-  testing::expect_failure([&] { EXPECT_FALSE(run_with_census(100, 0, 0).is_open); });
+  testing::expect_failure("is_open", [&] { EXPECT_FALSE(run_with_census(100, 0, 0).is_open); });
 }
 
 TEST_F(OwnSignalTest, WitnessesThatTheCensusCouldNotExcludeLatchIt) {
@@ -541,7 +541,7 @@ TEST_F(OwnSignalTest, OpenOneStrayPlaceOpensItForThatEpochAloneThoughHeightsAreV
   const OwnSignal::Hypothesis next = epoch(at(0, 190));
   EXPECT_EQ(signal_.latch(), Latch::kClear);
   EXPECT_TRUE(!next.is_open || holds(next.before_jump, 0));
-  testing::expect_failure([&] { EXPECT_FALSE(next.is_open); });
+  testing::expect_failure("is_open", [&] { EXPECT_FALSE(next.is_open); });
 }
 
 TEST_F(OwnSignalTest, PlacesTooVagueToExcludeAJumpKeepTheOldOneInReach) {
@@ -606,7 +606,7 @@ TEST_F(OwnSignalTest, OpenARideThatOnlyTheAssistanceShowsIsNoJump) {
     assisted_m_ += 90;
     epoch(std::nullopt);
   }
-  testing::expect_failure([&] { EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open); });
+  testing::expect_failure("is_open", [&] { EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open); });
 }
 
 TEST_F(OwnSignalTest, OnlyAWindowWithMostOfItsSatellitesExcludesARide) {
@@ -878,7 +878,7 @@ TEST_F(OwnSignalTest, ASignalThatIsFirstFoundAfterTenSecondsMayHaveJumpedWhereve
 
 TEST_F(OwnSignalTest, OpenALateWeakSignalNearTheAssistanceIsSound) {
   run(15, std::nullopt);
-  testing::expect_failure([&] { EXPECT_FALSE(run(5, at(100, 80)).is_open); });
+  testing::expect_failure("is_open", [&] { EXPECT_FALSE(run(5, at(100, 80)).is_open); });
 }
 
 TEST_F(OwnSignalTest, AJumpOutlastsARestartOfAnyLength) {
@@ -917,24 +917,6 @@ TEST_F(OwnSignalTest, AfterAKillOnlyAQuickRestartExcludesAJump) {
     restart(signal_.state(), down_s);
     run(2, std::nullopt);
     EXPECT_EQ(run(5, at(0, 60)).is_open, down_s > 2) << down_s;
-  }
-}
-
-// Some logs mark a state as its process's last. That process may have been paused through a ride of 800 m, or
-// a later one may have ridden and written nothing. A repeater at the ride's start then gives these inputs.
-TEST_F(OwnSignalTest, AStateThatIsMarkedAsTheLastExcusesNoMoreThanAnother) {
-  for (const double down_s : {2.0, 8.0, 1e5}) {
-    restart({}, 0);
-    run(20, at(0, 60));
-    // Format 2, with that flag and without the signal's time.
-    Bytes state = signal_.state();
-    state.at(0) = state.at(1) = 2;
-    state.erase(state.begin() + 22, state.begin() + 30);
-    restart(state, down_s);
-    run(2, std::nullopt);
-    EXPECT_EQ(run(5, at(0, 60)).is_open, down_s > 2) << down_s;
-    restart(state, 0);
-    EXPECT_TRUE(epoch(at(2000, 60)).is_open) << down_s;
   }
 }
 
@@ -999,7 +981,7 @@ TEST_F(OwnSignalTest, QuickRestartsOfTheOscillatorLeaveASignalSound) {
 // However the process ended: a later one that could write nothing leaves the same disk.
 TEST_F(OwnSignalTest, OpenASignalThatIsInItsPlaceBeforeAndSoonAfterARestartIsSound) {
   is_strong_ = true;
-  testing::expect_failure([&] {
+  testing::expect_failure("is_open", [&] {
     for (const double down_s : {5.0, 100.0, 1e5}) {
       run(20, at(0, 60));
       restart(signal_.state(), down_s);
@@ -1025,7 +1007,7 @@ TEST_F(OwnSignalTest, ARideDuringARestartOpensItOnceItMeetsACrowd) {
 
 TEST_F(OwnSignalTest, OpenASoundDeviceIsSoundAfterARestartThoughItHasRidden) {
   is_strong_ = true;
-  testing::expect_failure([&] {
+  testing::expect_failure("is_open", [&] {
     for (const double down_s : {5.0, 100.0, 1e5}) {
       run(20, at(assisted_m_, 60));
       restart(signal_.state(), down_s);
