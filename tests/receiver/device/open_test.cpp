@@ -27,13 +27,13 @@ double available_after_a_tunnel(const std::string& link) {
 TEST(Open, RidersHaveFixesAsSoonAsTheyLeaveATunnel) {
   const double available = available_after_a_tunnel("link = {fixed_list = true}\n");
   EXPECT_GT(available, 0.4);
-  testing::expect_failure([&] { EXPECT_GT(available, 0.95); });
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
 }
 
 // A group that is wholly under a liar, and about to meet a crowd, has the same inputs.
 TEST(Open, RidersWhoseListsMayLagNarrowTheirBoundsAfterATunnel) {
   const double available = available_after_a_tunnel("");
-  testing::expect_failure([&] { EXPECT_GT(available, 0.4); });
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.4); });
 }
 
 // The scenario places/five-riders, in which version 0.2.0 gave 88% over four skies.
@@ -41,7 +41,7 @@ TEST(Open, FiveRidersWhoseListsMayLagHaveMostlyGoodFixes) {
   const check::Tally tally =
       run("duration_s = 90\nvenue = [{name = 'five-riders', devices = 5, radius_m = 50}]");
   EXPECT_GT(tally.good.value(), 0.5);
-  testing::expect_failure([&] { EXPECT_GT(tally.good.value(), 0.85); });
+  testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.85); });
 }
 
 double available_under_a_blocked_sky(const std::string& events) {
@@ -59,7 +59,7 @@ TEST(Open, StrongSatellitesCostAPoolWithGpsAloneNoFixes) {
   EXPECT_GT(without, 0.5);
   const double with = available_under_a_blocked_sky(
       R"(event = [{kind = "strong_satellite", at_s = 0, for_s = 36, satellites = 3, cn0_dbhz = 50}])");
-  testing::expect_failure([&] { EXPECT_GT(with, without - 0.1); });
+  testing::expect_failure("without - 0.1", [&] { EXPECT_GT(with, without - 0.1); });
 }
 
 double available_alone_with(const std::string& system) {
@@ -71,12 +71,12 @@ double available_alone_with(const std::string& system) {
 
 TEST(Open, StrongDevicesFixWithGalileoAlone) {
   const double available = available_alone_with("E");
-  testing::expect_failure([&] { EXPECT_GT(available, 0.95); });
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
 }
 
 TEST(Open, StrongDevicesFixWithBeidouAlone) {
   const double available = available_alone_with("C");
-  testing::expect_failure([&] { EXPECT_GT(available, 0.95); });
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
 }
 
 }  // namespace

@@ -116,7 +116,7 @@ TEST(Pilots, ThatEchoesKeepFromLockingDoNotHoldUpTheSubframe) {
 TEST(Open, FiveWhoseListsMayLagKeepTheirBoundsInEchoes) {
   const double available = available_in_echoes("");
   EXPECT_GT(available, 0.9);
-  testing::expect_failure([&] { EXPECT_GT(available, 0.95); });
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
 }
 
 TEST(Pilots, HoldThroughATrainsAcceleration) {
@@ -205,7 +205,7 @@ TEST(Open, ASmallGroupWhoseListsMayLagNarrowsItsBoundsAfterALoss) {
   for (const Loss& loss :
        {silent_gaps(kGps), silent_gaps(kAll), abrupt_ride(35), abrupt_ride(100), ride_in_a_tunnel()})
     shares.push_back(loss.available(false));
-  testing::expect_failure([&] { EXPECT_GT(std::ranges::min(shares), 0.95); });
+  testing::expect_failure("shares", [&] { EXPECT_GT(std::ranges::min(shares), 0.95); });
 }
 
 // Lone devices at the daemon's default limits.

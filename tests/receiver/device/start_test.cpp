@@ -149,7 +149,7 @@ TEST(StartWithoutClocks, AFaintDeviceThatRestartsLooksAtItsLastFrequency) {
 // It finds its signal in a few seconds, but that is too faint to give it the time.
 TEST(StartWithoutClocks, OpenADeviceAt10DbHzHasAFix30SecondsAfterARestart) {
   const std::ptrdiff_t wait_s = longest_wait_s(20, faint_restart(52, 20));
-  testing::expect_failure([&] { EXPECT_LE(wait_s, 30); });
+  testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
 }
 
 TEST(StartWithoutClocks, WeakDevicesBesideAStrongOneSweepTheirFrequenciesIn30Seconds) {
@@ -172,7 +172,7 @@ std::ptrdiff_t longest_lone_wait_s(std::ptrdiff_t from_s, const std::string& ven
 TEST(StartAlone, OpenAModerateSignalUnderAPartlyBlockedSkyIsFoundIn30Seconds) {
   const std::ptrdiff_t wait_s =
       longest_lone_wait_s(0, "cn0_dbhz = [28, 33], sky_blocked_deg = [30, 120]", "");
-  testing::expect_failure([&] { EXPECT_LE(wait_s, 30); });
+  testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
 }
 
 // Deep rounds search at rest, and the log does not keep the velocity.
@@ -180,7 +180,7 @@ TEST(StartAlone, OpenAModerateSignalIsFound30SecondsAfterARestartInAVehicle) {
   const std::ptrdiff_t wait_s = longest_lone_wait_s(21, "cn0_dbhz = [36, 40]", R"(
     {kind = "carry", at_s = 8, for_s = 99, speed_m_s = 25, accel_m_s2 = 3},
     {kind = "fade", at_s = 18, for_s = 99, db = 12}, {kind = "kill", at_s = 20, for_s = 1})");
-  testing::expect_failure([&] { EXPECT_LE(wait_s, 30); });
+  testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
 }
 
 // Version 0.2.0 gave every device a fix on each of these seeds.
@@ -222,7 +222,7 @@ TEST(StartWithOffsetTuners, OpenAFaintCrowdBesideOneStrongerDeviceHasFixesIn32Se
     floors = 1
     walking = 0
     churn_per_min = 0)"));
-  testing::expect_failure([&] { EXPECT_GT(least, 0); });
+  testing::expect_failure("least", [&] { EXPECT_GT(least, 0); });
 }
 
 TEST(StartWithGpsAlone, AStrongSignalIsAvailable) {

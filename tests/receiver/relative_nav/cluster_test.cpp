@@ -125,7 +125,7 @@ TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
 TEST(ShortRanging, OpenALooseRoomDoesNotWidenTheBoundsOfANarrowCrowd) {
   const double bound_m = of_fixes(run("loose_room_by_a_narrow_crowd", 1, 8, 14), &Outcome::bound_m, 0.5);
   EXPECT_LT(bound_m, 45);
-  testing::expect_failure([&] { EXPECT_LT(bound_m, 25); });
+  testing::expect_failure("bound_m", [&] { EXPECT_LT(bound_m, 25); });
 }
 
 TEST(Line, IsNotBentByTheBarometersOfItsVenues) {

@@ -1,10 +1,12 @@
 // Each file under regressions/ once broke a promise, and each file under open/ still does. Its first lines
 // say how. docs/sweep.md describes the figures that those lines may record.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <fstream>
+#include <sstream>
 
+#include "check/promises.h"
 #include "check/verdict.h"
 #include "support/expected_failure.h"
 #include "sweep/alone.h"
@@ -53,6 +55,14 @@ std::optional<std::string> recorded(const fs::path& file, const std::string& key
     if (line.starts_with(lead)) return line.substr(lead.size());
   }
   return std::nullopt;
+}
+
+// The parts of "a, b".
+std::vector<std::string> items_of(const std::string& list) {
+  std::vector<std::string> items;
+  std::istringstream in(list);
+  for (std::string item; std::getline(in >> std::ws, item, ',');) items.push_back(item);
+  return items;
 }
 
 // A scenario that was found with three systems may be too harsh for the envelope of one, and would then test
@@ -105,7 +115,22 @@ void expect_fault_was_met(const world::World& world, const SecondsByDevice& pool
   EXPECT_GE(met, std::stoll(kLeastFixes));
 }
 
-check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
+// A device that hangs or never starts gives no fix either, so a run that owes none must give its reasons.
+void expect_fixes_or_reasons(const SecondsByDevice& pooled, const std::vector<std::string>& stated) {
+  std::map<std::string, std::int64_t> reasons;
+  std::int64_t explained = 0;
+  for (const auto& [device, seconds] : pooled) {
+    for (const auto& [epoch, second] : seconds) {
+      if (!second.covered || !second.running) continue;
+      ++reasons[second.reason];
+      explained += second.fix || std::ranges::count(stated, second.reason) > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GE(explained, std::stoll(kLeastFixes)) << ::testing::PrintToString(reasons);
+}
+
+check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
+                      const std::optional<std::string>& no_fix_as = {}) {
   const world::World world(scenario);
   run::Options options = options_for(file);
   SecondsByDevice pooled;
@@ -116,6 +141,7 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
         seconds, [](const auto& entry) { return entry.second.covered && entry.second.running; });
   }
   EXPECT_GE(covered_seconds, kLeastCoveredSeconds);
+  if (no_fix_as) expect_fixes_or_reasons(pooled, items_of(*no_fix_as));
   // Another seed may leave the devices too close together for the envelope to cover the fault.
   const std::optional<std::string> refused = recorded(file, "may refuse under");
   if (refused && scenario.seed == world::load_scenario(file).seed)
@@ -156,6 +182,13 @@ bool is_open(const fs::path& file, const char* run) {
          fs::exists(kFolder / "open" / fmt::format("{}_{}.toml", file.stem().string(), run));
 }
 
+std::uint64_t least_fixes(const fs::path& file, const char* run) {
+  const std::uint64_t least = std::stoull(recorded(file, std::string("least fixes ") + run)
+                                              .value_or(recorded(file, "least fixes").value_or(kLeastFixes)));
+  EXPECT_GT(least, 0) << "a run that owes no fix states its reasons, as \"# no fix " << run << ": CODE\"";
+  return least;
+}
+
 using Regression = ::testing::TestWithParam<std::tuple<fs::path, int>>;
 
 TEST_P(Regression, FixesAndBreaksNoPromise) {
@@ -167,15 +200,16 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
     if (scenario.systems.size() == 1) bring_within_limits(scenario);
   }
   scenario.seed += run;
-  const check::Tally tally = run_file(file, scenario);
+  const std::optional<std::string> no_fix_as = recorded(file, std::string("no fix ") + kRuns.at(run));
+  const check::Tally tally = run_file(file, scenario, no_fix_as);
   EXPECT_EQ(tally.breaches(), 0);
-  const std::string least = recorded(file, std::string("least fixes ") + kRuns.at(run))
-                                .value_or(recorded(file, "least fixes").value_or(kLeastFixes));
-  const auto has_enough = [&] { EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(least)); };
+  if (no_fix_as) return;
+  const std::uint64_t least = least_fixes(file, kRuns.at(run));
+  const auto has_enough = [&] { EXPECT_GE(tally.fixes - tally.uncovered_fixes, least); };
   const std::optional<std::string> floor = recorded(file, std::string("too few fixes ") + kRuns.at(run));
   if (!floor) return has_enough();
   EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(*floor));
-  testing::expect_failure(has_enough);
+  testing::expect_failure("tally.uncovered_fixes", has_enough);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
@@ -208,10 +242,14 @@ TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
   const std::optional<std::string> most_breaches = recorded(file, "most breaches");
   ASSERT_TRUE(most_breaches) << "the file must record its ceiling, as \"# most breaches: N\"";
   EXPECT_LE(tally.breaches(), std::stoull(*most_breaches));
-  EXPECT_GE(tally.fixes - tally.uncovered_fixes,
-            std::stoull(recorded(file, "least fixes").value_or(kLeastFixes)));
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes, least_fixes(file, kRuns.front()));
   EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
-  testing::expect_failure([&] { EXPECT_EQ(tally.breaches(), 0); });
+  const bool is_compared = recorded(file, "compare with") == "solo";
+  const std::string known =
+      recorded(file, "breaks").value_or(is_compared ? std::string(check::promise::kNeverWorse) : "");
+  for (const auto& [promise, found] : tally.broken)
+    EXPECT_THAT(items_of(known), ::testing::Contains(promise)) << "\"# breaks:\" lists the known ones";
+  testing::expect_failure("tally.breaches()", [&] { EXPECT_EQ(tally.breaches(), 0); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Open, ::testing::ValuesIn(open_files()),
