@@ -63,7 +63,7 @@ class Board final : public hal::Hardware {
         place_(place) {}
 
   LocalNs now() override { return radio_.now(); }
-  void request_ranging(DeviceId /*peer*/) override {}
+  void request_ranging(DeviceId /*peer*/, hal::RangingToken /*token*/) override {}
   hal::Readings poll() override {
     hal::Readings readings;
     readings.navigation = std::exchange(navigation_, nullptr);

@@ -25,7 +25,7 @@ void ask_about_last_device(const World& world) {
   LinkEnd link(world, id);
   SensorFeed feed(world, id, link);
   for (std::int64_t second = span.first; second < span.end; second += 13) {
-    feed.request_ranging(1, static_cast<double>(second));
+    feed.request_ranging(1, static_cast<double>(second), second);
     feed.poll(static_cast<double>(second));
     if (!std::isfinite(truth_at(world, id, second, 0).position.height_m)) std::abort();
   }

@@ -21,8 +21,8 @@ void Survey::measure(DeviceId id, double time_s) {
   const hal::Readings readings = member.sensors.poll(time_s);
   if (readings.neighbours) member.peers = *readings.neighbours;
   member.neighbourhood.add_readings(readings, local(id, time_s));
-  if (const DeviceId peer = member.neighbourhood.next_ranging_target(member.peers, local(id, time_s))) {
-    member.sensors.request_ranging(peer, time_s);
+  if (const DeviceId peer = member.neighbourhood.next_ranging_target(member.peers)) {
+    member.sensors.request_ranging(peer, time_s, local(id, time_s));
   }
 }
 

@@ -49,9 +49,9 @@ hal::Readings RecordedHardware::poll() {
   return std::exchange(pending_, {});
 }
 
-void RecordedHardware::request_ranging(DeviceId peer) {
+void RecordedHardware::request_ranging(DeviceId peer, hal::RangingToken token) {
   if (const auto distance_m = trial_.distances.between(receiver_.id, peer)) {
-    pending_.ranging.push_back({.peer = peer, .sent = now_, .distance_m = distance_m});
+    pending_.ranging.push_back({.peer = peer, .sent = now_, .distance_m = distance_m, .token = token});
   }
 }
 

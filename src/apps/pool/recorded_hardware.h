@@ -22,7 +22,7 @@ class RecordedHardware final : public hal::Hardware {
   LocalNs now() override { return now_; }
   // Throws InputError if the sensor log can no longer be read.
   hal::Readings poll() override;
-  void request_ranging(DeviceId peer) override;
+  void request_ranging(DeviceId peer, hal::RangingToken token) override;
 
  private:
   void require_order();

@@ -22,7 +22,9 @@ class InputMonitor final : public hal::Hardware {
   LocalNs now() override { return front_end_.now(); }
   // Throws InputError if neither the driver nor the user has limited the delay of the samples.
   hal::Readings poll() override;
-  void request_ranging(DeviceId peer) override { front_end_.request_ranging(peer); }
+  void request_ranging(DeviceId peer, hal::RangingToken token) override {
+    front_end_.request_ranging(peer, token);
+  }
 
   // Call after each step of the device.
   void count_frames();

@@ -23,7 +23,8 @@ hal::RangingResult with_short_counts(hal::RangingResult result);
 
 struct RangingRequest {
   DeviceId peer = 0;
-  LocalNs at = 0;  // when canopyd asked
+  LocalNs at = 0;               // when canopyd asked
+  hal::RangingToken token = 0;  // for the result to carry
 };
 
 class Feeder {

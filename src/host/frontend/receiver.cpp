@@ -148,7 +148,9 @@ std::optional<os::UdpAddress> Receiver::address_of(DeviceId neighbour) const {
   return found->address;
 }
 
-void Receiver::request_ranging(DeviceId peer) { layout_.ranging_requests.push({peer, now()}); }
+void Receiver::request_ranging(DeviceId peer, hal::RangingToken token) {
+  layout_.ranging_requests.push({peer, now(), token});
+}
 
 const RadioLink& Receiver::link() {
   RadioLink copy;

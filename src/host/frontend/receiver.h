@@ -17,7 +17,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   LocalNs now() override;
   hal::Readings poll() override;
-  void request_ranging(DeviceId peer) override;
+  void request_ranging(DeviceId peer, hal::RangingToken token) override;
 
   int samples_per_frame() const override { return samples_per_frame_; }
   std::int64_t end_frame() override;

@@ -47,8 +47,14 @@ hal::RangingResult parse_ranging(Object object, LocalNs at) {
   const auto stamp = [&](std::string_view name) {
     return number<std::int64_t>(object, name, 0, std::numeric_limits<std::int64_t>::max());
   };
-  const hal::RangingResult result{peer, stamp("sent_ns"), stamp("peer_received_ns"), stamp("peer_replied_ns"),
-                                  stamp("received_ns")};
+  const hal::RangingResult result{peer,
+                                  stamp("sent_ns"),
+                                  stamp("peer_received_ns"),
+                                  stamp("peer_replied_ns"),
+                                  stamp("received_ns"),
+                                  {},
+                                  {},
+                                  true};
   if (result.received < result.sent || result.peer_replied < result.peer_received) {
     throw InputError("the timestamps of a ranging exchange run backwards");
   }

@@ -6,6 +6,7 @@
 #include "device/cpu_share.h"
 #include "device/epoch_guard.h"
 #include "device/navigator.h"
+#include "device/open_requests.h"
 #include "device/output_sequencer.h"
 #include "device/publisher.h"
 #include "device/ranging_pace.h"
@@ -73,7 +74,7 @@ class Device::Core {
   Health health() const {
     Health health = health_;
     health.ranging = neighbourhood_.ranging_state();
-    health.undated_rangings = neighbourhood_.undated_rangings();
+    health.undated_rangings = neighbourhood_.undated_rangings() + requests_.refused();
     outputs_.count_into(health);
     publisher_.count_into(health);
     const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed;
@@ -105,6 +106,7 @@ class Device::Core {
 
   void take_readings() {
     hal::Readings readings = ports_.hardware.poll();
+    requests_.close(readings.ranging);
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     readings.neighbours = link_.take_neighbours();
     readings.foreign_timestamps |= navigator_.tracker().refutes_timestamps();
@@ -141,9 +143,10 @@ class Device::Core {
     const LocalNs present = now();
     for (; (range_at_ = pace_.next(present, rate, burst_end)) == present; pace_.note_request(present)) {
       if (navigator_.skips_ranging_turn()) continue;
-      if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), present)) {
-        navigator_.note_ranging_request(peer, now());
-        ports_.hardware.request_ranging(peer);
+      if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers())) {
+        const hal::RangingToken token = requests_.open(peer, now());
+        navigator_.note_ranging_request(peer, token);
+        ports_.hardware.request_ranging(peer, token);
       }
     }
   }
@@ -242,6 +245,7 @@ class Device::Core {
   Health health_;
   LocalNs heard_at_ = started_;
   RangingPace pace_;
+  OpenRequests requests_;
   std::optional<LocalNs> range_at_;
   Schedule schedule_;
   CpuShare cpu_{settings_.entropy + 2};

@@ -45,18 +45,31 @@ struct Assistance {
   bool time_covers_present = false;
 };
 
-// A two-way exchange that this device asked for. Only the asker gets the result.
+// The oscillator's reading is good to a millisecond, so two readings of one instant differ by up to this.
+inline constexpr LocalNs kReadingErrorNs = 2 * kNsPerMs;
+// A radio starts an exchange within this of its request. A busy one may start some of them later.
+inline constexpr LocalNs kLatestRangingStartNs = 40 * kNsPerMs;
+
+// Names a request for ranging. It is the oscillator's reading at the request, but a driver only echoes it.
+using RangingToken = LocalNs;
+
+// A two-way exchange. Only the device that began it gets the result.
 //
-// Timestamps that count on another clock than the samples, or that wrap, still give the distance.
+// A result echoes its request's token, or states its own time in `sent`. Any other is dropped and counted,
+// because its arrival does not show its age. With a token the timestamps may count on any clock, and may
+// wrap.
 struct RangingResult {
   DeviceId peer = 0;
-  LocalNs sent = 0;           // on this device's oscillator
+  LocalNs sent = 0;           // on this device's radio
   LocalNs peer_received = 0;  // on the peer's
   LocalNs peer_replied = 0;   // on the peer's, under a millisecond later
   LocalNs received = 0;       // on this device's
-  // From a radio that gives no timestamps. `sent` is then the time of the exchange, to about 50 ms, and the
-  // other three are not read.
+  // From a radio that gives no timestamps. `sent` is then the oscillator's reading at the exchange, to about
+  // 50 ms, or 0 if the driver does not know it. The other three are not read.
   std::optional<double> distance_m = std::nullopt;
+  std::optional<RangingToken> token = std::nullopt;
+  // For timestamps without a token: the driver states that this radio counts on the samples' oscillator.
+  bool sent_is_local = false;
 };
 
 // Dead-reckoned velocity over the 100 ms that end at `at`. Height changes show in the barometer.
@@ -127,8 +140,8 @@ class Hardware {
   // The oscillator's present reading, good to about a millisecond. It runs on while the process is down.
   virtual LocalNs now() = 0;
   virtual Readings poll() = 0;
-  // Requests past 8 in a second are dropped.
-  virtual void request_ranging(DeviceId peer) = 0;
+  // The result must carry `token`. Requests past 8 in a second are dropped.
+  virtual void request_ranging(DeviceId peer, RangingToken token) = 0;
 };
 
 }  // namespace canopy::hal

@@ -122,12 +122,9 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   if (!readings.barometer.empty()) state_->last_barometer = readings.barometer.back();
 }
 
-DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers, LocalNs now) {
-  if (state_->survey.skips_ranging_turn(now)) return 0;
-  const DeviceId target = state_->schedule.next(state_->survey.node(kSelf).id, peers,
-                                                [&](DeviceId peer) { return state_->is_near(peer); });
-  if (target != 0) state_->survey.note_ranging_request(target, now);
-  return target;
+DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers) {
+  return state_->schedule.next(state_->survey.node(kSelf).id, peers,
+                               [&](DeviceId peer) { return state_->is_near(peer); });
 }
 
 Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }

@@ -148,7 +148,7 @@ class Neighbourhood {
   // Takes this device's ranging, motion, barometer and assistance.
   void add_readings(const hal::Readings& readings, LocalNs now);
   // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly.
-  DeviceId next_ranging_target(std::span<const DeviceId> peers, LocalNs now);
+  DeviceId next_ranging_target(std::span<const DeviceId> peers);
 
   // This device's raw measurements of the last second. It may be called at any time.
   Bytes make_report(LocalNs now);

@@ -50,8 +50,8 @@ void Radio::set_groups(std::span<const hal::GroupId> groups) {
   std::ranges::sort(groups_);
 }
 
-std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s) {
-  if (!sensors_.request_ranging(peer, time_s)) return std::nullopt;
+std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s, hal::RangingToken token) {
+  if (!sensors_.request_ranging(peer, time_s, token)) return std::nullopt;
   return Transmission{
       .from = id_, .to = peer, .ranging = true, .sent_s = time_s, .transit = {}, .datagram = {}};
 }

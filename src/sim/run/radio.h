@@ -37,7 +37,7 @@ class Radio {
   void set_groups(std::span<const hal::GroupId> groups);
   hal::LinkOffer offer(double time_s) const;
   // Nothing if the request did not go on the air.
-  std::optional<Transmission> request_ranging(DeviceId peer, double time_s);
+  std::optional<Transmission> request_ranging(DeviceId peer, double time_s, hal::RangingToken token);
 
   // Takes what another radio's send() or request_ranging() returned. A refusal that it gives back must reach
   // the asker before the exchange's result is due.

@@ -226,8 +226,8 @@ void Handset::audit(AuditKind kind, DeviceId from, DeviceId to, ByteView datagra
   }
 }
 
-void Handset::request_ranging(DeviceId peer) {
-  if (auto exchange = radio_.request_ranging(peer, now_s_)) outbox_.push_back(std::move(*exchange));
+void Handset::request_ranging(DeviceId peer, hal::RangingToken token) {
+  if (auto exchange = radio_.request_ranging(peer, now_s_, token)) outbox_.push_back(std::move(*exchange));
 }
 
 void Handset::send(DeviceId to, ByteView datagram) {

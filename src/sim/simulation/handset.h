@@ -52,7 +52,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
 
   LocalNs now() override { return clock_.local(reading_.monotonic_ns); }
   hal::Readings poll() override;
-  void request_ranging(DeviceId peer) override;
+  void request_ranging(DeviceId peer, hal::RangingToken token) override;
   void send(DeviceId to, ByteView datagram) override;
   void flush() override {}
   ByteView receive() override;

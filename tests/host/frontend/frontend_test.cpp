@@ -218,9 +218,11 @@ TEST_F(FrontEnd, RestartGetsTheLatestStateAndNoOldReadings) {
 TEST_F(FrontEnd, FeederHearsRequestsAndTheAddress) {
   Receiver receiver = start();
   receiver.announce({0x7F000001, 4710});
-  receiver.request_ranging(9);
+  receiver.request_ranging(9, 1234);
   EXPECT_EQ(feeder_.daemon_address(), (os::UdpAddress{0x7F000001, 4710}));
-  EXPECT_EQ(feeder_.take_ranging_requests().at(0).peer, 9);
+  const RangingRequest request = feeder_.take_ranging_requests().at(0);
+  EXPECT_EQ(request.peer, 9);
+  EXPECT_EQ(request.token, 1234);
   EXPECT_TRUE(feeder_.take_ranging_requests().empty());
 }
 

@@ -392,7 +392,7 @@ TEST_F(Sensors, DriverOnPipesMayComeAndGo) {
   ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
   SensorFeed feed(settings_, warn_, feeder_);
   now_ = 5;
-  receiver_->request_ranging(7);
+  receiver_->request_ranging(7, now_);
   EXPECT_THAT(at(feed, 1).ranging, IsEmpty());
   std::string request;
   std::getline(std::ifstream(settings_.ranging_requests), request);
@@ -427,7 +427,7 @@ TEST_F(Sensors, ADriverThatComesLateFindsOnlyRecentRequests) {
   ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
   SensorFeed feed(settings_, warn_, feeder_);
   for (DeviceId second = 1; second <= 100; ++second) {
-    receiver_->request_ranging(second);
+    receiver_->request_ranging(second, now_);
     at(feed, second);
   }
   std::ifstream driver(settings_.ranging_requests);
@@ -444,7 +444,7 @@ TEST_F(Sensors, RequestsThatNobodyReadsNeverBlock) {
   ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
   SensorFeed feed(settings_, warn_, feeder_);
   for (int turn = 0; turn < 10'000; ++turn) {
-    receiver_->request_ranging(7);
+    receiver_->request_ranging(7, now_);
     at(feed, turn);
   }
   EXPECT_THAT(feeder_.take_ranging_requests(), IsEmpty());

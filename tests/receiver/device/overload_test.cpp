@@ -49,7 +49,7 @@ class SlowHandset final : hal::Hardware, hal::Correlator, hal::Network, hal::Out
  private:
   LocalNs now() override { return oscillator_.local_ns(now_s_); }
   hal::Readings poll() override { return sensors_.poll(now_s_); }
-  void request_ranging(DeviceId /*peer*/) override {}
+  void request_ranging(DeviceId /*peer*/, hal::RangingToken /*token*/) override {}
   void send(DeviceId /*to*/, ByteView /*datagram*/) override {}
   void flush() override {}
   ByteView receive() override { return {}; }

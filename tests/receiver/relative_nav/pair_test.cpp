@@ -22,7 +22,7 @@ class Pair : public testing::Test {
       const LocalNs at = kStart + second * kNsPerSecond + (125 * i - 200) * kNsPerMs;
       const LocalNs sent = at + offset_ns(at);
       readings.ranging.push_back(
-          {1, sent, at + kFlightNs, at + kFlightNs + 1000, sent + 2 * kFlightNs + 1000});
+          {1, sent, at + kFlightNs, at + kFlightNs + 1000, sent + 2 * kFlightNs + 1000, {}, sent});
     }
     const LocalNs now = instant(second) + 450 * kNsPerMs;
     peer_.add_readings(readings, now + offset_ns(now));

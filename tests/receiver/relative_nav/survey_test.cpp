@@ -6,7 +6,6 @@
 
 #include "hal/network.h"
 #include "relative_nav/proximity.h"
-#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -64,7 +63,7 @@ TEST(Survey, ADeviceBehindLateSamplesKeepsItsPeersTrueClocks) {
     survey.add_readings(readings, kNow);
     survey.add_report(2, {kStart, Vec2::Zero(), {}, {}}, kNow);
     constexpr LocalNs kSent = kNow - 10 * kNsPerMs;
-    readings.ranging.push_back({2, kSent, kSent + 100, kSent + 1100, kSent + 1200});
+    readings.ranging.push_back({2, kSent, kSent + 100, kSent + 1100, kSent + 1200, {}, kSent});
     survey.add_readings(readings, kNow);
     survey.add_report(3, {kStart, Vec2::Zero(), {}, {{2, kSent, 0, 30}}}, kNow);
     survey.add_report(2, {kStart + kTurn, Vec2::Zero(), {}, {}}, kNow + kTurn);
@@ -85,7 +84,7 @@ TEST(Survey, ForgetsThePeersClocksAsSoonAsItsOwnTimestampsAreKnownToBeForeign) {
     survey.add_report(2, {now, Vec2::Zero(), {}, {}}, now);
     hal::Readings readings;
     readings.foreign_timestamps = turn == 1;
-    readings.ranging.push_back({2, now, now + 100, now + 1100, now + 1200});
+    readings.ranging.push_back({2, now, now + 100, now + 1100, now + 1200, {}, now});
     survey.add_readings(readings, now);
     survey.advance(now);
     EXPECT_EQ(survey.node(survey.slot_of(2).value_or(kSelf)).base_ns.has_value(), turn == 0);
@@ -119,7 +118,8 @@ double worst_date_s(LocalNs stamp_offset_ns, int late_from_s, int late_s) {
     const LocalNs flight_ns = std::llround(2e9 * 10 * seconds(at - kStart) / kLightSpeed);
     hal::Readings readings;
     readings.ranging.push_back({2, sent, at, at, sent + flight_ns});
-    if (stamp_offset_ns != 0) survey.note_ranging_request(2, at);
+    readings.ranging.back().sent_is_local = stamp_offset_ns == 0;
+    if (stamp_offset_ns != 0) readings.ranging.back().token = at;
     survey.add_readings(readings, now);
     for (const Ranging& ranging : survey.take_report(now).rangings) {
       worst_s = std::max(worst_s, std::abs(seconds(ranging.at - kStart) - ranging.range_m / 10));
@@ -172,15 +172,15 @@ Dates dates_of(const ForeignRadio& radio) {
   for (int turn = -late_turns; turn < kTurns; ++turn) {
     const LocalNs now = kStart + turn * (kTurn + kNsPerMs);
     const auto peer = static_cast<DeviceId>(2 + (turn + late_turns) % radio.peers);
-    const bool asks = turn >= 0 && !survey.skips_ranging_turn(now);
-    if (asks) survey.note_ranging_request(peer, now);
+    const bool asks = radio.is_asked && turn >= 0;
     const LocalNs wait_ns = happens(radio.busy_share) ? radio.busy_ns : 0;
     const LocalNs at = radio.is_asked ? now + wait_ns : kStart + turn * radio.turn_ns;
     const LocalNs sent = (at + 100 * kNsPerSecond) % radio.wrap_ns;
     const LocalNs flight_ns = std::llround(2e9 * 10 * (seconds(at - kStart) + radio.late_s) / kLightSpeed);
     const int arrival = turn + late_turns + static_cast<int>((wait_ns + kTurn - 1) / kTurn);
     if ((asks || !radio.is_asked) && !happens(radio.lost_share))
-      coming.insert({arrival, {peer, sent, at, at, sent + flight_ns}});
+      coming.insert(
+          {arrival, {peer, sent, at, at, sent + flight_ns, {}, asks ? std::optional(now) : std::nullopt}});
     if (turn < 0) continue;
     hal::Readings readings;
     for (auto [each, end] = coming.equal_range(turn); each != end; ++each)
@@ -207,33 +207,16 @@ TEST(Survey, AForeignClockThatAnswersRequestsIsDatedRightHoweverLate) {
   }
 }
 
-TEST(Survey, UnaskedResultsOfAForeignClockThatAreLateFromTheFirstAreCountedAndNotUsed) {
-  const Dates dates = dates_of({false, 10});
-  EXPECT_LT(dates.worst_s, 0.1);
-  EXPECT_GT(dates.undated, 400);
-}
-
-// It ranges in the device's own order, and within 1% of its pace.
-TEST(Survey, SuchResultsSoonStopPassingForAnswers) {
-  for (const LocalNs off_ns : {-1'000'000, -400'000, 200'000, 800'000}) {
-    const Dates dates = dates_of({.late_s = 10, .turn_ns = kTurn + kNsPerMs + off_ns});
-    EXPECT_LE(dates.misdated, 12) << off_ns;
-  }
-}
-
-// A prompt radio that answers gives the same inputs, until the device breaks its pace.
-TEST(Survey, OpenNoneOfThemIsMisdatedEvenAtTheDevicesVeryPace) {
-  const Dates dates = dates_of({.late_s = 10, .turn_ns = kTurn + kNsPerMs});
-  testing::expect_failure([&] { EXPECT_EQ(dates.misdated, 0); });
-}
-
-// With one result in two lost, it takes longer to show that nobody asked. About 240 arrive.
-TEST(Survey, SuchResultsDoNotPassForThoseOfABusyRadio) {
-  for (const int peers : {1, 3}) {
-    for (unsigned seed = 1; seed <= 20; ++seed) {
-      const Dates dates = dates_of(
-          {.late_s = 10, .turn_ns = kTurn + 800'000, .peers = peers, .lost_share = 0.5, .seed = seed});
-      EXPECT_LE(dates.misdated, 20) << peers << ' ' << seed;
+// Prompt ones and late ones give the same inputs, even if they keep the device's own order and pace.
+TEST(Survey, TimestampsThatNeitherEchoARequestNorStateTheirTimeAreCountedAndNotUsed) {
+  for (const int late_s : {0, 10}) {
+    for (const LocalNs off_ns : {-1'000'000, -400'000, 0, 200'000, 800'000}) {
+      for (const double lost_share : {0.0, 0.5}) {
+        const Dates dates =
+            dates_of({.late_s = late_s, .turn_ns = kTurn + kNsPerMs + off_ns, .lost_share = lost_share});
+        EXPECT_EQ(dates.misdated + dates.reported, 0) << off_ns;
+        EXPECT_GT(dates.undated, 400 * (1 - lost_share));
+      }
     }
   }
 }
@@ -257,14 +240,14 @@ TEST(Survey, AForeignClockThatStartsSomeExchangesLateGivesDistances) {
   }
 }
 
-// The search among two minutes of requests needs 32 results in a row that have started in time.
-TEST(Survey, OpenSuchARadioGivesDistancesThoughItsResultsAreLateFromTheFirst) {
+TEST(Survey, SuchARadioGivesDistancesThoughItsResultsAreLateFromTheFirst) {
   const Dates dates =
       dates_of({.is_asked = true, .late_s = 10, .busy_share = 0.25, .busy_ns = 80 * kNsPerMs});
-  testing::expect_failure([&] { EXPECT_GT(dates.reported, 300); });
+  EXPECT_LT(dates.worst_s, 0.1);
+  EXPECT_GT(dates.reported, 300);
 }
 
-TEST(Survey, LotsFromBeforeAWrapProveNoWrongOffset) {
+TEST(Survey, ABusyRadioIsDatedRightAcrossWrapsAndABacklog) {
   for (const double busy_share : {0.0, 0.1}) {
     for (const int late_s : {3, 10}) {
       for (unsigned seed = 0; seed < 250; ++seed) {
@@ -282,14 +265,18 @@ TEST(Survey, LotsFromBeforeAWrapProveNoWrongOffset) {
   }
 }
 
-// Those that are late give the same inputs.
-TEST(Survey, OpenPromptResultsOfAForeignClockGiveDistancesUnasked) {
-  const Dates dates = dates_of({false, 0});
-  testing::expect_failure([&] { EXPECT_GT(dates.reported, 1000); });
+TEST(Survey, ARadioThatRangesUnaskedGivesDistancesThatStateTheirTime) {
+  for (const LocalNs late_ns : {LocalNs{0}, 10 * kNsPerSecond}) {
+    Survey survey(1);
+    hal::Readings readings;
+    readings.ranging.push_back({.peer = 2, .sent = kStart, .distance_m = 20});
+    survey.add_readings(readings, kStart + late_ns);
+    EXPECT_EQ(survey.take_report(kStart + late_ns).rangings.at(0).at, kStart);
+  }
 }
 
 // As the low 32 bits of a DW3000's count do.
-TEST(Survey, ACountThatWrapsWithinSecondsGivesDistancesIfItIsPromptAndAsked) {
+TEST(Survey, ACountThatWrapsWithinSecondsGivesDistancesIfItIsAsked) {
   for (const LocalNs wrap_ns : {LocalNs{67'216'410}, kNsPerSecond, LocalNs{1} << 31}) {
     const Dates dates = dates_of({true, 0, wrap_ns});
     EXPECT_GT(dates.reported, 1000) << wrap_ns;

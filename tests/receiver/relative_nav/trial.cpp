@@ -121,9 +121,8 @@ class Run {
   }
 
   static void range(Phone& phone, double time_s) {
-    const DeviceId target =
-        phone.process->next_ranging_target(phone.peers, phone.device.oscillator().local_ns(time_s));
-    if (target != 0) phone.feed.request_ranging(target, time_s);
+    if (const DeviceId target = phone.process->next_ranging_target(phone.peers))
+      phone.feed.request_ranging(target, time_s, phone.device.oscillator().local_ns(time_s));
   }
 
   void report(Phone& phone, double time_s) {

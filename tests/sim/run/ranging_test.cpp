@@ -17,7 +17,7 @@ std::size_t results(bool pass_on_refusals) {
   Radio responder(world, 2, false);
   for (int k = 0; k < 80; ++k) {
     const std::optional<Transmission> refusal =
-        responder.accept(asker.request_ranging(2, k / 8.0).value_or(Transmission{}));
+        responder.accept(asker.request_ranging(2, k / 8.0, k).value_or(Transmission{}));
     if (refusal && pass_on_refusals) {
       EXPECT_FALSE(asker.accept(*refusal));
     }

@@ -161,10 +161,12 @@ TEST(SensorFeed, RangingIsLimitedDelayedAndCharged) {
   const World world(steady(2, "[link]\nloss = 0"));
   LinkEnd link(world, 1);
   SensorFeed feed(world, 1, link);
-  for (int k = 0; k < 12; ++k) EXPECT_EQ(feed.request_ranging(2, 5), k < 8);
+  for (int k = 0; k < 12; ++k) EXPECT_EQ(feed.request_ranging(2, 5, k), k < 8);
   EXPECT_EQ(link.link_bytes(5), 800);
   EXPECT_TRUE(feed.poll(5.049).ranging.empty());
-  EXPECT_EQ(feed.poll(5.302).ranging.size(), 8);
+  std::multiset<std::optional<hal::RangingToken>> tokens;
+  for (const hal::RangingResult& result : feed.poll(5.302).ranging) tokens.insert(result.token);
+  EXPECT_EQ(tokens, (decltype(tokens){0, 1, 2, 3, 4, 5, 6, 7}));
   EXPECT_FALSE(feed.request_ranging(2, 5.9));
   EXPECT_TRUE(feed.request_ranging(2, 6));
   EXPECT_FALSE(feed.request_ranging(999, 6));

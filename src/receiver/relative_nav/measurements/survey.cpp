@@ -80,7 +80,6 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   }
   known_foreign_ = readings.foreign_timestamps;
   judge_own_timestamps();
-  stamp_clock_.listen(now);
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
 }
 
@@ -95,18 +94,14 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   Node& self = nodes_[kSelf];
   std::optional<Ranging> ranging = to_ranging(result);
   if (!ranging || result.peer == self.id) return;
-  if (ranging->offset_ns) {
-    stamp_clock_.observe(ranging->at, now, result.peer);
-    judge_own_timestamps();
-    const std::optional<LocalNs> at = stamp_clock_.to_local();
-    if (self.foreign_timestamps ? !at || !stamp_clock_.is_tied() : !stamp_clock_.is_own()) {
-      ++undated_rangings_;
-      return;
-    }
-    if (self.foreign_timestamps) *ranging = {ranging->peer, at.value_or(now), {}, ranging->range_m};
-    // Such a range is too old to be used.
-    undated_rangings_ += now - ranging->at > kWindowNs ? 1 : 0;
+  const std::optional<LocalNs> began = stamp_clock_.date(result, now, sample_delay_ns_);
+  judge_own_timestamps();
+  if (!began || now - *began > kWindowNs) {
+    ++undated_rangings_;
+    return;
   }
+  if (!ranging->offset_ns || self.foreign_timestamps || *began != result.sent)
+    *ranging = {ranging->peer, *began, {}, ranging->range_m};
   const std::optional<int> slot = slot_of(result.peer);
   if (slot && ranging->offset_ns && !self.refuted_timestamps && !nodes_[*slot].refuted_timestamps) {
     // The peer timed its turnaround on its own oscillator.

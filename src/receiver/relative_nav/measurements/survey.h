@@ -61,9 +61,6 @@ class Survey {
   explicit Survey(DeviceId self);
 
   void add_readings(const hal::Readings& readings, LocalNs now);
-  // Whether to leave out this turn to range, which helps to date the results of a radio with its own clock.
-  bool skips_ranging_turn(LocalNs now) { return stamp_clock_.skips_turn(now); }
-  void note_ranging_request(DeviceId peer, LocalNs now) { stamp_clock_.note_request(peer, now); }
   // The results so far that were not used, because nothing showed when their exchanges took place.
   std::uint64_t undated_rangings() const { return undated_rangings_; }
   void add_report(DeviceId from, const Report& report, LocalNs now);

@@ -156,7 +156,7 @@ void Relay::serve_sensors(Station& station, double now_s) {
   serve_link(station, now_s);
   for (const frontend::RangingRequest& request : rig.feeder.take_ranging_requests()) {
     const double asked_s = std::clamp(oscillator.true_s(request.at), rig.enter_s, now_s);
-    if (auto exchange = station.radio.request_ranging(request.peer, asked_s)) {
+    if (auto exchange = station.radio.request_ranging(request.peer, asked_s, request.token)) {
       router_.route(std::move(*exchange));
     }
   }

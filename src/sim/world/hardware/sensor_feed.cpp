@@ -87,7 +87,7 @@ void SensorFeed::read_sensors(double time_s, hal::Readings& readings) {
   }
 }
 
-bool SensorFeed::request_ranging(DeviceId peer, double time_s) {
+bool SensorFeed::request_ranging(DeviceId peer, double time_s, std::optional<hal::RangingToken> token) {
   if (solo_ || peer == device_.id()) return false;
   if (requests_s_.size() == hal::kRangingsPerSecond) {
     if (time_s - requests_s_.front() < kRangingWindowS) return false;
@@ -108,9 +108,11 @@ bool SensorFeed::request_ranging(DeviceId peer, double time_s) {
   if (answered) {
     const double exchange_s = 1e-3;
     const double ready_s = time_s + exchange_s + random_.next().uniform(link.delay_ms) / 1000;
-    pending_.insert(
-        std::ranges::upper_bound(pending_, ready_s, {}, &PendingRanging::ready_s),
-        {ready_s, time_s, exchange_ranging(world_, device_, world_.device(peer), time_s, random_.next())});
+    hal::RangingResult result =
+        exchange_ranging(world_, device_, world_.device(peer), time_s, random_.next());
+    result.token = token;
+    pending_.insert(std::ranges::upper_bound(pending_, ready_s, {}, &PendingRanging::ready_s),
+                    {ready_s, time_s, result});
   }
   return true;
 }

@@ -22,7 +22,8 @@ class SensorFeed {
   hal::Readings poll(double time_s);
 
   // True if the request went on the air. The runner then calls charge_ranging(time_s) on the peer's end.
-  bool request_ranging(DeviceId peer, double time_s);
+  // The result carries `token`. Without one, the radio has ranged unasked.
+  bool request_ranging(DeviceId peer, double time_s, std::optional<hal::RangingToken> token = {});
   // The peer's end had no budget for the request of that instant, so it gets no result.
   void cancel_ranging(DeviceId peer, double asked_s);
 

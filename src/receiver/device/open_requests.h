@@ -1,0 +1,24 @@
+// The ranging requests that await a result. A result's token dates it, so a token that this process did not
+// give out for that peer, or that has been answered already, must not pass.
+#pragma once
+
+#include <deque>
+
+#include "hal/hardware.h"
+
+namespace canopy::device {
+
+class OpenRequests {
+ public:
+  hal::RangingToken open(DeviceId peer, LocalNs now);
+  // Closes the requests that `results` answer, and takes out the results whose tokens are of no open one.
+  void close(std::vector<hal::RangingResult>& results);
+  // The results so far that were taken out.
+  std::uint64_t refused() const { return refused_; }
+
+ private:
+  std::deque<std::pair<DeviceId, hal::RangingToken>> requests_;
+  std::uint64_t refused_ = 0;
+};
+
+}  // namespace canopy::device
