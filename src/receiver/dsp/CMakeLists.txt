@@ -3,6 +3,4 @@ canopy_library(dsp canopy_base canopy_gnss canopy_hal hwy::hwy)
 target_compile_definitions(canopy_dsp PUBLIC HWY_BROKEN_EMU128=0)
 # AVX-512 with VNNI, which Highway 1.0 leaves out unless asked.
 target_compile_definitions(canopy_dsp PUBLIC HWY_WANT_AVX3_DL)
-# The kernels keep vectors in arrays, which SVE's cannot be. ARM uses NEON.
-target_compile_definitions(canopy_dsp PUBLIC "HWY_DISABLED_TARGETS=(HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128)")
 canopy_kernels(kernels/*.cpp)

@@ -47,8 +47,13 @@ void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chun
   const hn::Rebind<std::int8_t, Tag> bytes;
   const std::array<const std::int8_t*, kRays> codes = waveform.codes;
   const std::array<const std::int8_t*, kRays> next_codes = next.codes;
-  std::array<Pair, kRays> ray_gains;
-  for (int ray = 0; ray < kRays; ++ray) ray_gains[ray] = splat(waveform.ray_gains[ray]);
+  // Not an array of pairs, whose implicit constructor GCC would compile for another instruction set.
+  Vector gains_re[kRays];
+  Vector gains_im[kRays];
+  for (int ray = 0; ray < kRays; ++ray) {
+    gains_re[ray] = splat(waveform.ray_gains[ray].re);
+    gains_im[ray] = splat(waveform.ray_gains[ray].im);
+  }
   const Pair step = splat(waveform.carrier->step);
   const Vector first_edge = splat(waveform.edges[0]);
   const Vector second_edge = splat(waveform.edges[1]);
@@ -67,8 +72,8 @@ void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chun
       for (int ray = 0; ray < kRays; ++ray) {
         hwy::Prefetch(next_codes[ray] + at);
         const Vector code = hn::PromoteTo(Tag(), hn::LoadU(bytes, codes[ray] + at));
-        baseband = {hn::Add(baseband.re, hn::Mul(code, ray_gains[ray].re)),
-                    hn::Add(baseband.im, hn::Mul(code, ray_gains[ray].im))};
+        baseband = {hn::Add(baseband.re, hn::Mul(code, gains_re[ray])),
+                    hn::Add(baseband.im, hn::Mul(code, gains_im[ray]))};
       }
       const Pair wave = times(baseband, carrier);
       const Vector gain = hn::IfThenElse(hn::Lt(index, first_edge), first_gain,
