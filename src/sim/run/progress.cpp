@@ -7,6 +7,9 @@
 #include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <utility>
+
+#include "base/statistics.h"
 
 namespace canopy::run {
 namespace {
@@ -26,24 +29,25 @@ Progress::Progress(double duration_s, bool quiet)
     : duration_s_(duration_s), quiet_(quiet), terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void Progress::count(const hal::Output& output) {
+  if (quiet_) return;
   const std::lock_guard lock(mutex_);
   ++counts_.outputs;
   if (output.status == hal::Status::kFix) {
     ++counts_.fixes;
     counts_.peers += output.fix.peers;
-    counts_.bound_h_m += output.fix.bound_h_m;
+    counts_.bounds_h_m.push_back(output.fix.bound_h_m);
     return;
   }
   if (output.status == hal::Status::kMissed) ++counts_.missed;
   if (counts_.reasons.size() < kMaxReasons) ++counts_.reasons[output.reason];
 }
 
-std::string Progress::describe(const Counts& counts) {
+std::string Progress::describe(Counts counts) {
   if (counts.outputs == 0) return "";
   std::string text = fmt::format("  fixes {:3.0f}%", 100.0 * counts.fixes / counts.outputs);
   if (counts.fixes > 0) {
-    text += fmt::format("  peers {:.0f}  bound {:.0f} m", counts.peers / counts.fixes,
-                        counts.bound_h_m / counts.fixes);
+    text +=
+        fmt::format("  peers {:.0f}  bound {:.0f} m", counts.peers / counts.fixes, median(counts.bounds_h_m));
   }
   if (counts.missed > 0) text += fmt::format("  missed {}", counts.missed);
   const auto commonest = std::ranges::max_element(counts.reasons, {}, [](const auto& r) { return r.second; });
@@ -61,8 +65,8 @@ void Progress::show(double time_s, std::size_t devices) {
     const double period_s = terminal_ ? 1 : 10;
     // Just after a deadline, so that a line holds whole epochs.
     next_s_ = (std::floor(time_s / period_s) + 1) * period_s + 0.3;
-    line = fmt::format("{:4.0f}/{:.0f} s  {} devices{}", time_s, duration_s_, devices, describe(counts_));
-    counts_ = {};
+    line = fmt::format("{:4.0f}/{:.0f} s  {} devices{}", time_s, duration_s_, devices,
+                       describe(std::exchange(counts_, {})));
   }
   line = terminal_ ? kEraseLine + line.substr(0, kTerminalColumns) : line + "\n";
   std::fputs(line.c_str(), stderr);

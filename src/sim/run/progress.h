@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "hal/output.h"
 
@@ -29,11 +30,11 @@ class Progress {
     int fixes = 0;
     int missed = 0;
     double peers = 0;
-    double bound_h_m = 0;
+    std::vector<double> bounds_h_m;
     std::map<std::string, int> reasons;
   };
 
-  static std::string describe(const Counts& counts);
+  static std::string describe(Counts counts);
 
   const double duration_s_;
   const bool quiet_;
