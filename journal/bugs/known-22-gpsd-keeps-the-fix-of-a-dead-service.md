@@ -20,7 +20,11 @@ The unit passes `systemd-analyze verify`, but was not run under a live systemd.
 queueing discipline that loopback lacks. This was thought through, not tried. `WatchdogSec` in the unit would need the daemon to feed
 it, and a slow disk at the start would then keep the service from ever starting.
 
-**Still open** without a supervisor, as the expected failure `Gpsd.OpenForgetsTheFixOfAFrozenServiceWithoutASupervisor`. A third process would only
-move the case to three that are frozen.
+**Without a supervisor,** a SIGSTOP of both processes is mended too. The NMEA process has a kernel timer send it SIGCONT every 250 ms, which ends a stop though no
+process runs. `Gpsd.ForgetsTheFixOfAStoppedServiceWithoutASupervisor` fails without it.
+
+**Still open** where both are killed, or frozen with their cgroup: `Gpsd.OpenForgetsTheFixOfAKilledServiceWithoutASupervisor`. No code of the service can run then. Its twin is
+`Gpsd.KeepsTheFixOfAnySourceUntilADatagramTakesItBack`: a sound source whose datagrams are lost gives gpsd the same input, and even closing the socket tells gpsd nothing. Only a
+supervisor, or a gpsd that ages its sources, ends it. A third process would only move the case to three, and a linked timeout of io_uring is cancelled with its process.
 
 **Checked later:** Each of the three tests fails with its part undone: the retraction, the daemon's stand-in, and the feeding of the watchdog.

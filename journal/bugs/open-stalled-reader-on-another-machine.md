@@ -9,7 +9,8 @@ every line since, where one on the same machine finds two at most.
 
 **Fix:** None is possible in the daemon while the reader says nothing, and readers of NMEA say nothing. The default is loopback, and each line has its UTC.
 
-**Test:** `Ports.OpenReaderOnAnotherMachineThatStallsIsDroppedWithTwoEpochsAtMost`, an expected failure.
+**Test:** `RemoteReaders.OpenOneThatStallsIsDroppedWithTwoEpochsAtMost`, an expected failure. Its twin, `RemoteReaders.OneThatKeepsUpLooksTheSameAsOneThatStalls`, reads the
+port's own sockets: after each epoch both readers have acknowledged the same bytes, sent nothing, and offered the same window. Only a reader that answers, or checks `utc` itself, ends it.
 
 **What failed:**
 
@@ -20,3 +21,4 @@ every line since, where one on the same machine finds two at most.
 - *Urgent data.* An urgent byte in each line would spoil that line once the next has come. Tried on Linux, it works: a stalled reader found three
   spoilt lines and the newest whole. But a reader that keeps urgent data in line found every line spoilt, as it would behind a firewall that clears the flag. And each
   line came in two reads. That breaks readers which work today, so it was dropped.
+- *A connection for each epoch, or a required answer.* Either bounds the old lines, and breaks every NMEA reader. Not built.

@@ -188,19 +188,39 @@ class FixWriter {
   const char* talker_;
 };
 
-}  // namespace
-
-void append_nmea(std::string& out, const hal::Output& output) {
-  const std::tm utc = client::utc_of_fix(output);
-  const std::string time = fmt::format("{:%H%M%S}.00", utc);
-  if (output.status == hal::Status::kFix && fits_dilutions(output.fix))
-    return FixWriter(out, output.fix).write(time, utc);
-  sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
-  sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, utc);
+// What follows GGA in an epoch without a fix.
+void append_invalid(std::string& out, const std::string& time, const std::tm& date) {
+  sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, date);
   sentence(out, "GPGSA,A,1,,,,,,,,,,,,,,,");
   // gpsd reports at every sentence that has ever ended an epoch. Were that not always GBS, it would report
   // each later fix before it had read the bounds.
   sentence(out, "GPGBS,{},,,,,,,", time);
+}
+
+std::string time_of_day(const std::tm& utc) { return fmt::format("{:%H%M%S}.00", utc); }
+
+}  // namespace
+
+void append_nmea(std::string& out, const hal::Output& output) {
+  const std::tm utc = client::utc_of_fix(output);
+  const std::string time = time_of_day(utc);
+  // GGA has no date. gpsd would guess one from the last that it saw, and hand that time to NTP.
+  sentence(out, "GPZDA,{},{:%d,%m,%Y},00,00", time, utc);
+  if (output.status == hal::Status::kFix && fits_dilutions(output.fix))
+    return FixWriter(out, output.fix).write(time, utc);
+  sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
+  append_invalid(out, time, utc);
+}
+
+// gpsd believes the time of any whole GGA, valid or not. After an empty time it forgets for good where an
+// epoch ends, and reports later fixes before their bounds. So this GGA stops short, and gpsd passes over it.
+// The first GBS, whose time gpsd only compares, begins the epoch in its place.
+void append_undated_nmea(std::string& out, Epoch count) {
+  const std::tm utc = client::utc_of_fix(hal::no_fix(0, count, hal::Reason::kStarting));
+  const std::string time = time_of_day(utc);
+  sentence(out, "GPGBS,{},,,,,,,", time);
+  sentence(out, "GPGGA,{},,,,,0,00", time);
+  append_invalid(out, time, utc);
 }
 
 void append_nmea_error(std::string& out, std::string_view text) { sentence(out, "GPTXT,01,01,00,{}", text); }

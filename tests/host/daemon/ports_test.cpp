@@ -1,6 +1,6 @@
 // No reader or sender, however it behaves, makes the device's thread wait.
+#include <linux/tcp.h>
 #include <net/if.h>
-#include <netinet/tcp.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
@@ -40,7 +40,7 @@ using ::testing::StartsWith;
 std::string after_undated(std::string text) {
   for (Epoch count = 0; count < 600; ++count) {
     std::string undated;
-    formats::append_nmea(undated, hal::no_fix(0, count, hal::Reason::kStarting));
+    formats::append_undated_nmea(undated, count);
     if (text.starts_with(undated)) text.erase(0, undated.size());
   }
   return text;
@@ -167,29 +167,65 @@ TEST(Datagrams, ReachABroadcastAddress) {
   EXPECT_TRUE(eventually([&] { return drain(reader) == "to all"; }));
 }
 
-// Its kernel acknowledges what it has not read, and offers the same window as for a reader that keeps up.
-TEST_F(Ports, OpenReaderOnAnotherMachineThatStallsIsDroppedWithTwoEpochsAtMost) {
-  std::int64_t now_ns = 0;
-  std::optional<Broadcaster> port;
-  os::Descriptor stalled;
-  // The connection lies in a network namespace that the sending thread cannot see into.
-  std::thread([&] {
-    if (::unshare(CLONE_NEWNET) != 0) return;
-    set_second_address("192.0.2.10");
-    const os::Endpoint endpoint("192.0.2.10:10110");
-    port.emplace(endpoint, Door{}, [&] { return now_ns; });
-    stalled = os::connect_stream(endpoint);
-    EXPECT_TRUE(eventually([&] { return port->accept(), port->counts().connected == 1; }));
-  }).join();
-  if (!port) GTEST_SKIP() << "this user may not make a network namespace";
-  for (const char* epoch : {"1", "2", "3", "4"}) {
-    now_ns += kNsPerSecond;
-    port->send(epoch);
-    const int now = 1;
-    ::setsockopt(stalled.get(), IPPROTO_TCP, TCP_QUICKACK, &now, sizeof now);
+// A port whose connections lie in a network namespace that the sending thread cannot see into.
+class RemoteReaders : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    std::thread([&] {
+      if (::unshare(CLONE_NEWNET) != 0) return;
+      set_second_address("192.0.2.10");
+      const os::Endpoint endpoint("192.0.2.10:10110");
+      port_.emplace(endpoint, Door{}, [&] { return now_ns_; });
+      stalled_ = os::connect_stream(endpoint);
+      prompt_ = os::connect_stream(endpoint);
+      EXPECT_TRUE(eventually([&] { return port_->accept(), port_->counts().connected == 2; }));
+    }).join();
+    if (!port_) GTEST_SKIP() << "this user may not make a network namespace";
+  }
+  void send(const std::string& epoch) {
+    now_ns_ += kNsPerSecond;
+    port_->send(epoch);
+    EXPECT_TRUE(eventually([&] { return drain(prompt_) == epoch; }));
     std::this_thread::sleep_for(std::chrono::milliseconds(250));  // past any delayed acknowledgement
   }
-  testing::expect_failure([&] { EXPECT_EQ(drain(stalled), "12"); });
+  // All that a reader's kernel has told the port's: how much has arrived, and how much more may.
+  static std::string heard_from(const os::Descriptor& reader) {
+    const std::uint16_t number = os::bound_address(reader).port;
+    for (int fd = 0; fd < 1024; ++fd) {
+      sockaddr_in peer{};
+      socklen_t size = sizeof peer;
+      if (::getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) != 0 || peer.sin_family != AF_INET ||
+          ntohs(peer.sin_port) != number)
+        continue;
+      tcp_info info{};
+      size = sizeof info;
+      EXPECT_EQ(::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+      return fmt::format("{} bytes acknowledged, {} received, window {}", info.tcpi_bytes_acked,
+                         info.tcpi_bytes_received, info.tcpi_snd_wnd);
+    }
+    ADD_FAILURE() << "the port has no connection from " << number;
+    return "";
+  }
+
+  std::int64_t now_ns_ = 0;
+  std::optional<Broadcaster> port_;
+  os::Descriptor stalled_;
+  os::Descriptor prompt_;
+};
+
+TEST_F(RemoteReaders, OpenOneThatStallsIsDroppedWithTwoEpochsAtMost) {
+  for (const char* epoch : {"1", "2", "3", "4"}) send(epoch);
+  testing::expect_failure("\"1234\"", [&] { EXPECT_EQ(drain(stalled_), "12"); });
+}
+
+// The twin of the test above: any rule that drops the stalled reader drops the prompt one too.
+TEST_F(RemoteReaders, OneThatKeepsUpLooksTheSameAsOneThatStalls) {
+  for (const char* epoch : {"1", "2", "3", "4"}) {
+    send(epoch);
+    EXPECT_TRUE(eventually([&] { return heard_from(prompt_) == heard_from(stalled_); }))
+        << heard_from(prompt_) << " against " << heard_from(stalled_);
+  }
+  EXPECT_EQ(port_->counts().connected, 2);
 }
 
 TEST_F(Ports, MessageWhoseSenderPausesPastItsDeadlineIsNotSent) {

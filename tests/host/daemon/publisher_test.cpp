@@ -1,6 +1,8 @@
 // What the readers of both ports get across a suspend, a long pause and the death of the daemon.
 #include "daemon/ports/publisher.h"
 
+#include <sys/ptrace.h>
+
 #include "client/json.h"
 #include "support.h"
 #include "support/outputs.h"
@@ -151,9 +153,10 @@ TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatIsFrozen) {
   start(&nmea);
   emit(some_fix(kSomeEpoch));
   ASSERT_THAT(await_datagram(",A,4736"), HasSubstr(",A,4736"));
-  ::kill(nmea.process(), SIGSTOP);
-  siginfo_t stopped{};
-  ASSERT_EQ(::waitid(P_PID, nmea.process(), &stopped, WSTOPPED), 0);
+  // As by a debugger, since the port's process ends a SIGSTOP by itself.
+  if (::ptrace(PTRACE_SEIZE, nmea.process(), 0, 0) != 0) GTEST_SKIP() << "this user may not trace a process";
+  ::ptrace(PTRACE_INTERRUPT, nmea.process(), 0, 0);
+  EXPECT_EQ(::waitpid(nmea.process(), nullptr, 0), nmea.process());
   drain(datagrams_);
   nmea.stand_in(0);
   EXPECT_EQ(drain(datagrams_), "");
@@ -162,6 +165,7 @@ TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatIsFrozen) {
   EXPECT_THAT(await_datagram(",V,"), HasSubstr(",V,"));
   nmea.stand_in(later_ns + kNsPerSecond / 2);
   EXPECT_EQ(drain(datagrams_), "");
+  ::ptrace(PTRACE_DETACH, nmea.process(), 0, 0);
 }
 
 TEST_F(Publishing, NmeaPortFeedsTheServicesWatchdog) {

@@ -16,9 +16,7 @@ using testing::some_fix;
 using ::testing::StartsWith;
 
 // What lies between $ and *, once the framing has been checked.
-std::vector<std::string> sentences(const hal::Output& output) {
-  std::string text;
-  append_nmea(text, output);
+std::vector<std::string> bodies_of(const std::string& text) {
   std::vector<std::string> bodies;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
@@ -29,6 +27,31 @@ std::vector<std::string> sentences(const hal::Output& output) {
     EXPECT_EQ(checksum, 0) << line;
   }
   return bodies;
+}
+
+// Those after the date.
+std::vector<std::string> sentences(const hal::Output& output) {
+  std::string text;
+  append_nmea(text, output);
+  const std::vector<std::string> bodies = bodies_of(text);
+  EXPECT_THAT(bodies.at(0), StartsWith("GPZDA,"));
+  return {bodies.begin() + 1, bodies.end()};
+}
+
+TEST(Nmea, EveryEpochBeginsWithItsDate) {
+  for (const hal::Output& output : {some_fix(kSomeEpoch), testing::no_fix(kSomeEpoch)}) {
+    std::string text;
+    append_nmea(text, output);
+    EXPECT_EQ(bodies_of(text).at(0), "GPZDA,080000.00,01,03,2024,00,00");
+  }
+}
+
+TEST(Nmea, UndatedSentencesAreInvalidAndStateNoDateAsTrue) {
+  std::string text;
+  append_undated_nmea(text, 1);
+  EXPECT_THAT(bodies_of(text), ElementsAre("GPGBS,000002.00,,,,,,,", "GPGGA,000002.00,,,,,0,00",
+                                           "GPRMC,000002.00,V,,,,,,,060180,,,N", "GPGSA,A,1,,,,,,,,,,,,,,,",
+                                           "GPGBS,000002.00,,,,,,,"));
 }
 
 TEST(Nmea, Fix) {

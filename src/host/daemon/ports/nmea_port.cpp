@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
 
 #include "client/json.h"
 #include "client/sequencer.h"
@@ -48,10 +49,26 @@ std::string sentences(const hal::Output& output) {
   return text;
 }
 
-// Invalid sentences from a port that has no time, which count from the start of GPS time. With an empty time
-// instead, gpsd would forget for good where an epoch ends, and report later fixes before their bounds.
 std::string undated_sentences(Epoch count) {
-  return sentences(hal::no_fix(0, count, hal::Reason::kStarting));
+  std::string text;
+  formats::append_undated_nmea(text, count);
+  return text;
+}
+
+// Has the kernel end any SIGSTOP of this process, which exists to speak while the daemon is stopped.
+void resume_when_stopped() {
+  constexpr timespec kPeriod{0, 250 * kNsPerMs};
+  // A timer whose signal is ignored does not repeat.
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_RESTART;
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGCONT;
+  const itimerspec times{kPeriod, kPeriod};
+  timer_t timer{};
+  if (::sigaction(SIGCONT, &action, nullptr) == 0 && ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0)
+    ::timer_settime(timer, 0, &times, nullptr);
 }
 
 // A client of the daemon, which writes NMEA.
@@ -147,6 +164,7 @@ void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
   ::setsid();
   ::prctl(PR_SET_NAME, "canopy-nmea");
   close_all_but(port.fd(), daemon.get());
+  resume_when_stopped();
   try {
     const Watchdog watchdog;
     for (Relay relay(port, daemon); relay.turn();) {
