@@ -16,6 +16,18 @@ std::string_view fault_of(const Ephemeris& record, GpsTime time) {
   return "a record that is impossible, or disagrees with the satellite's others";
 }
 
+std::string describe_leap_seconds(const NavigationData& data, GpsTime time) {
+  const int listed = leap_seconds_at(time);
+  const int stated = listed + claimed_leap_seconds(data, time);
+  if (stated == listed) return {};
+  if (unlisted_leap_seconds(data, time) == 0)
+    return fmt::format("the navigation data's count of {} leap seconds is impossible, and is not used",
+                       stated);
+  return fmt::format(
+      "UTC follows the navigation data's count of {} leap seconds, where this release knows of {}", stated,
+      listed);
+}
+
 }  // namespace
 
 std::string describe_left_out(const NavigationData& data, GpsTime time) {
@@ -37,6 +49,8 @@ std::string describe_left_out(const NavigationData& data, GpsTime time) {
                         fmt::join(satellites, " "), fault);
   if (!data.passed_over.empty())
     text += fmt::format("{}not used: {}", text.empty() ? "" : "; ", fmt::join(data.passed_over, "; "));
+  if (const std::string leaps = describe_leap_seconds(data, time); !leaps.empty())
+    text += (text.empty() ? "" : "; ") + leaps;
   return text;
 }
 

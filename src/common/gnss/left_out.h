@@ -8,8 +8,8 @@
 namespace canopy::gnss {
 
 // A sentence that names each satellite whose current record in `data` is not used at `time`, with the reason,
-// and the lines of its file that were passed over. It is empty if there is none. `data` is as it was read,
-// and not vetted.
+// the lines of its file that were passed over, and a count of leap seconds that is not the table's. It is
+// empty if there is none. `data` is as it was read, and not vetted.
 std::string describe_left_out(const NavigationData& data, GpsTime time);
 
 }  // namespace canopy::gnss

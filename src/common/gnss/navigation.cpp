@@ -246,12 +246,17 @@ NavigationData records_near(const NavigationData& data, GpsTime time, std::size_
 }
 
 // A count below the table's is a stale header, unless the file announces the step down.
-int unlisted_leap_seconds(const NavigationData& data, GpsTime time) {
+int claimed_leap_seconds(const NavigationData& data, GpsTime time) {
   const int listed = leap_seconds_at(time);
   if (time < last_listed_leap()) return 0;
   if (data.next_leap && *data.next_leap > last_listed_leap() && time >= *data.next_leap)
     return data.next_leap_seconds - listed;
   return std::max(0, data.leap_seconds - listed);
+}
+
+int unlisted_leap_seconds(const NavigationData& data, GpsTime time) {
+  const int claimed = claimed_leap_seconds(data, time);
+  return std::abs(claimed) <= most_unlisted_leap_seconds(time) ? claimed : 0;
 }
 
 }  // namespace canopy::gnss

@@ -94,8 +94,10 @@ SystemSet navigated_systems(const NavigationData& data, GpsTime time);
 // the next ten minutes or more.
 NavigationData records_near(const NavigationData& data, GpsTime time, std::size_t most);
 
-// The leap seconds that `data` knows at `time` and the table of gnss/time.h does not. Add them to a GPS time
-// that was read from UTC, and take them from one before it is written as UTC.
+// The leap seconds that `data` states at `time`, beyond the table of gnss/time.h.
+int claimed_leap_seconds(const NavigationData& data, GpsTime time);
+// Those, or none if there cannot have been so many by then. Add them to a GPS time that was read from UTC,
+// and take them from one before it is written as UTC.
 int unlisted_leap_seconds(const NavigationData& data, GpsTime time);
 
 }  // namespace canopy::gnss

@@ -82,10 +82,14 @@ bool sends_no_b1c(const Ephemeris& eph, Message message, const Rows& rows) {
           b2i_delay_s != eph.tgd);
 }
 
+bool is_one_of(std::string_view letter, std::string_view letters) {
+  return letter.find_first_of(letters) == 0;
+}
+
 // After its first, in any ephemeris of the system with this letter.
 std::size_t least_lines(std::string_view letter) {
-  if (letter == "R" || letter == "S") return 3;
-  return letter.find_first_of("GECJI") == 0 ? 7 : 0;
+  if (is_one_of(letter, "RS")) return 3;
+  return is_one_of(letter, "GECJI") ? 7 : 0;
 }
 
 class Parser {
@@ -100,6 +104,8 @@ class Parser {
         read_header();  // of a file that was joined to this one
       } else if (version_ == 4) {
         read_tagged_record();
+      } else if (version_ == 2 && is_other_than_gps(0)) {
+        lines_.skip_file();
       } else if (version_ == 2 || lines_.starts_with("G")) {
         read_ephemeris(System::kGps, Message::kLnav);
       } else if (lines_.starts_with("E")) {
@@ -145,6 +151,8 @@ class Parser {
             lines_.number(first + 36, 12)};
   }
 
+  bool is_other_than_gps(std::size_t column) const { return is_one_of(lines_.columns(column, 1), "RESJCI"); }
+
   // False for a file of RINEX 2 that is another system's.
   bool read_version() {
     if (lines_.starts_with("\x1F\x9D")) lines_.fail("this is a .Z file: uncompress it first, with `gzip -d`");
@@ -154,8 +162,7 @@ class Parser {
     }
     version_ = lines_.bounded(std::floor(lines_.number(0, 9)), 2, 4, "the RINEX version");
     const std::string_view type = lines_.columns(20, 1);
-    if (version_ == 2 && (type == "G" || type == "H" || type == "J" || lines_.columns(40, 2) == "J:"))
-      return false;
+    if (version_ == 2 && (is_one_of(type, "GHJLE") || (type == "N" && is_other_than_gps(40)))) return false;
     if (type != "N") lines_.fail(fmt::format("holds \"{}\", not GPS navigation data", lines_.word(20, 20)));
     return true;
   }
@@ -206,6 +213,7 @@ class Parser {
       return tag.starts_with(kind) && tag.word(10, 4) == message;
     };
     if (is("> ION G", "LNAV")) return read_ionosphere_record();
+    if (tag.starts_with("> ION R")) return lines_.skip_record(1, indent());
     if (!tag.starts_with("> EPH")) return lines_.skip_record(tag.starts_with(">") ? 2 : 0, indent());
     if (!lines_.next()) lines_.fail("the file is cut off inside a record");
     if (is("> EPH G", "LNAV")) return read_ephemeris(System::kGps, Message::kLnav);

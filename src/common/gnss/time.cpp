@@ -16,6 +16,8 @@ namespace {
 constexpr std::array<std::int64_t, 18> kLeapsUnix = {
     362793600, 394329600, 425865600, 489024000, 567993600,  631152000,  662688000,  709948800,  741484800,
     773020800, 820454400, 867715200, 915148800, 1136073600, 1230768000, 1341100800, 1435708800, 1483228800};
+// The month at whose end the table's next leap second could first come. Renew it with the table.
+constexpr std::chrono::year_month kTableExpires = std::chrono::year(2026) / 6;
 
 }  // namespace
 
@@ -34,6 +36,14 @@ GpsTime gps_from_unix(double unix_s) {
 }
 
 GpsTime last_listed_leap() { return gps_from_unix(kLeapsUnix.back()); }
+
+// The count is that of the next day, so that a leap second of either sign is allowed for before it begins.
+int most_unlisted_leap_seconds(GpsTime time) {
+  const std::chrono::sys_seconds instant{std::chrono::seconds(time.seconds + kGpsOriginUnix)};
+  const std::chrono::year_month_day date(std::chrono::ceil<std::chrono::days>(instant));
+  const auto months = static_cast<int>((date.year() / date.month() - kTableExpires).count());
+  return std::max(0, (months + 5) / 6);
+}
 
 double unix_from_gps(GpsTime time) {
   return static_cast<double>(time.seconds + kGpsOriginUnix - leap_seconds_at(time)) + time.fraction;

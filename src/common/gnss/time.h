@@ -33,6 +33,8 @@ struct GpsTime {
 int leap_seconds_at(GpsTime time);
 // When the table's last leap second ended.
 GpsTime last_listed_leap();
+// How many leap seconds the table can lack by `time`: one for each 30 June and 31 December since it expired.
+int most_unlisted_leap_seconds(GpsTime time);
 GpsTime gps_from_unix(double unix_s);
 double unix_from_gps(GpsTime time);
 

@@ -1,5 +1,6 @@
 #include "gnss/rinex.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <zlib.h>
 
@@ -129,6 +130,33 @@ TEST(Rinex, SkipsAJoinedFileOfAnotherSystem) {
   EXPECT_THAT(parse_error(glonass), HasSubstr("no GPS ephemeris"));
 }
 
+// RINEX 2 was extended to other systems in several ways, of which some leave the type at GPS's N.
+TEST(Rinex, SkipsAJoinedFileOfAnotherSystemHoweverItIsMarked) {
+  const std::string body = sample(2).substr(sample(2).find('\n'));
+  const std::string lettered =
+      replaced(replaced(body, "\n 7 24", "\nJ 7 24"), "\n   ([ -]\\d\\.\\d{12})", "\n    $1");
+  ASSERT_NE(lettered, body);
+  for (const auto& [type, system, rest] : {std::tuple("N", "J", lettered),
+                                           {"N", "E: GALILEO", body},
+                                           {"N", "C", body},
+                                           {"L: GALILEO NAV DATA", "", body},
+                                           {"E: GALILEO NAV DATA", "", body},
+                                           {"N: GNSS NAV DATA", "", lettered}}) {
+    const std::string other =
+        fmt::format("{:20}{:20}{:20}RINEX VERSION / TYPE{}", "     2.12", type, system, rest);
+    expect_the_sample(parse_navigation(other + sample(3), "nav"));
+    expect_the_sample(parse_navigation(sample(3) + other, "nav"));
+  }
+}
+
+TEST(Rinex, AFileMayEndWithTheOneLineOfGlonassIonosphereTerms) {
+  const std::string line =
+      "    2024 03 01 07 58 30 2.500000000000E-01 5.000000000000E-01 7.500000000000E-01\n";
+  expect_the_sample(parse_navigation(sample(4) + "> ION R07 LXOC\n" + line, "nav"));
+  EXPECT_THAT(parse_error(sample(4) + "> ION R07 LXOC\n"), HasSubstr("cut off"));
+  EXPECT_THAT(parse_error(sample(4) + "> ION E07 IFNV\n" + line), HasSubstr("cut off"));
+}
+
 TEST(Rinex, ACutInsideARecordThatIsSkippedIsNamed) {
   const std::string record = replaced(sample(3).substr(sample(3).find("G07")), "G07", "J07");
   for (const auto& [text, skipped] :
@@ -194,25 +222,45 @@ TEST(Rinex, ReadsTheAccuracy) {
   EXPECT_FALSE(usable(with_accuracy("-1.000000000000E+00 0.0")));
 }
 
+NavigationData with_leap_line(std::string fields) {
+  fields.resize(60, ' ');
+  return parse_navigation(replaced(replaced(sample(3), ".*LEAP SECONDS *\n", ""), " {60}END OF HEADER",
+                                   (fields + "LEAP SECONDS\n$&").c_str()),
+                          "nav");
+}
+
 TEST(Rinex, TheHeaderCanTellOfALeapSecondThatTheTableLacks) {
-  const auto unlisted = [](std::string fields, GpsTime time) {
-    fields.resize(60, ' ');
-    const std::string text = replaced(replaced(sample(3), ".*LEAP SECONDS *\n", ""), " {60}END OF HEADER",
-                                      (fields + "LEAP SECONDS\n$&").c_str());
-    return unlisted_leap_seconds(parse_navigation(text, "nav"), time);
+  const auto unlisted = [](const char* fields, GpsTime time) {
+    return unlisted_leap_seconds(with_leap_line(fields), time);
   };
-  EXPECT_EQ(unlisted("    18", kToe), 0);
-  EXPECT_EQ(unlisted("    19", kToe), 1);
-  EXPECT_EQ(unlisted("    17", kToe), 0);
-  EXPECT_EQ(unlisted("    37", kToe), 0);  // TAI's count
-  EXPECT_EQ(unlisted("  9999", kToe), 0);
-  EXPECT_EQ(unlisted("    17    18  1929     7", kToe), 0);
-  EXPECT_EQ(unlisted("    19  2303     7", kToe), 1);
-  EXPECT_EQ(unlisted("    18    19  2303", kToe), 0);
-  const GpsTime midnight{2304 * kSecondsPerWeek + 18, 0};
-  EXPECT_EQ(unlisted("    18    19  2303     7", midnight - 1), 0);
-  EXPECT_EQ(unlisted("    18    19  2303     7", midnight + 1), 1);
-  EXPECT_EQ(unlisted("    18    17  2303     7", midnight), -1);
+  const GpsTime midnight = parse_utc("2026-07-01T00:00:00Z");  // at the end of day 3 of week 2425
+  const GpsTime later = midnight + 3600;
+  EXPECT_EQ(unlisted("    18", later), 0);
+  EXPECT_EQ(unlisted("    19", later), 1);
+  EXPECT_EQ(unlisted("    17", later), 0);
+  EXPECT_EQ(unlisted("    37", later), 0);  // TAI's count
+  EXPECT_EQ(unlisted("  9999", later), 0);
+  EXPECT_EQ(unlisted("    17    18  1929     7", later), 0);
+  EXPECT_EQ(unlisted("    19  2425     3", later), 1);
+  EXPECT_EQ(unlisted("    18    19  2425", later), 0);
+  EXPECT_EQ(unlisted("    18    19  2425     3", midnight - 1), 0);
+  EXPECT_EQ(unlisted("    18    19  2425     3", midnight + 1), 1);
+  EXPECT_EQ(unlisted("    18    17  2425     3", midnight - 1), -1);
+  EXPECT_THAT(describe_left_out(with_leap_line("    19"), later), HasSubstr("UTC follows"));
+}
+
+TEST(Rinex, MoreLeapSecondsThanThereCanHaveBeenAreNamedAndNotUsed) {
+  for (const auto& [fields, utc] : {std::pair("    19", "2024-03-01T08:00:00Z"),
+                                    {"    20", "2024-03-01T08:00:00Z"},
+                                    {"    18    19  2303     1", "2024-03-01T08:00:00Z"},
+                                    {"    18    17  2303     1", "2024-03-01T08:00:00Z"},
+                                    {"    19", "2026-06-29T08:00:00Z"},
+                                    {"    20", "2026-12-30T08:00:00Z"}}) {
+    EXPECT_EQ(unlisted_leap_seconds(with_leap_line(fields), parse_utc(utc)), 0) << fields;
+    EXPECT_THAT(describe_left_out(with_leap_line(fields), parse_utc(utc)),
+                HasSubstr("leap seconds is impossible"));
+  }
+  EXPECT_EQ(unlisted_leap_seconds(with_leap_line("    20"), parse_utc("2027-01-01T08:00:00Z")), 2);
 }
 
 TEST(Rinex, BeidouIsChosenByItsRecordsAndNotByItsNumbers) {
