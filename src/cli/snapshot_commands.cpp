@@ -11,6 +11,7 @@
 #include "recording/options.h"
 #include "snapshot/search.h"
 #include "snapshot/series.h"
+#include "snapshot/slip.h"
 #include "snapshot/solver.h"
 #include "snapshot/twins.h"
 #include "standalone/systems.h"
@@ -108,7 +109,9 @@ void acquire(const Options& options) {
     throw CLI::RuntimeError(1);
   }
   if (snapshot::have_twins(found, searcher)) {
-    warn(fmt::format("{}: {}", name, snapshot::kTwinsHint));
+    const std::optional<double> slip_m = snapshot::find_slip_m(*signal, found, searcher);
+    warn(fmt::format("{}: {}", name,
+                     slip_m ? snapshot::describe_slip(*slip_m) : std::string(snapshot::kTwinsHint)));
     throw CLI::RuntimeError(1);
   }
   const bool mirrored = series.description().format.is_mirrored();

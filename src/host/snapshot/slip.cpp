@@ -1,8 +1,11 @@
 #include "snapshot/slip.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "acquisition/doppler_search.h"
+#include "snapshot/twins.h"
 
 namespace canopy::snapshot {
 namespace {
@@ -31,13 +34,24 @@ void keep_tested(std::vector<Measurement>& found) {
   found.resize(std::min(found.size(), std::clamp(gps, kLeastTested, kMostTested)));
 }
 
-std::vector<std::optional<Measurement>> search_part(Snapshot part, std::span<const Measurement> tested,
-                                                    Searcher& searcher) {
-  searcher.open(part);
+struct Part {
   std::vector<std::optional<Measurement>> peaks;
-  for (const Measurement& one : tested)
-    peaks.push_back(searcher.search(one.signal.id, one.signal.doppler_hz, 0, kFalseAlarm));
-  return peaks;
+  bool has_twins = false;
+};
+
+Part search_part(Snapshot samples, std::span<const Measurement> tested, bool may_have_twins,
+                 Searcher& searcher) {
+  searcher.open(samples);
+  Part part;
+  std::vector<Measurement> found;
+  for (const Measurement& one : tested) {
+    const std::optional<Measurement> peak =
+        searcher.search(one.signal.id, one.signal.doppler_hz, 0, kFalseAlarm);
+    part.peaks.push_back(peak);
+    if (peak) found.push_back(*peak);
+  }
+  part.has_twins = may_have_twins && have_twins(found, searcher);
+  return part;
 }
 
 // The mean of the jumps that agree with `centre`, if there are enough of them.
@@ -58,17 +72,20 @@ std::optional<Jump> consensus(std::span<const Jump> jumps, const Jump& centre) {
 }  // namespace
 
 std::optional<double> find_slip_m(Snapshot& snapshot, std::vector<Measurement> found, Searcher& searcher) {
+  const bool has_twins = have_twins(found, searcher);
   keep_tested(found);
   const int part_ms = std::max(snapshot.ms() / 3, std::min(snapshot.ms() / 2, kLeastMs));
   const int apart_ms = snapshot.ms() - part_ms;
-  const auto firsts = search_part({snapshot, 0, part_ms}, found, searcher);
-  const auto lasts = search_part({snapshot, apart_ms, part_ms}, found, searcher);
+  const Part firsts = search_part({snapshot, 0, part_ms}, found, has_twins, searcher);
+  const Part lasts = search_part({snapshot, apart_ms, part_ms}, found, has_twins, searcher);
   searcher.open(snapshot);
+  // Each end may have found another twin, which looks like a jump. A loss of samples would spare one end.
+  if (firsts.has_twins && lasts.has_twins) return std::nullopt;
 
   std::vector<Jump> jumps;
   for (std::size_t s = 0; s < found.size(); ++s) {
-    const std::optional<Measurement>& first = firsts[s];
-    const std::optional<Measurement>& last = lasts[s];
+    const std::optional<Measurement>& first = firsts.peaks[s];
+    const std::optional<Measurement>& last = lasts.peaks[s];
     if (!first || !last) continue;
     const double chips =
         last->signal.code_phase_chips - first->signal.code_phase_at(apart_ms * hal::kSamplesPerMs);
@@ -83,6 +100,11 @@ std::optional<double> find_slip_m(Snapshot& snapshot, std::vector<Measurement> f
       return common->metres;
   }
   return std::nullopt;
+}
+
+std::string describe_slip(double slip_m) {
+  return fmt::format("the front end lost samples inside this snapshot: the code jumps by {:.0f} m",
+                     std::abs(slip_m));
 }
 
 }  // namespace canopy::snapshot

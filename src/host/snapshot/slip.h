@@ -7,7 +7,9 @@
 namespace canopy::snapshot {
 
 // How far the code of the strongest satellites in `found` has jumped between the snapshot's first third and
-// its last, in metres. Nothing unless they agree on a jump. It leaves `searcher` open at `snapshot`.
+// its last, in metres. Nothing unless they agree on a jump that a wrong IF does not explain. It leaves
+// `searcher` open at `snapshot`.
 std::optional<double> find_slip_m(Snapshot& snapshot, std::vector<Measurement> found, Searcher& searcher);
+std::string describe_slip(double slip_m);
 
 }  // namespace canopy::snapshot

@@ -247,11 +247,8 @@ Result Solver::find_fix(Snapshot& snapshot, gnss::GpsTime middle_stamp) {
     add_expected(view, kAidedSigmas * loose->bounds.sigma_m.norm(), found);
     fit = fit_of(view, found);
   }
-  if (const std::optional<double> slip_m = find_slip_m(snapshot, found, searcher_)) {
-    return refusal(hal::Reason::kSamplesLost,
-                   fmt::format("the front end lost samples inside this snapshot: the code jumps by {:.0f} m",
-                               std::abs(*slip_m)));
-  }
+  if (const std::optional<double> slip_m = find_slip_m(snapshot, found, searcher_))
+    return refusal(hal::Reason::kSamplesLost, describe_slip(*slip_m));
   if (have_twins(found, searcher_)) return refusal(hal::Reason::kSatellitesDisagree, std::string(kTwinsHint));
   if (!fit || !is_bounded(fit)) return failure(fit, found.size());
   use_learnt_time(view.with(fit->guess), found, *fit);

@@ -33,7 +33,7 @@ class SnapshotCommands : public ::testing::Test {
   json generate(const std::string& rate, const std::string& events = "", const std::string& cn0 = "[42, 45]",
                 const std::string& systems = R"(["G"])") {
     const auto scenario = scratch.write(
-        "open.toml", "systems = " + systems +
+        "open.toml", top + "systems = " + systems +
                          "\nduration_s = 5\n[[venue]]\nname = \"open\"\ndevices = 1\nwalking = 0\n"
                          "rician_k_db = 40\nshared_excess_m = 0\ncn0_dbhz = " +
                          cn0 + "\n" + events);
@@ -61,6 +61,7 @@ class SnapshotCommands : public ::testing::Test {
         {"acquire", scratch.write("raw", bytes), "--format", "ci8", "--rate", "2.048e6", "--ppm", "0"});
   }
 
+  std::string top;  // of the scenario
   testing::Scratch scratch;
   std::string name = scratch / "made";
 };
@@ -257,12 +258,38 @@ TEST_F(SnapshotCommands, EpochsNeverGoBack) {
 }
 
 TEST_F(SnapshotCommands, ALineCarriesALeapSecondThatOnlyTheFileKnows) {
+  top = "start = 2028-03-01T08:00:00Z\n";
   generate("2.048e6");
   scratch.write("made.rnx", std::regex_replace(testing::read_text(name + ".rnx"),
                                                std::regex("    18(.*LEAP SECONDS)"), "    19$1"));
   const json line = lines_of(solve({"--skip", "0.9"}).out).at(0);
   EXPECT_EQ(line["unlisted_leap_seconds"], 1);
   EXPECT_THAT(line["utc"].get<std::string>(), HasSubstr("08:00:00"));
+}
+
+TEST_F(SnapshotCommands, AFalseCountOfLeapSecondsIsNamedAndMovesNoTime) {
+  generate("2.048e6");
+  scratch.write("made.rnx", std::regex_replace(testing::read_text(name + ".rnx"),
+                                               std::regex("    18(.*LEAP SECONDS)"), "    20$1"));
+  const Outcome solved = solve({});
+  EXPECT_EQ(lines_of(solved.out).at(0)["utc"], "2024-03-01T08:00:00Z");
+  EXPECT_THAT(solved.err, HasSubstr("20 leap seconds is impossible"));
+}
+
+// Each end of a snapshot finds either twin of a satellite, so the ends often seem to differ by a jump.
+TEST_F(SnapshotCommands, AWrongIfIsNeverTakenForLostSamples) {
+  generate("4.092e6");
+  const std::vector<json> lines = lines_of(solve({"--if", "1.023e6", "--every", "0.1"}).out);
+  EXPECT_EQ(lines.size(), 11);
+  for (const json& line : lines) EXPECT_THAT(line.value("reason", ""), HasSubstr("check --if"));
+}
+
+TEST_F(SnapshotCommands, ALossOfOneChipIsNotTakenForAWrongIf) {
+  generate("4.092e6");
+  constexpr std::size_t kBytesInMs = 2 * 4092;
+  scratch.write("made.sigmf-data", testing::read_text(name + ".sigmf-data").erase(30 * kBytesInMs, 8));
+  EXPECT_EQ(lines_of(solve({}).out).at(0)["reason_code"], "samples_lost");
+  EXPECT_THAT(run_canopy({"acquire", name, "--ppm", "2", "--systems", "G"}).err, HasSubstr("lost samples"));
 }
 
 TEST_F(SnapshotCommands, AForgottenIfOfTheChipRateIsNamed) {
