@@ -76,7 +76,7 @@ SignalHeights check_alone(Trial& trial, Options options) {
       progress.say(
           fmt::format("receiver {} cannot find the time alone, so it relies on its start time", receiver.id));
     } else if (report_move(receiver, *start, progress)) {
-      receiver.settings.samples.start = start;
+      receiver.set_start(*start);
     }
     if (const auto height = average_height(players[k]->heights())) heights[receiver.id] = *height;
   }

@@ -38,61 +38,124 @@ void for_each_line(const std::filesystem::path& file, std::string_view blank,
   }
 }
 
-// No cell that is read holds the separator, so quotes need only be taken off.
-std::vector<std::string> cells_of(const std::string& line, char separator) {
-  std::vector<std::string> cells;
-  std::istringstream text(line + separator);
-  for (std::string cell; std::getline(text, cell, separator);) cells.emplace_back(trimmed(cell, " \t\r\""));
+// A separator between quotes belongs to its cell. A quote inside a cell is dropped, since no number has one.
+std::vector<std::string> cells_of(std::string_view line, char separator) {
+  std::vector<std::string> cells(1);
+  bool has_quotes = false;
+  bool is_quoted = false;
+  for (const char letter : line) {
+    if (letter == '"') {
+      // Only a cell that begins with a quote is quoted. Any other may hold a mark for inches.
+      has_quotes = has_quotes || trimmed(cells.back(), " ").empty();
+      is_quoted = has_quotes && !is_quoted;
+    } else if (letter == separator && !is_quoted) {
+      cells.emplace_back();
+      has_quotes = false;
+    } else {
+      cells.back() += letter;
+    }
+  }
+  for (std::string& cell : cells) cell = trimmed(cell, " \t\r");
   return cells;
 }
 
-// Spreadsheets separate with commas, semicolons or tabs, by their locale.
+// In the order of Columns::kNames.
+using Row = std::array<std::string, 3>;
+
 class Columns {
  public:
-  explicit Columns(std::string header)
-      : separator_(header[std::min(header.find_first_of(",;\t"), header.size())]) {
+  // Nothing if the line is no header. Spreadsheets choose the separator by their locale.
+  static std::optional<Columns> of(std::string header) {
     std::ranges::transform(header, header.begin(), [](unsigned char c) { return std::tolower(c); });
-    const std::vector<std::string> names = cells_of(header, separator_);
-    count_ = names.size();
-    for (std::size_t k = 0; k < kNames.size(); ++k) {
-      if (std::ranges::count(names, kNames[k]) != 1)
-        throw InputError("the first line must name the columns `from`, `to` and `distance_m`");
-      places_[k] = std::ranges::find(names, kNames[k]) - names.begin();
+    for (const char separator : {',', ';', '\t', '|'}) {
+      Columns columns(separator, cells_of(header, separator));
+      if (std::ranges::all_of(
+              kNames, [&](const char* name) { return std::ranges::count(columns.names_, name) == 1; }))
+        return columns;
     }
+    return std::nullopt;
   }
 
-  // In the order of kNames.
-  std::array<std::string, 3> read(const std::string& row) const {
-    const std::vector<std::string> cells = cells_of(row, separator_);
-    if (cells.size() != count_) {
+  char separator() const { return separator_; }
+  Row read(const std::string& line) const {
+    const std::vector<std::string> cells = cells_of(line, separator_);
+    if (cells.size() != names_.size()) {
       throw InputError(fmt::format("the row has {} cells and the header {}. Write a distance like 1012.5",
-                                   cells.size(), count_));
+                                   cells.size(), names_.size()));
     }
-    return {cells[places_[0]], cells[places_[1]], cells[places_[2]]};
+    Row row;
+    for (std::size_t k = 0; k < row.size(); ++k)
+      row[k] = cells[std::ranges::find(names_, kNames[k]) - names_.begin()];
+    return row;
   }
 
  private:
   static constexpr std::array kNames = {"from", "to", "distance_m"};
 
+  Columns(char separator, std::vector<std::string> names) : separator_(separator), names_(std::move(names)) {}
+
   char separator_;
-  std::size_t count_ = 0;
-  std::array<std::size_t, kNames.size()> places_{};
+  std::vector<std::string> names_;
 };
 
-template <typename T>
-T number_in(const std::string& cell, std::string_view what) {
-  T value{};
-  const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-  if (error != std::errc() || end != cell.data() + cell.size())
-    throw InputError(fmt::format("'{}' is not {}", cell, what));
-  return value;
+// What comes before the header is passed over, such as a title or a spreadsheet's `sep=` line. Returns the
+// separator.
+char for_each_row(const std::filesystem::path& file, const std::function<void(const Row&)>& visit) {
+  std::optional<Columns> columns;
+  for_each_line(file, " \t\r,;|\"", [&](const std::string& line) {
+    if (columns) return visit(columns->read(line));
+    columns = Columns::of(line);
+  });
+  if (!columns)
+    throw InputError(file.string() + ": no line names the columns `from`, `to` and `distance_m`, each once");
+  return columns->separator();
 }
 
-DeviceId receiver_in(const std::string& cell, std::span<const Receiver> receivers) {
-  const auto id = number_in<DeviceId>(cell, "a receiver's id");
-  if (std::ranges::count(receivers, id, &Receiver::id) == 0)
-    throw InputError(fmt::format("the trial has no receiver {}", id));
-  return id;
+// Reads numbers with a decimal point or a decimal comma. In 1,234 or 1.234 the mark may also group thousands,
+// so there the rest of the table must show that it does not.
+class Numbers {
+ public:
+  explicit Numbers(const std::filesystem::path& table) {
+    const char separator = for_each_row(table, [&](const Row& row) {
+      for (const std::string& cell : row) {
+        has_point_ = has_point_ || cell.find('.') != cell.npos;
+        has_comma_ = has_comma_ || cell.find(',') != cell.npos;
+        is_comma_decimal_ = is_comma_decimal_ || (cell.find(',') != cell.npos && !may_be_grouped(cell));
+      }
+    });
+    // Spreadsheets separate with semicolons where the comma is the decimal mark.
+    is_comma_decimal_ = is_comma_decimal_ || separator == ';';
+  }
+
+  double read(const std::string& cell, std::string_view what) const {
+    if (may_be_grouped(cell) && has_comma_ && (has_point_ || !is_comma_decimal_)) {
+      throw InputError(fmt::format(
+          "in '{}' the mark may be decimal, or may group thousands. Write every number like 1012.5", cell));
+    }
+    std::string text = cell.substr(cell.starts_with('+') ? 1 : 0);
+    std::ranges::replace(text, ',', '.');
+    double value = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+    if (error != std::errc() || end != text.data() + text.size())
+      throw InputError(fmt::format("'{}' is not {}", cell, what));
+    return value;
+  }
+
+ private:
+  static bool may_be_grouped(std::string_view cell) {
+    const std::size_t mark = cell.find_first_of(".,");
+    return mark <= 4 && mark + 4 == cell.size() && !cell.starts_with('0');
+  }
+
+  bool has_point_ = false;
+  bool has_comma_ = false;
+  bool is_comma_decimal_ = false;
+};
+
+DeviceId receiver_numbered(double id, std::span<const Receiver> receivers) {
+  const auto found = std::ranges::find(receivers, id, &Receiver::id);
+  if (found == receivers.end()) throw InputError(fmt::format("the trial has no receiver {}", id));
+  return found->id;
 }
 
 }  // namespace
@@ -118,16 +181,11 @@ bool Distances::includes(DeviceId id) const {
 
 Distances read_distances(const std::filesystem::path& file, std::span<const Receiver> receivers) {
   Distances distances;
-  std::optional<Columns> columns;
-  for_each_line(file, " \t\r,;", [&](const std::string& line) {
-    if (!columns) {
-      columns.emplace(line);
-      return;
-    }
-    const std::array<std::string, 3> cells = columns->read(line);
-    const DeviceId from = receiver_in(cells[0], receivers);
-    const DeviceId to = receiver_in(cells[1], receivers);
-    const auto distance_m = number_in<double>(cells[2], "a number of metres, like 12.5");
+  const Numbers numbers(file);
+  for_each_row(file, [&](const Row& cells) {
+    const DeviceId from = receiver_numbered(numbers.read(cells[0], "a receiver's id"), receivers);
+    const DeviceId to = receiver_numbered(numbers.read(cells[1], "a receiver's id"), receivers);
+    const double distance_m = numbers.read(cells[2], "a number of metres, like 12.5");
     if (!(distance_m >= 0 && distance_m <= kMostDistanceM) || (from == to && distance_m != 0)) {
       throw InputError(fmt::format("{} m cannot be the distance from {} to {}", cells[2], from, to));
     }

@@ -152,7 +152,8 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
       !left_out.empty())
     warn(left_out);
   trial.navigation = gnss::vetted(trial.navigation);
-  for (const Receiver& receiver : trial.receivers) {
+  for (Receiver& receiver : trial.receivers) {
+    receiver.unlisted_leap_seconds = gnss::unlisted_leap_seconds(trial.navigation, receiver.start());
     gnss::require_coverage(trial.navigation, receiver.start(), navigation, trial.systems.used);
     if (tables.size() > 1 && receiver.settings.sensors.empty() && !trial.distances.includes(receiver.id)) {
       warn(fmt::format("receiver {} has no `offset_m`, distance or `sensors`, so it cannot pool",

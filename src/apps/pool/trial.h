@@ -24,7 +24,13 @@ struct Receiver {
   bool truth_is_surveyed = false;  // `true_place` comes from `offset_m`
   bool truth_is_void = false;      // the signal contradicts that offset
 
-  gnss::GpsTime start() const { return settings.samples.start.value_or(gnss::GpsTime{}); }
+  // The settings hold the start as it was read from UTC, without these.
+  int unlisted_leap_seconds = 0;
+
+  gnss::GpsTime start() const {
+    return settings.samples.start.value_or(gnss::GpsTime{}) + unlisted_leap_seconds;
+  }
+  void set_start(gnss::GpsTime start) { settings.samples.start = start - unlisted_leap_seconds; }
   bool has_truth() const { return true_place || !true_track.empty(); }
 };
 

@@ -23,10 +23,10 @@ class Pooling : public ::testing::Test {
   void generate(double stagger_s, int duration_s = 24, const char* cn0_dbhz = "[33, 36]") {
     const auto scenario =
         dir_.write("site.toml",
-                   fmt::format("duration_s = {}\nsystems = ['G']\n[clock]\noffset_ppm = [-0.03, "
+                   fmt::format("start = {}\nduration_s = {}\nsystems = ['G']\n[clock]\noffset_ppm = [-0.03, "
                                "0.03]\n[[venue]]\nname = 'site'\n"
                                "devices = {}\nradius_m = 30\nwalking = 0\nchurn_per_min = 0\ncn0_dbhz = {}\n",
-                               duration_s, receivers_, cn0_dbhz));
+                               start_, duration_s, receivers_, cn0_dbhz));
     for (int id = 1; id <= receivers_; ++id) {
       const std::string name = std::to_string(id);
       ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / name, "--device", name, "--from",
@@ -64,6 +64,7 @@ class Pooling : public ::testing::Test {
   }
 
   int receivers_ = 3;
+  std::string start_ = "2024-03-01T08:00:00Z";
   testing::Scratch dir_;
   std::filesystem::path run_ = dir_ / "run";
 };
@@ -150,17 +151,21 @@ TEST_F(Pooling, AnAnnouncedLeapSecondIsSecondSixty) {
   EXPECT_THAT(testing::read_text(run_ / "outputs/1.jsonl"), HasSubstr("T23:59:60Z"));
 }
 
-// No snapshot shows these signals. The last is far enough off to leave only a sidelobe in the band.
 // With one more leap second, the same signal begins a second earlier by UTC.
-TEST_F(Pooling, OpenARightStartIsNotMovedAfterANewLeapSecond) {
+TEST_F(Pooling, ARightStartIsNotMovedAfterANewLeapSecondAndAWrongOneIsMovedToIt) {
+  start_ = "2028-03-01T08:00:00Z";
+  receivers_ = 2;
   generate(0);
   dir_.write("1.rnx", std::regex_replace(testing::read_text(dir_ / "1.rnx"), std::regex("18(.*LEAP SECONDS)"),
                                          "19$1"));
-  const testing::Outcome outcome =
-      pool("", [&](int id) { return offset_line(id) + "time = 2024-03-01T07:59:59Z\n"; });
+  const testing::Outcome outcome = pool("", [&](int id) {
+    return offset_line(id) + fmt::format("time = 2028-03-01T07:59:{}Z\n", id == 1 ? 59 : 58);
+  });
   ASSERT_EQ(outcome.status, 0) << outcome.err;
-  testing::expect_failure(
-      [&] { EXPECT_THAT(outcome.err, ::testing::Not(HasSubstr("than its start time says"))); });
+  EXPECT_THAT(outcome.err, ::testing::Not(HasSubstr("receiver 1's signal is")));
+  // Once, before the pooling. After that move its start is right too.
+  EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 2's signal is (1.0|0.9). s later"));
+  EXPECT_EQ(outcome.err.find("receiver 2's signal is"), outcome.err.rfind("receiver 2's signal is"));
 }
 
 // It depends on the sky.

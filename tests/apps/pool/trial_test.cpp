@@ -94,7 +94,12 @@ TEST_F(TrialFile, DistancesAsASpreadsheetSavesThem) {
   for (const char* csv :
        {"\xEF\xBB\xBF\"from\",\"to\",\"distance_m\"\r\n,,\r\n2, 1, 12.5\r\n1,2,12.50\r\n1,1,0",
         "Distance_m;From;To;note\n12.5;1;2;by tape, twice\n", "from\tto\tdistance_m\t\n1\t2\t12.5\t\n",
-        "from,to,distance_m\r1,2,12.5\r"}) {
+        "from,to,distance_m\r1,2,12.5\r", "from;to;distance_m\n1;2;12,5", "from;to;distance_m\n1;2;12,500",
+        "from,to,distance_m\n1,2,\"12,5\"", "from\tto\tdistance_m\n1\t2\t12,500\n2\t1\t12,5",
+        "sep=;\r\nfrom;to;distance_m\r\n1;2;12.500",
+        "Hall, by tape;;\n1 March\n\nfrom;to;distance_m\n1;2;12,5", "from,to,distance_m\n1.0,2.0,12.5",
+        "from;to;distance_m\n1,0;2,0;1,25E+01",
+        "note,from,to,distance_m\n\"a \"\"long\"\" tape, twice\",1,2,12.5\n6\" pole,2,1,12.5"}) {
     EXPECT_EQ(read_with_distances(csv).distances.between(1, 2), 12.5) << csv;
   }
 }
@@ -106,13 +111,17 @@ TEST_F(TrialFile, DistancesThatCouldBeMisreadAreRefused) {
       {"1,2,12.5 ft", "'12.5 ft' is not a number of metres"},
       {"1,2,-3", "-3 m cannot be"},
       {"1,3,12", "no receiver 3"},
+      {"1,2.5,12", "no receiver 2.5"},
+      {"1,2,\"1,250\"", "d.csv:2: in '1,250' the mark may be decimal, or may group thousands"},
+      {"1,2,\"1,250.5\"", "'1,250.5' is not a number"},
       {"1,2,12\n2,1,13", "d.csv:3: receivers 2 and 1 have another distance"}};
   for (const auto& fault : cases) {
     EXPECT_THAT(refusal([&] { read_with_distances(std::string("from,to,distance_m\n") + fault.first); }),
                 HasSubstr(fault.second));
   }
-  EXPECT_THAT(refusal([&] { read_with_distances("from;to;distance_m\n1;2;12,5"); }),
-              HasSubstr("'12,5' is not a number"));
+  for (const char* csv : {"from;to;distance_m\n1;2;1.250\n1;1;0,0", "from;to;distance_m\n1;2;1,250\n1;1;0.0"})
+    EXPECT_THAT(refusal([&] { read_with_distances(csv); }), HasSubstr("may group thousands"));
+  EXPECT_THAT(refusal([&] { read_with_distances("1,2,12.5"); }), HasSubstr("no line names the columns"));
 }
 
 }  // namespace
