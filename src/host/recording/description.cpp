@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 
 // Doppler and the oscillator's offset together stay within this.
 constexpr double kMirrorHz = 50e3;
+// A radio that is set to the least rate may run under it. This is ten times what a plain crystal is off by.
+constexpr double kCrystalError = 1e-3;
 
 constexpr std::array<std::string_view, 8> kArchives = {".sigmf", ".gz",  ".z",   ".zip",
                                                        ".xz",    ".bz2", ".zst", ".tar"};
@@ -64,7 +66,7 @@ Description describe_raw(const fs::path& path, const FormatOptions& options, con
 void validate(const Format& format, const fs::path& path) {
   if (format.rate_hz == 0)
     throw InputError(fmt::format("{}: give the sample rate with --rate", path.string()));
-  if (!(format.rate_hz >= kLeastRateHz && format.rate_hz <= kMostRateHz)) {
+  if (!(format.rate_hz >= kLeastRateHz * (1 - kCrystalError) && format.rate_hz <= kMostRateHz)) {
     throw InputError(fmt::format("{}: a sample rate of {} Hz is outside the limits of 2e6 to 100e6 Hz",
                                  path.string(), format.rate_hz));
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/bytes.h"
+#include "gnss/signal.h"
 
 namespace canopy::recording {
 namespace {
@@ -38,6 +39,29 @@ Format read_format(ByteView chunk) {
           static_cast<double>(rate_hz)};
 }
 
+// The centre frequency in an `auxi` chunk, or zero. Most recorders write it after two times of 16 bytes. SDR
+// Console writes XML instead, in which it is an attribute.
+double read_centre_hz(ByteView chunk) {
+  constexpr std::size_t kCentreAt = 32;
+  constexpr std::string_view kAttribute = "RadioCenterFreq=\"";
+  std::string text(chunk.begin(), chunk.end());
+  std::erase(text, '\0');  // UTF-16
+  if (const std::size_t at = text.find(kAttribute); at != text.npos)
+    return std::strtod(&text[at + kAttribute.size()], nullptr);
+  if (text.find("<?xml") != text.npos || chunk.size() < kCentreAt + sizeof(std::uint32_t)) return 0;
+  return ByteReader(chunk.subspan(kCentreAt)).get<std::uint32_t>();
+}
+
+// A tuning that leaves L1 outside the band is that of a radio behind a converter, or of no use.
+void tune(Format& format, double centre_hz, const Warn& warn) {
+  if (centre_hz == 0 || !format.type.complex) return;
+  if (std::abs(gnss::kCarrierHz - centre_hz) <= format.rate_hz / 2) {
+    format.if_hz = gnss::kCarrierHz - centre_hz;
+  } else {
+    warn(fmt::format("its header's tuning of {} Hz leaves L1 outside the band, and is not used", centre_hz));
+  }
+}
+
 // What the header says of the lengths.
 struct Lengths {
   std::uint64_t file = 0;
@@ -71,18 +95,21 @@ Description read_chunks(ByteView start, std::uint64_t file_bytes, const Warn& wa
     throw InputError("not a WAV file. For bare samples, give --header-bytes 0");
   }
   Description description;
+  double centre_hz = 0;
   Lengths stated{kChunkHeaderBytes + ByteReader(start.subspan(4)).get<std::uint32_t>()};
   for (std::size_t at = 12; at + kChunkHeaderBytes <= start.size();) {
     const std::string_view tag = tag_of(start.subspan(at));
     const std::uint64_t size = ByteReader(start.subspan(at + tag.size())).get<std::uint32_t>();
     at += kChunkHeaderBytes;
-    if (tag == "fmt ")
-      description.format = read_format(start.subspan(at, std::min<std::uint64_t>(size, start.size() - at)));
+    const ByteView chunk = start.subspan(at, std::min<std::uint64_t>(size, start.size() - at));
+    if (tag == "fmt ") description.format = read_format(chunk);
+    if (tag == "auxi") centre_hz = read_centre_hz(chunk);
     if (tag == "ds64" && at + sizeof(Lengths) <= start.size()) {
       ByteReader in(start.subspan(at));
       stated = {kChunkHeaderBytes + in.get<std::uint64_t>(), in.get<std::uint64_t>()};
     }
     if (tag == "data" && description.format.rate_hz > 0) {
+      tune(description.format, centre_hz, warn);
       description.first_byte = at;
       if (stated.samples == 0) stated.samples = size;
       description.most_bytes = sample_bytes(stated, at, file_bytes, warn);

@@ -90,6 +90,42 @@ TEST_F(Describing, ReadsAWavHeader) {
   }
 }
 
+TEST_F(Describing, AWavsTuningGivesItsIf) {
+  using namespace std::string_literals;
+  const auto word = [](std::uint32_t value) {
+    return std::string(reinterpret_cast<char*>(&value), sizeof value);
+  };
+  const auto if_hz = [&](const std::string& chunk) {
+    scratch.write("a.wav", "RIFF\0\0\0\0WAVEfmt \x10\0\0\0\1\0\2\0\0\x9f\x24\0\0\0\0\0\4\0\x10\0auxi"s +
+                               word(chunk.size()) + chunk + "data\x08\0\0\0abcdefgh"s);
+    return described("a.wav").format.if_hz;
+  };
+  const auto tuned = [&](std::uint32_t centre_hz) {
+    return std::string(32, '\1') + word(centre_hz) + std::string(128, '\0');
+  };
+  EXPECT_EQ(if_hz(tuned(1'575'000'000)), 420e3);
+  EXPECT_EQ(if_hz(tuned(1'576'000'000)), -580e3);
+  EXPECT_EQ(if_hz(tuned(0)), 0);
+  std::string xml;
+  for (const char letter : R"(<?xml version="1.0"?><Definition RadioCenterFreq="1575500000"/>)"s)
+    xml += {letter, '\0'};
+  EXPECT_EQ(if_hz(xml), -80e3);
+  EXPECT_THAT(warnings, ElementsAre());
+  EXPECT_EQ(if_hz(tuned(70'000'000)), 0);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("leaves L1 outside the band")));
+  options.if_hz = 1e3;
+  EXPECT_EQ(if_hz(tuned(1'575'000'000)), 1e3);
+}
+
+TEST_F(Describing, ARadioThatIsSetToTheLeastRateMayRunSlow) {
+  scratch.write("b.bin", "");
+  options.type = "cu8";
+  options.rate_hz = 1'999'700;
+  EXPECT_EQ(described("b.bin").format.rate_hz, 1'999'700);
+  options.rate_hz = 1.92e6;
+  EXPECT_THAT(testing::refusal([&] { described("b.bin"); }), HasSubstr("outside the limits"));
+}
+
 TEST_F(Describing, ReadsAllOfA24BitWavWhoseLengthHasWrapped) {
   using namespace std::string_literals;
   const std::string header =
