@@ -86,12 +86,13 @@ std::vector<SyncedGrid> Monitor::take_synced() {
   return grids;
 }
 
-void Monitor::copy_synced(const fs::path& folder, const fs::path& to) const {
+void Monitor::copy_synced(const fs::path& folder, const fs::path& to, Filter is_devices) const {
   fs::create_directories(to);
   if (!fs::exists(folder)) return;
   const std::int64_t start_ns = os::monotonic_ns();
   const FolderDisk disk(folder, FolderDisk::Access::kRead);
   for (const std::string& name : disk.list()) {
+    if (is_devices != nullptr && !is_devices(name)) continue;
     Bytes content = disk.read(name);
     for_unsynced(control(), start_ns, name, content,
                  [](auto bytes) { std::fill(bytes.begin(), bytes.end(), 0); });
@@ -99,11 +100,12 @@ void Monitor::copy_synced(const fs::path& folder, const fs::path& to) const {
   }
 }
 
-void Monitor::tear(const fs::path& folder, std::uint64_t seed) {
+void Monitor::tear(const fs::path& folder, std::uint64_t seed, Filter is_devices) {
   if (!fs::exists(folder)) return;
   std::mt19937_64 random(seed);
   const FolderDisk disk(folder, FolderDisk::Access::kRead);
   for (const std::string& name : disk.list()) {
+    if (is_devices != nullptr && !is_devices(name)) continue;
     Bytes content = disk.read(name);
     bool torn = false;
     for_unsynced(control(), os::monotonic_ns(), name, content, [&](auto bytes) {

@@ -31,10 +31,13 @@ class Monitor {
   // The grids synced since the last call. Call at least every 10 s.
   std::vector<SyncedGrid> take_synced();
 
+  // Tells the device's files from others in its folder. Null takes all.
+  using Filter = bool (*)(const std::filesystem::path&);
   // Copies the synced content of the device's folder into `to`, which it creates. The daemon may be running.
-  void copy_synced(const std::filesystem::path& folder, const std::filesystem::path& to) const;
+  void copy_synced(const std::filesystem::path& folder, const std::filesystem::path& to,
+                   Filter is_devices = nullptr) const;
   // With the daemon dead: loses or garbles what it wrote and did not sync.
-  void tear(const std::filesystem::path& folder, std::uint64_t seed);
+  void tear(const std::filesystem::path& folder, std::uint64_t seed, Filter is_devices = nullptr);
 
  private:
   Control& control() const;

@@ -75,7 +75,7 @@ void Supervisor::act(Ward& ward, const run::Action& action) {
       break;
     case Kind::kSnapshot:
       fs::remove_all(snapshot(rig.id, action.event));
-      rig.disk.copy_synced(stage_.folder.device(rig.id), snapshot(rig.id, action.event));
+      rig.disk.copy_synced(stage_.folder.device(rig.id), snapshot(rig.id, action.event), run::is_device_file);
       break;
     case Kind::kKill:
       stop(ward);
@@ -127,15 +127,19 @@ void Supervisor::account(Ward& ward, const Ending& ending) {
 void Supervisor::damage(Rig& rig, int event) const {
   const fs::path folder = stage_.folder.device(rig.id);
   const world::DiskDamage damage = stage_.world.scenario().events[event].disk;
-  rig.disk.copy_synced(folder, stage_.folder.next_archive(rig.id));
+  rig.disk.copy_synced(folder, stage_.folder.next_archive(rig.id), run::is_device_file);
   // Other machines hold this one to its logs, so a power cut must not take both the folder and its archive.
   if (stage_.may_lose_power) stage_.folder.sync();
   if (damage == world::DiskDamage::kTorn) {
-    rig.disk.tear(folder, stage_.world.key("tear").with(rig.id).with(event).bits());
+    rig.disk.tear(folder, stage_.world.key("tear").with(rig.id).with(event).bits(), run::is_device_file);
     return;
   }
-  fs::remove_all(folder);
-  if (damage == world::DiskDamage::kOld) fs::rename(snapshot(rig.id, event), folder);
+  run::erase_device_files(folder);
+  if (damage != world::DiskDamage::kOld) return;
+  run::make_folder(folder);
+  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(snapshot(rig.id, event)), {}))
+    fs::rename(file, folder / file.filename());
+  fs::remove(snapshot(rig.id, event));
 }
 
 void Supervisor::notice_crashes() {

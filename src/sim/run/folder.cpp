@@ -7,6 +7,7 @@
 
 #include <fstream>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "os/file.h"
@@ -29,7 +30,35 @@ std::optional<nlohmann::json> read_run(const fs::path& file) {
   return std::optional<nlohmann::json>(std::in_place, run);
 }
 
+// Also of a draft that os::replace_file left behind.
+bool is_named(const fs::path& entry, const std::regex& names) {
+  static const std::regex draft(R"(\.\d+\.part$)");
+  return std::regex_match(std::regex_replace(entry.filename().string(), draft, ""), names);
+}
+
+// Removes the folder too, unless something else is left in it. A link is never followed.
+void remove_entries(const fs::path& folder, const std::function<void(const fs::path&)>& remove_if_ours) {
+  if (!fs::is_directory(fs::symlink_status(folder))) return;
+  for (const fs::path& entry : std::vector<fs::path>(fs::directory_iterator(folder), {}))
+    remove_if_ours(entry);
+  ::rmdir(folder.c_str());
+}
+
 }  // namespace
+
+bool is_device_file(const fs::path& file) {
+  static const std::regex names(
+      R"(grids-\d+\.log|members\.(revision|earlier)(\.spare)?|played\.txt|nmea\.address)");
+  return is_named(file, names);
+}
+
+void erase_device_files(const fs::path& folder) {
+  // A link would have the next run write over the files of the one that it leads to.
+  if (fs::is_symlink(folder)) fs::remove(folder);
+  remove_entries(folder, [](const fs::path& entry) {
+    if (is_device_file(entry)) fs::remove(entry);
+  });
+}
 
 Folder::Folder(const fs::path& path) : path_(fs::absolute(path)) {
   make_folder(path_);
@@ -53,12 +82,24 @@ void Folder::clear() {
         "--out, or delete the folder",
         path_.string()));
   }
-  for (const char* name : {"outputs", "truth", "audit", "devices", "archive"}) {
-    for (const fs::path& entry : entries_of_devices(name)) fs::remove_all(entry);
-    ::rmdir((path_ / name).c_str());
+  for (const char* name : {"outputs", "truth", "audit"}) {
+    for (const fs::path& entry : entries_of_devices(name)) fs::remove(entry);
   }
+  for (const fs::path& device : entries_of_devices("devices")) erase_device_files(device);
+  for (const fs::path& device : entries_of_devices("archive")) {
+    remove_entries(device, [](const fs::path& copy) {
+      static const std::regex number(R"(\d+)");
+      if (is_named(copy, number)) erase_device_files(copy);
+    });
+  }
+  for (const char* name : {"outputs", "truth", "audit", "devices", "archive"})
+    ::rmdir((path_ / name).c_str());
+  remove_entries(work(), [](const fs::path& entry) {
+    static const std::regex names(R"(keys|old-\d+-\d+|checkpoint|galileo_codes\.txt|canopyd\.log)");
+    if (is_named(entry, names)) fs::remove_all(entry);
+  });
   // run.json stays until it is replaced, so that a run stopped just now leaves a folder that can be reused.
-  for (const char* name : {"runner", "summary.json.gz", "report.html"}) fs::remove_all(path_ / name);
+  for (const char* name : {"summary.json.gz", "report.html"}) fs::remove(path_ / name);
   earlier_run_.reset();
 }
 

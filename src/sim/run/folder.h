@@ -13,6 +13,11 @@ namespace canopy::run {
 // With its parents. Throws InputError.
 void make_folder(const std::filesystem::path& path);
 
+// Whether a device in a run writes a file of that name. A user may keep others in its data folder.
+bool is_device_file(const std::filesystem::path& file);
+// Removes those from a data folder, and the folder if that leaves it empty.
+void erase_device_files(const std::filesystem::path& folder);
+
 // Every method throws InputError if the disk refuses.
 class Folder {
  public:

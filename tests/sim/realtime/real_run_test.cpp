@@ -9,6 +9,7 @@
 
 #include "realtime/child.h"
 #include "realtime/clock.h"
+#include "run/folder.h"
 #include "support/program.h"
 
 namespace canopy::realtime {
@@ -104,6 +105,26 @@ event = [
   EXPECT_THAT(outputs_of(3), HasSubstr("paused"));
   EXPECT_TRUE(fs::exists(scratch / "run/archive" / run["events"][2]["devices"][0].get<std::string>() / "0"));
   EXPECT_GT(run["cpu"]["canopyd_s"], 0);
+}
+
+TEST_F(RealRun, ErasesEveryFileOfItsOwnAndNoneOfTheUsers) {
+  const std::string file = scenario(R"(
+duration_s = 5
+event = [{kind = "kill", at_s = 2, for_s = 1, share = 0.5, disk = "old"},
+         {kind = "kill", at_s = 3.5, for_s = 0.5, disk = "empty"}])");
+  const fs::path folder = scratch / "run";
+  ASSERT_EQ(run_canopy({"run", file, "--virtual", "--signal", "correlator", "--out", folder}).status, 0);
+  const fs::path notes = folder / "devices/1/plots/notes.txt";
+  run::append_to_file(notes, "keep");
+  const Outcome outcome = run_canopy({"run", file, "--signal", "correlator", "--audit", "--out", folder});
+  ASSERT_EQ(outcome.status, 0) << outcome.out << outcome.err;
+  // A file that the runner does not know for a device's would be left to the next run's device.
+  run::Folder(folder).clear();
+  std::vector<fs::path> left;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    if (!entry.is_directory()) left.push_back(entry.path());
+  }
+  EXPECT_THAT(left, ::testing::UnorderedElementsAre(folder / "run.json", notes));
 }
 
 TEST_F(RealRun, ServesCorrelationsInPlaceOfSamples) {

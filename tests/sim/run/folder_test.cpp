@@ -42,5 +42,30 @@ TEST(Folder, ReplacesAnEarlierRunButNotTheUsersFiles) {
   EXPECT_EQ(testing::read_text(scratch / "outputs/1.nmea"), "keep");
 }
 
+TEST(Folder, KeepsTheUsersFilesInsideEveryFolderOfTheRun) {
+  const testing::Scratch scratch;
+  const world::World world(world::parse_scenario("venue = [{devices = 1}]"));
+  Folder(scratch.path()).write_run(Manifest(world, {}, "one", "commit").to_json());
+  const std::array mine{"devices/1/notes.txt",
+                        "devices/1/grids-0000000001.log.bak",
+                        "devices/1/old/grids-0000000001.log",
+                        "archive/1/0/notes.txt",
+                        "archive/1/best/grids-0000000001.log",
+                        "runner/notes.txt",
+                        "devices/3"};
+  const std::array runs{"devices/1/grids-0000000001.log",
+                        "devices/1/members.revision.77.part",
+                        "devices/2/grids-0000000004.log",
+                        "archive/1/0/grids-0000000001.log",
+                        "runner/keys/1.key",
+                        "runner/canopyd.log"};
+  for (const char* file : mine) append_to_file(scratch / file, "keep");
+  for (const char* file : runs) append_to_file(scratch / file, "old");
+  Folder(scratch.path()).clear();
+  for (const char* file : mine) EXPECT_EQ(testing::read_text(scratch / file), "keep") << file;
+  for (const char* file : runs) EXPECT_FALSE(std::filesystem::exists(scratch / file)) << file;
+  EXPECT_FALSE(std::filesystem::exists(scratch / "devices/2"));
+}
+
 }  // namespace
 }  // namespace canopy::run
