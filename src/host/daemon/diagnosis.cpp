@@ -21,7 +21,10 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kSendsFailing, "sends_failing",
      "datagrams cannot be sent: the network interface is down or gone, it has lost the address of --udp, or "
      "a neighbour has no address"},
-    {kPeersSilent, "peers_silent", "no neighbour has answered"},
+    {kPeersSilent, "peers_silent",
+     "no neighbour has answered: they are off or out of reach, or their lists of peers lack this device's "
+     "id"},
+    {kPeerUnlisted, "peer_unlisted", "a member keeps asking for a link, and the list of peers lacks its id"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
     {kRangingUndated, "ranging_undated",
      "nothing shows when the ranging's exchanges took place, so they are not used: have the driver answer "
@@ -87,6 +90,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(link.certified && !heard && refused, kWrongKey);
   add_if(cannot_send, kSendsFailing);
   add_if(has_had_neighbours && !heard && !refused && !cannot_send, kPeersSilent);
+  add_if(link.unlisted > before.health.link.unlisted, kPeerUnlisted);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);
   add_if(full && 2 * (now.health.undated_rangings - before.health.undated_rangings) > rangings,
          kRangingUndated);

@@ -109,7 +109,7 @@ Host::Host(const Options& options)
           options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get()),
       outputs_(standalone_.get(), log_, options.data, publisher_),
-      status_port_(status_endpoint(options.data), poller_, [this] { return status(); }),
+      status_port_(options.data, poller_, [this] { return status(); }),
       device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });

@@ -19,6 +19,7 @@ struct Figure {
   std::string_view name;
   nlohmann::json value;
   std::string_view help;
+  std::string_view metric = name;
 };
 
 double rounded(double value) { return std::round(value * 1000) / 1000; }
@@ -60,6 +61,10 @@ std::vector<Figure> figures(const Status& status) {
       {"repeated_total", health.link.repeated, "Datagrams dropped as seen before"},
       {"stale_total", health.link.stale, "Datagrams dropped as old"},
       {"over_limit_total", health.link.over_limit, "Datagrams dropped as past their sender's limit"}};
+  if (std::ranges::count(status.problems, Problem::kPeerUnlisted) > 0) {
+    list.push_back({"unlisted_device", health.link.last_unlisted,
+                    "The latest device that asked for a link and is not listed"});
+  }
   if (const auto left_s = status.inputs.ephemeris_left_s) {
     list.push_back(
         {"ephemeris_left_seconds", std::lround(*left_s), "Until half of the satellites have no ephemeris"});
@@ -69,8 +74,9 @@ std::vector<Figure> figures(const Status& status) {
   }
   if (status.last) list.push_back({"epoch", status.last->epoch, "The latest output's epoch"});
   if (status.last && has_fix) {
-    list.push_back(
-        {"bound_h_meters", std::ceil(status.last->bound_h_m * 100) / 100, "Horizontal error bound"});
+    // Prometheus's rules take an `h` in a name for hours.
+    list.push_back({"bound_h_meters", std::ceil(status.last->bound_h_m * 100) / 100, "Horizontal error bound",
+                    "horizontal_bound_meters"});
     list.push_back(
         {"confidence", rounded(status.last->confidence), "Probability of a horizontal error within 15 m"});
   }
@@ -174,8 +180,8 @@ std::string status_metrics(const Status& status) {
                         satellites_used(status, system));
   }
   for (const Figure& figure : figures(status)) {
-    text +=
-        heading(figure.name, figure.help) + fmt::format("canopy_{} {}\n", figure.name, figure.value.dump());
+    text += heading(figure.metric, figure.help) +
+            fmt::format("canopy_{} {}\n", figure.metric, figure.value.dump());
   }
   return text;
 }

@@ -42,6 +42,7 @@ enum class Problem {
   kWrongKey,
   kSendsFailing,
   kPeersSilent,
+  kPeerUnlisted,
   kNoRanging,
   kRangingUndated,
   kRangingDisagrees,

@@ -18,6 +18,9 @@ constexpr double kKnownTimeS = 0.025;
 constexpr double kHiddenStepShare = 0.15;
 // An unlisted device that has been silent for this long may have left and come back.
 constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
+// A neighbour that has left the list sends for some seconds more. One that goes on has been left out by
+// mistake.
+constexpr LocalNs kLeftOutNs = 10 * kNsPerSecond;
 // One peer's warnings count this seldom, so that a forger cannot keep a small group in doubt.
 constexpr LocalNs kWarningPeriodNs = 20 * kNsPerSecond;
 // A sender whose multicasts have cited nothing new for this long may not hear this device's neighbours, and
@@ -152,6 +155,10 @@ void Admission::note_heard(Contact& contact, const Header& header, LocalNs now) 
   if (contact.listed) return;
   // A list that goes on lacking a device is not late: it leaves that one out.
   contact.unlisted_since = contact.unlisted_since.value_or(now);
+  if (now - *contact.unlisted_since > kLeftOutNs && terms.wanted && !end_.discovers()) {
+    ++end_.counters.unlisted;
+    end_.counters.last_unlisted = contact.id;
+  }
   if (now - *contact.unlisted_since > kOldestListNs) return;
   if (strangers_[0].first != contact.id) strangers_[1] = strangers_[0];
   strangers_[0] = {contact.id, now};

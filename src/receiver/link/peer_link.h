@@ -20,6 +20,8 @@ struct LinkCounters {
   std::uint64_t repeated = 0;
   std::uint64_t stale = 0;
   std::uint64_t over_limit = 0;
+  std::uint64_t unlisted = 0;  // requests for a link from members that the list of neighbours has long lacked
+  DeviceId last_unlisted = 0;
   bool certified = true;   // this device is in its member list
   bool multicast = false;  // the link offers it, and it works
 };

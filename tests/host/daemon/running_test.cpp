@@ -58,6 +58,35 @@ TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
   for (Running& daemon : daemons) EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
 }
 
+// Device 2 cannot tell this from a neighbour that is switched off.
+TEST_F(Daemons, AnIdThatANeighboursListLacksIsNamedByThatNeighbour) {
+  generate(2, 25);
+  const Words start = start_at(1);
+  const Running first(playing(1) + start + Words{"--peers", "3=" + own_address(4703)});
+  const Running second(playing(2) + start + Words{"--peers", "1=" + own_address(4701)});
+  nlohmann::json said;
+  ASSERT_TRUE(eventually([&] { return (said = status(1)).contains("unlisted_device"); }, 25)) << said;
+  EXPECT_EQ(said["unlisted_device"], 2);
+  EXPECT_THAT(said["problems"], ::testing::Contains("peer_unlisted"));
+  EXPECT_TRUE(second.prints("lack this device's id"));
+}
+
+TEST_F(Daemons, StatusReachesOneInAnotherNetworkNamespace) {
+  if (testing::run_program({"unshare", "-n", "true"}).status != 0)
+    GTEST_SKIP() << "this user may not make a network namespace";
+  generate(1, 20);
+  Running daemon(playing(1) + Words{"--solo"});
+  ASSERT_TRUE(eventually([&] { return !status(1).empty(); }));
+  const Words ask{kCanopy, "status", file(1, ".data"), "--json"};
+  EXPECT_THAT(testing::run_program(Words{"unshare", "-n"} + ask).out, HasSubstr(R"("device":"1")"));
+  // Without the right to enter a namespace.
+  EXPECT_THAT(testing::run_program(Words{"unshare", "-n", "setpriv", "--bounding-set=-sys_admin"} + ask).err,
+              HasSubstr("in another network namespace"));
+  daemon.signal(SIGKILL);
+  daemon.ending();
+  EXPECT_THAT(testing::run_program(Words{"unshare", "-n"} + ask).err, HasSubstr("no canopyd is running"));
+}
+
 TEST_F(Daemons, PausedOrKilledOneIsMissedAndComesBack) {
   generate(1, 40);
   const Words words = playing(1) + start_at(0) + Words{"--solo"};

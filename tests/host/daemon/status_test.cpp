@@ -120,7 +120,30 @@ TEST(Status, CountsEachSystemAndAnOldFixIsNoFix) {
   EXPECT_THAT(status_metrics(status),
               HasSubstr("{system=\"G\"} 5\ncanopy_system_satellites{system=\"C\"} 1\n"));
   status.output_age_s = 5;
-  EXPECT_THAT(status_metrics(status), AllOf(HasSubstr("\ncanopy_has_fix 0\n"), Not(HasSubstr("bound_h"))));
+  EXPECT_THAT(status_metrics(status), AllOf(HasSubstr("\ncanopy_has_fix 0\n"), Not(HasSubstr("bound_meters")),
+                                            Not(HasSubstr("bound_h"))));
+}
+
+// The rules of `promtool check metrics` that a name can break.
+TEST(Status, MetricsAreNamedByPrometheusRulesAndTheJsonKeepsItsNames) {
+  Status status;
+  status.last = last_output(testing::some_fix(5));
+  status.inputs.ephemeris_left_s = status.inputs.gross_time_error_s = 1;
+  status.problems = {Problem::kPeerUnlisted};
+  const std::string metrics = status_metrics(status);
+  EXPECT_THAT(metrics, HasSubstr("\ncanopy_horizontal_bound_meters 31."));
+  EXPECT_THAT(metrics,
+              Not(::testing::ContainsRegex(
+                  "TYPE [a-z_]*_(s|ms|us|ns|sec|b|kb|mb|gb|m|h|d|minutes|hours|days|bits|percent|counter|"
+                  "gauge|count|sum|bucket)[_ ]")));
+  EXPECT_TRUE(nlohmann::json::parse(status_json(status)).contains("bound_h_meters"));
+}
+
+// systemd.special(7): a service is ordered after this target, and only a time service pulls it in.
+TEST(Service, WaitsForTheClockWithoutPullingInItsTarget) {
+  const std::string unit = testing::read_text(CANOPY_SOURCE_DIR "/packaging/canopyd.service");
+  EXPECT_THAT(unit, ::testing::ContainsRegex("\nAfter=[^\n]*time-sync.target"));
+  EXPECT_THAT(unit, Not(::testing::ContainsRegex("\n(Wants|Requires)=[^\n]*time-sync.target")));
 }
 
 TEST(Status, FixFromPeersStandsBesideASilentRadioUntilTheNextDeadline) {

@@ -67,6 +67,19 @@ TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
   EXPECT_FALSE(link->sample(now().local).has_stranger);
 }
 
+TEST_F(LinkGuard, AMemberIsCountedAsUnlistedOnlyOnceItHasAskedForLong) {
+  const auto count_after = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      deliver({greeting(header_of())});
+      wait(1);
+    }
+    return link->counters().unlisted;
+  };
+  EXPECT_EQ(count_after(10), 0);
+  EXPECT_GT(count_after(2), 0);
+  EXPECT_EQ(link->counters().last_unlisted, kPeer);
+}
+
 TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
   befriend({kPeer});
   Sealer sealer(kSelf, keyring);

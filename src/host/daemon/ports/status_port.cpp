@@ -1,10 +1,13 @@
 #include "daemon/ports/status_port.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 namespace canopy::daemon {
 namespace {
@@ -27,7 +30,67 @@ std::string response(std::string_view code, std::string_view type, std::string_v
                      code, type, body.size(), body);
 }
 
+// A socket inside the folder would outlive a killed daemon, and trouble programs that copy the folder. So it
+// is an abstract one, which only its own network namespace can reach.
+os::Endpoint status_endpoint(const std::filesystem::path& folder) {
+  struct stat identity {};
+  if (::stat(folder.c_str(), &identity) != 0) os::fail("cannot open the folder " + folder.string());
+  return os::Endpoint(fmt::format("@canopy-status-{}-{}", identity.st_dev, identity.st_ino));
+}
+
+// Zero if the process is out of sight.
+off_t network_of(const std::filesystem::path& process) {
+  struct stat identity {};
+  return ::stat((process / "ns/net").c_str(), &identity) == 0 ? static_cast<off_t>(identity.st_ino) : 0;
+}
+
+os::Descriptor open_to_read(const std::filesystem::path& path) {
+  return os::Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+struct flock lock_of(short type, off_t start, off_t length) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length, .l_pid = 0};
+}
+
+os::Descriptor connect_inside(off_t network, const os::Endpoint& endpoint) {
+  os::Descriptor socket;
+  std::error_code ignored;
+  for (const std::filesystem::path& process : std::filesystem::directory_iterator("/proc", ignored)) {
+    if (network_of(process) != network) continue;
+    // Only this thread enters the namespace.
+    std::thread([&] {
+      if (::setns(open_to_read(process / "ns/net").get(), CLONE_NEWNET) == 0)
+        socket = os::connect_stream(endpoint);
+    }).join();
+    if (socket) break;
+  }
+  return socket;
+}
+
+os::Descriptor connect_to_holder(const std::filesystem::path& folder) {
+  const os::Endpoint endpoint = status_endpoint(folder);
+  if (os::Descriptor socket = os::connect_stream(endpoint)) return socket;
+  // Asking takes no lock, so it cannot get in the way of a daemon that is starting.
+  struct flock signpost = lock_of(F_WRLCK, 0, 0);
+  if (::fcntl(open_to_read(folder).get(), F_OFD_GETLK, &signpost) != 0) {
+    throw InputError("no canopyd is running on the folder " + folder.string() +
+                     " in this network namespace. Only a user who may read the folder can look in others");
+  }
+  if (signpost.l_type == F_UNLCK) throw InputError("no canopyd is running on the folder " + folder.string());
+  if (signpost.l_start == network_of("/proc/thread-self")) return os::connect_stream(endpoint);
+  if (os::Descriptor socket = connect_inside(signpost.l_start, endpoint)) return socket;
+  throw InputError("a canopyd is running on the folder " + folder.string() +
+                   ", in another network namespace. Ask inside that one, or as root on the host");
+}
+
 }  // namespace
+
+StatusPort::StatusPort(const std::filesystem::path& folder, Poller& poller, std::function<Status()> status)
+    : StatusPort(status_endpoint(folder), poller, std::move(status)) {
+  signpost_ = open_to_read(folder);
+  const struct flock lock = lock_of(F_RDLCK, network_of("/proc/thread-self"), 1);
+  ::fcntl(signpost_.get(), F_OFD_SETLK, &lock);
+}
 
 StatusPort::StatusPort(const os::Endpoint& endpoint, Poller& poller, std::function<Status()> status)
     : listener_(os::listen_stream(endpoint)), poller_(poller), status_(std::move(status)) {
@@ -69,15 +132,8 @@ std::string StatusPort::answer(std::string_view request) const {
   return response("404 Not Found", "text/plain", "Try GET /metrics or GET /status\n");
 }
 
-os::Endpoint status_endpoint(const std::filesystem::path& folder) {
-  struct stat identity {};
-  if (::stat(folder.c_str(), &identity) != 0) os::fail("cannot open the folder " + folder.string());
-  return os::Endpoint(fmt::format("@canopy-status-{}-{}", identity.st_dev, identity.st_ino));
-}
-
 std::string fetch_status(const std::filesystem::path& folder) {
-  const os::Descriptor socket = os::connect_stream(status_endpoint(folder));
-  if (!socket) throw InputError("no canopyd is running on the folder " + folder.string());
+  const os::Descriptor socket = connect_to_holder(folder);
   constexpr std::string_view kRequest = "GET /status HTTP/1.0\r\n\r\n";
   ::send(socket.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL);
   std::string text;

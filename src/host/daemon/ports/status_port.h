@@ -17,6 +17,8 @@ class StatusPort {
 
   // Throws InputError.
   StatusPort(const os::Endpoint& endpoint, Poller& poller, std::function<Status()> status);
+  // The port that fetch_status finds by the daemon's data folder. Throws InputError.
+  StatusPort(const std::filesystem::path& folder, Poller& poller, std::function<Status()> status);
   StatusPort(const StatusPort&) = delete;
   StatusPort& operator=(const StatusPort&) = delete;
 
@@ -31,14 +33,14 @@ class StatusPort {
   std::string answer(std::string_view request) const;
 
   os::Descriptor listener_;
+  os::Descriptor signpost_;  // the data folder, with a lock that names the listener's network namespace
   Poller& poller_;
   std::function<Status()> status_;
   std::deque<Visit> visits_;  // oldest first
 };
 
-// Where the daemon that holds a data folder answers, with no port to configure. Throws InputError.
-os::Endpoint status_endpoint(const std::filesystem::path& folder);
-// That daemon's status_json. Throws InputError if none runs, or it does not answer.
+// The status_json of the daemon that holds a data folder. Throws InputError if none runs, or it cannot be
+// reached, or does not answer.
 std::string fetch_status(const std::filesystem::path& folder);
 
 }  // namespace canopy::daemon
