@@ -10,7 +10,8 @@
 | A WAV that states its tuning | The `auxi` chunk was skipped | It gives the IF, in its binary or its XML form | `Describing.AWavsTuningGivesItsIf` |
 | Distances with decimal commas, `sep=`, a title, or ids such as `1.0` | The first line had to be the header, and quotes protected no separator | The header is the first line that names the columns, and ids are numbers like any other | `TrialFile.DistancesAsASpreadsheetSavesThem` |
 
-**What is not guessed:** `1,250` is read as a decimal only if the table has semicolons or another cell with a decimal comma, and no decimal point. A WAV's start time is not used, because
+**What is not guessed:** `1,250` or `1.250` is read as a decimal only if the table's other cells or its separator show that. The first version refused only the comma. Respelling three tables in 131 ways then showed
+one silent misread, which earlier releases had too: `1.200` among whole numbers and semicolons was read as 1.2 m. The navigation file, the true track and Galileo's codes showed none. A WAV's start time is not used, because
 the chunk names no zone. A tuning that leaves L1 outside the band is named and passed over, since a radio behind a converter writes such files, and they worked before.
 
 **Not checked:** No file of a real recorder was at hand, so the tests write both forms of `auxi` themselves.

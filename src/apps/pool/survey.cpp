@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <sstream>
 
 #include "os/file.h"
@@ -116,19 +117,22 @@ char for_each_row(const std::filesystem::path& file, const std::function<void(co
 class Numbers {
  public:
   explicit Numbers(const std::filesystem::path& table) {
+    bool has_whole_distance = false;
     const char separator = for_each_row(table, [&](const Row& row) {
       for (const std::string& cell : row) {
-        has_point_ = has_point_ || cell.find('.') != cell.npos;
-        has_comma_ = has_comma_ || cell.find(',') != cell.npos;
-        is_comma_decimal_ = is_comma_decimal_ || (cell.find(',') != cell.npos && !may_be_grouped(cell));
+        if (const char mark = mark_of(cell)) (may_be_grouped(cell) ? doubtful_ : decimal_).insert(mark);
       }
+      has_whole_distance = has_whole_distance || mark_of(row.back()) == 0;
     });
-    // Spreadsheets separate with semicolons where the comma is the decimal mark.
-    is_comma_decimal_ = is_comma_decimal_ || separator == ';';
+    if (!decimal_.empty() || doubtful_.size() != 1) return;
+    // Spreadsheets separate with semicolons where the comma is the decimal mark. And a table that groups
+    // thousands has whole numbers for its distances under a kilometre.
+    if (doubtful_.contains(',') ? separator == ';' : separator == ',' || !has_whole_distance)
+      decimal_ = doubtful_;
   }
 
   double read(const std::string& cell, std::string_view what) const {
-    if (may_be_grouped(cell) && has_comma_ && (has_point_ || !is_comma_decimal_)) {
+    if (may_be_grouped(cell) && decimal_ != std::set{mark_of(cell)}) {
       throw InputError(fmt::format(
           "in '{}' the mark may be decimal, or may group thousands. Write every number like 1012.5", cell));
     }
@@ -142,14 +146,17 @@ class Numbers {
   }
 
  private:
+  // Zero if it has none.
+  static char mark_of(const std::string& cell) {
+    return cell[std::min(cell.find_first_of(".,"), cell.size())];
+  }
   static bool may_be_grouped(std::string_view cell) {
     const std::size_t mark = cell.find_first_of(".,");
     return mark <= 4 && mark + 4 == cell.size() && !cell.starts_with('0');
   }
 
-  bool has_point_ = false;
-  bool has_comma_ = false;
-  bool is_comma_decimal_ = false;
+  std::set<char> decimal_;   // the marks that the table shows to be decimal
+  std::set<char> doubtful_;  // those of its numbers like 1,234
 };
 
 DeviceId receiver_numbered(double id, std::span<const Receiver> receivers) {

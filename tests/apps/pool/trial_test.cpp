@@ -119,7 +119,8 @@ TEST_F(TrialFile, DistancesThatCouldBeMisreadAreRefused) {
     EXPECT_THAT(refusal([&] { read_with_distances(std::string("from,to,distance_m\n") + fault.first); }),
                 HasSubstr(fault.second));
   }
-  for (const char* csv : {"from;to;distance_m\n1;2;1.250\n1;1;0,0", "from;to;distance_m\n1;2;1,250\n1;1;0.0"})
+  for (const char* csv : {"from;to;distance_m\n1;2;1.250\n1;1;0,0", "from;to;distance_m\n1;2;1,250\n1;1;0.0",
+                          "from;to;distance_m\n1;2;1.250\n1;1;0"})
     EXPECT_THAT(refusal([&] { read_with_distances(csv); }), HasSubstr("may group thousands"));
   EXPECT_THAT(refusal([&] { read_with_distances("1,2,12.5"); }), HasSubstr("no line names the columns"));
 }
