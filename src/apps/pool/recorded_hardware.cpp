@@ -98,6 +98,8 @@ std::optional<standalone::SensorLine> RecordedHardware::read_line() {
     if (standalone::is_blank_line(text)) continue;
     try {
       standalone::SensorLine line = standalone::parse_sensor_line(os::without_byte_order_mark(text));
+      if (line.is_live())
+        throw InputError("a recording's line has `at_ns`, in place of `boot_id` and `boottime_ns`");
       if (!line.is_list()) return line;
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: {}", file, line_number_, error.what()));

@@ -27,6 +27,8 @@ class FrontEnd {
   void reload() { assistant_.request_reload(); }
   // Live samples that were lost in pieces too small to be placed as gaps.
   std::uint64_t slipped_ms() const { return slipped_ms_; }
+  // As in SensorFeed.
+  std::uint64_t dropped_sensor_lines() const { return sensors_.dropped_lines(); }
 
  private:
   Settings settings_;

@@ -6,8 +6,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "frontend/feeder.h"
-
 namespace canopy::standalone {
 namespace {
 
@@ -36,28 +34,52 @@ LocalNs instant(Object object, std::string_view name) {
 
 bool has(Object object, std::string_view name) { return object.at_key(name).error() == simdjson::SUCCESS; }
 
-hal::RangingResult parse_ranging(Object object, LocalNs at) {
-  const auto peer =
-      static_cast<DeviceId>(number<std::int64_t>(object, "peer", 1, std::numeric_limits<DeviceId>::max()));
+// It is text, because many tools round a large number.
+std::optional<hal::RangingToken> parse_token(Object object) {
+  if (!has(object, "token")) return std::nullopt;
+  std::string_view text;
+  if (object.at_key("token").get(text) == simdjson::SUCCESS) {
+    hal::RangingToken token = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), token);
+    if (error == std::errc() && end == text.data() + text.size()) return token;
+  }
+  throw InputError("`token` must be the string that the request had");
+}
+
+std::string parse_boot_id(Object object) {
+  if (!has(object, "boot_id") && !has(object, "boottime_ns")) return "";
+  std::string_view text;
+  if (object.at_key("boot_id").get(text) != simdjson::SUCCESS || text.empty() ||
+      text.find_first_not_of("0123456789abcdef-") != std::string_view::npos)
+    throw InputError("`boot_id` must be the text of /proc/sys/kernel/random/boot_id, without its newline");
+  return std::string(text);
+}
+
+// In a recording, a result without a token is on the recording's own count.
+hal::RangingResult parse_ranging(Object object, LocalNs at, bool is_live) {
+  hal::RangingResult result{.peer = static_cast<DeviceId>(number<std::int64_t>(
+                                object, "peer", 1, std::numeric_limits<DeviceId>::max())),
+                            .token = parse_token(object)};
+  const bool is_recorded = !is_live && !result.token;
   if (has(object, "distance_m")) {
-    return {.peer = peer,
-            .sent = has(object, "sent_ns") ? instant(object, "sent_ns") : at,
-            .distance_m = number(object, "distance_m", kLeastDistanceM, kMostDistanceM)};
+    result.sent = has(object, "sent_ns") ? instant(object, "sent_ns") : is_recorded ? at : 0;
+    result.distance_m = number(object, "distance_m", kLeastDistanceM, kMostDistanceM);
+    return result;
   }
   const auto stamp = [&](std::string_view name) {
     return number<std::int64_t>(object, name, 0, std::numeric_limits<std::int64_t>::max());
   };
-  const hal::RangingResult result{peer,
-                                  stamp("sent_ns"),
-                                  stamp("peer_received_ns"),
-                                  stamp("peer_replied_ns"),
-                                  stamp("received_ns"),
-                                  {},
-                                  {},
-                                  true};
+  result.sent = stamp("sent_ns");
+  result.peer_received = stamp("peer_received_ns");
+  result.peer_replied = stamp("peer_replied_ns");
+  result.received = stamp("received_ns");
   if (result.received < result.sent || result.peer_replied < result.peer_received) {
     throw InputError("the timestamps of a ranging exchange run backwards");
   }
+  if (has(object, "sent_is_local") &&
+      object.at_key("sent_is_local").get(result.sent_is_local) != simdjson::SUCCESS)
+    throw InputError("`sent_is_local` must be true or false");
+  result.sent_is_local |= is_recorded;
   return frontend::with_short_counts(result);
 }
 
@@ -93,14 +115,17 @@ Neighbours parse_neighbours(Object object) {
 SensorLine parse_object(Object object) {
   std::string_view kind;
   if (object.at_key("kind").get(kind) != simdjson::SUCCESS) kind = "";
-  const LocalNs at = instant(object, "at_ns");
+  const std::string boot_id = parse_boot_id(object);
+  const LocalNs at = instant(object, boot_id.empty() ? "at_ns" : "boottime_ns");
   if (kind == "motion") {
-    return {at, hal::MotionSample{at, number(object, "east_m_s", -kMaxSpeedMS, kMaxSpeedMS),
-                                  number(object, "north_m_s", -kMaxSpeedMS, kMaxSpeedMS)}};
+    return {at,
+            hal::MotionSample{at, number(object, "east_m_s", -kMaxSpeedMS, kMaxSpeedMS),
+                              number(object, "north_m_s", -kMaxSpeedMS, kMaxSpeedMS)},
+            boot_id};
   }
-  if (kind == "barometer") return {at, parse_barometer(object, at)};
-  if (kind == "ranging") return {at, parse_ranging(object, at)};
-  if (kind == "neighbours") return {at, parse_neighbours(object)};
+  if (kind == "barometer") return {at, parse_barometer(object, at), boot_id};
+  if (kind == "ranging") return {at, parse_ranging(object, at, !boot_id.empty()), boot_id};
+  if (kind == "neighbours") return {at, parse_neighbours(object), boot_id};
   throw InputError("`kind` must be motion, barometer, ranging or neighbours");
 }
 
@@ -155,8 +180,20 @@ std::optional<SensorLine> salvage_sensor_line(std::string_view text) {
 }
 
 std::string sensor_json(const SensorLine& line) {
-  return fmt::format("{{\"at_ns\":{},\"kind\":{}}}\n", line.at,
-                     std::visit([](const auto& reading) { return members(reading); }, line.reading));
+  std::string text = line.is_live()
+                         ? fmt::format(R"({{"boot_id":"{}","boottime_ns":{})", line.boot_id, line.at)
+                         : fmt::format(R"({{"at_ns":{})", line.at);
+  text += R"(,"kind":)" + std::visit([](const auto& reading) { return members(reading); }, line.reading);
+  if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) {
+    if (ranging->token) text += fmt::format(R"(,"token":"{}")", *ranging->token);
+    if (ranging->sent_is_local && line.is_live()) text += R"(,"sent_is_local":true)";
+  }
+  return text + "}\n";
+}
+
+std::string request_json(const frontend::RangingRequest& request) {
+  return fmt::format(R"({{"at_ns":{},"peer":{},"token":"{}"}})", request.at, request.peer, request.token) +
+         "\n";
 }
 
 frontend::Neighbour parse_neighbour(std::string_view text) {

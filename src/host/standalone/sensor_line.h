@@ -5,20 +5,22 @@
 #include <string>
 #include <variant>
 
-#include "frontend/neighbour.h"
-#include "hal/hardware.h"
+#include "frontend/feeder.h"
 
 namespace canopy::standalone {
 
 inline constexpr std::size_t kMaxSensorLineBytes = 256 << 10;
-// Lines of one run are in order to within this.
+// A recording's lines are in order to within this.
 inline constexpr LocalNs kMostDisorderNs = 2 * kNsPerSecond;
 
+// The times of a recording's line count from its first sample. Those of a live line are on CLOCK_BOOTTIME.
 struct SensorLine {
   LocalNs at = 0;  // when the device may first know it
   std::variant<hal::MotionSample, hal::BarometerSample, hal::RangingResult, std::vector<frontend::Neighbour>>
       reading;
+  std::string boot_id{};  // of a live line
 
+  bool is_live() const { return !boot_id.empty(); }
   bool is_list() const { return std::holds_alternative<std::vector<frontend::Neighbour>>(reading); }
 };
 
@@ -30,8 +32,9 @@ SensorLine parse_sensor_line(std::string_view text);
 // A driver that is killed in mid-line leaves its successor's first line joined to the stump. This gives the
 // whole line or else that successor's, if either can be read.
 std::optional<SensorLine> salvage_sensor_line(std::string_view text);
-// With its newline.
+// Each with its newline.
 std::string sensor_json(const SensorLine& line);
+std::string request_json(const frontend::RangingRequest& request);
 
 // From "7=192.0.2.7:4710". Throws InputError.
 frontend::Neighbour parse_neighbour(std::string_view text);

@@ -9,7 +9,7 @@
 #include "capture/sensor_writer.h"
 #include "client/json.h"
 #include "generator/iq_generator.h"
-#include "standalone/sensor_line.h"
+#include "standalone/sensor_gate.h"
 #include "support.h"
 
 namespace canopy::daemon {
@@ -117,9 +117,18 @@ class Radio {
     for (; !lines_.empty() && lines_.front().at <= until; lines_ = lines_.subspan(1)) {
       standalone::SensorLine line = lines_.front();
       if (!count_from_origins(line)) continue;
+      line.boot_id = boot_id_;
+      line.at = boottime_of(lines_.front().at);
       const std::string text = standalone::sensor_json(line);
       [[maybe_unused]] const ssize_t count = ::write(pipe.get(), text.data(), text.size());
     }
+  }
+
+  std::int64_t boottime_of(LocalNs recorded) const {
+    const world::Device& device = venue_.world.device(id_);
+    const double true_s =
+        device.oscillator().true_s(capture::first_frame_of(device, 0) * kNsPerMs + recorded);
+    return venue_.start_ns + os::suspended_ns() + std::llround(true_s * 1e9);
   }
 
   // False if the reading was not made.
@@ -142,6 +151,7 @@ class Radio {
   std::span<const standalone::SensorLine> lines_;  // still to come
   std::string samples_path_;
   std::string sensors_path_;
+  std::string boot_id_ = standalone::Boot::present().id;
   std::atomic<int> lose_ms_ = 0;
   std::atomic<std::size_t> lose_samples_ = 0;
   std::atomic<std::int64_t> most_lag_ms_ = 0;

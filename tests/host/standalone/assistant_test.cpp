@@ -35,8 +35,9 @@ TEST(LiveStart, ADriversEarlierNeighboursReplaceTheGivenPeers) {
     return frontend::Receiver(front_end.path(), [] { return LocalNs{0}; }).poll().neighbours;
   };
   EXPECT_EQ(neighbours(""), std::vector<DeviceId>{6});
-  EXPECT_EQ(neighbours(sensor_json({0, std::vector{parse_neighbour("7=127.0.0.1:7007")}})),
-            std::vector<DeviceId>{7});
+  EXPECT_EQ(
+      neighbours(sensor_json({0, std::vector{parse_neighbour("7=127.0.0.1:7007")}, Boot::present().id})),
+      std::vector<DeviceId>{7});
 }
 
 TEST(Assistant, TimeAllowsForALeapSecondThatOnlyTheFileKnows) {

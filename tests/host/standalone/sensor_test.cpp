@@ -2,9 +2,8 @@
 #include <sys/stat.h>
 
 #include "frontend/receiver.h"
-#include "relative_nav/measurements/report.h"
+#include "relative_nav/measurements/survey.h"
 #include "standalone/sensor_feed.h"
-#include "support/expected_failure.h"
 #include "support/refusal.h"
 #include "support/scratch.h"
 
@@ -36,6 +35,10 @@ TEST(SensorLine, FaultsAreNamed) {
       {R"({"kind":"motion"})", "`at_ns`"},
       {R"({"at_ns":-1,"kind":"motion"})", "`at_ns`"},
       {R"({"at_ns":1,"kind":"compass"})", "`kind`"},
+      {R"({"boot_id":"ab","at_ns":1,"kind":"motion"})", "`boottime_ns`"},
+      {R"({"boottime_ns":1,"kind":"motion"})", "`boot_id`"},
+      {R"({"boot_id":"ab\n","boottime_ns":1,"kind":"motion"})", "without its newline"},
+      {R"({"at_ns":1,"kind":"ranging","peer":2,"distance_m":3,"token":5})", "`token` must be the string"},
       {R"({"at_ns":1,"kind":"motion","east_m_s":1e9,"north_m_s":0})", "`east_m_s`"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":1.5})", "`sent_ns` must be an integer"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":9,"peer_received_ns":1,"peer_replied_ns":2,"received_ns":3})",
@@ -46,6 +49,9 @@ TEST(SensorLine, FaultsAreNamed) {
     EXPECT_THAT(refusal([&] { parse_sensor_line(fault.first); }), HasSubstr(fault.second));
   }
 }
+
+// When the daemon's first sample came.
+constexpr std::int64_t kFirstSampleNs = 1000 * kNsPerSecond;
 
 class Sensors : public ::testing::Test {
  protected:
@@ -73,6 +79,7 @@ class Sensors : public ::testing::Test {
   Warn warn_ = [this](const std::string& text) { warnings_.push_back(text); };
   frontend::Feeder feeder_{1};
   LocalNs now_ = 0;
+  Boot boot_{"b007", [this] { return kFirstSampleNs + now_; }};
   std::unique_ptr<frontend::Receiver> receiver_;
 };
 
@@ -82,7 +89,7 @@ TEST_F(Sensors, FilePlaysInTimeAsAnEditorSavedIt) {
                  "\xEF\xBB\xBF{\"at_ns\":0,\"kind\":\"neighbours\",\"peers\":[\"7=192.0.2.7:4710\"]}\r\n\r\n"
                  "{\"at_ns\":100000000,\"kind\":\"motion\",\"east_m_s\":1,\"north_m_s\":-0.5}\r\nnonsense\r\n"
                  "{\"at_ns\":9000000000,\"kind\":\"barometer\",\"height_m\":20}");
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   const hal::Readings first = at(feed, 1);
   EXPECT_THAT(first.neighbours, ::testing::Optional(ElementsAre(7)));
   EXPECT_EQ(receiver_->address_of(7), os::parse_udp_address("192.0.2.7:4710"));
@@ -96,256 +103,141 @@ std::string height_line(int second, double height_m) {
   return sensor_json({second * kNsPerSecond, hal::BarometerSample{0, height_m}});
 }
 
-TEST_F(Sensors, ALiveRunTakesNoReadingFromTheFileThatADriverWroteBeforeIt) {
-  scratch_.write("sensors", R"({"at_ns":0,"kind":"neighbours","peers":["7=192.0.2.7:4710"]})"
-                            "\n" +
-                                height_line(1, 10) + height_line(5, 10));
-  const auto written = std::filesystem::last_write_time(settings_.sensors);
-  for (const int took_s : {5, 3600}) {
-    std::filesystem::last_write_time(settings_.sensors, written + std::chrono::seconds(took_s));
-    SensorFeed feed(settings_, warn_, feeder_);
-    const hal::Readings first = at(feed, 5);
-    EXPECT_THAT(first.barometer, IsEmpty());
-    EXPECT_THAT(first.neighbours, ::testing::Optional(ElementsAre(7)));
-  }
-  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("before this run"), HasSubstr("before this run")));
+// Of an instant so long after the first sample.
+std::string live_line(double second, const decltype(SensorLine::reading)& reading,
+                      const char* boot_id = "b007") {
+  return sensor_json({kFirstSampleNs + std::llround(second * 1e9), reading, boot_id});
+}
 
-  SensorFeed feed(settings_, warn_, feeder_);
-  std::ofstream(settings_.sensors, std::ios::app) << height_line(6, 20);
-  EXPECT_EQ(at(feed, 6).barometer.at(0).height_m, 20);
-  std::ofstream(settings_.sensors) << height_line(7, 30);
-  EXPECT_EQ(at(feed, 7).barometer.at(0).height_m, 30);
+std::string live_height(double second, double height_m, const char* boot_id = "b007") {
+  return live_line(second, hal::BarometerSample{0, height_m}, boot_id);
+}
+
+std::string live_list(double second, const char* peer, const char* boot_id = "b007") {
+  return live_line(second, std::vector{parse_neighbour(peer)}, boot_id);
+}
+
+TEST_F(Sensors, ALiveRunTakesOnlyTheLatestListOfThisBootFromWhatADriverWroteBeforeIt) {
+  std::string heights;
+  while (heights.size() < 1'500'000) heights += live_height(-1, 10) + live_height(1, 10, "01d");
+  scratch_.write("sensors", live_list(-900, "6=7006") + live_list(-800, "7=7007") + heights +
+                                live_list(-900, "6=7006") + live_list(-5, "8=7008", "01d") + heights);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  const hal::Readings first = at(feed, 5);
+  EXPECT_THAT(first.barometer, IsEmpty());
+  EXPECT_THAT(first.neighbours, ::testing::Optional(ElementsAre(7)));
+  EXPECT_THAT(warnings_, IsEmpty());
+  EXPECT_EQ(feed.dropped_lines(), 0);
+}
+
+TEST_F(Sensors, ALiveLineThatDoesNotShowItsRunIsDroppedCountedAndExplained) {
+  const std::pair<std::string, const char*> cases[] = {
+      {height_line(1, 10), "needs `boot_id` and `boottime_ns`"},
+      {live_height(1, 10, "01d"), "not this machine's, b007"},
+      {live_height(-500, 10), "too long ago"},
+      {live_height(2, 10), "in the future"},
+      {"nonsense\n", "sensors:1:"}};
+  for (const auto& [text, cause] : cases) {
+    scratch_.write("sensors", "");
+    warnings_.clear();
+    SensorFeed feed(settings_, warn_, feeder_, boot_);
+    scratch_.write("sensors", text + live_height(1, 20));
+    EXPECT_THAT(heights_at(feed, 1), ElementsAre(20));
+    EXPECT_THAT(warnings_, ElementsAre(HasSubstr(cause)));
+    EXPECT_EQ(feed.dropped_lines(), 1);
+  }
+}
+
+// An earlier run's file has the same content as one that was written ahead.
+TEST_F(Sensors, ARecordingsFileGivesALiveRunNoReadingAndIsNamed) {
+  scratch_.write("sensors", height_line(3, 10) + height_line(600, 10));
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  EXPECT_THAT(heights_at(feed, 3), IsEmpty());
+  EXPECT_THAT(warnings_, ElementsAre(AllOf(HasSubstr("sensors:2:"), HasSubstr("`boot_id`"))));
+}
+
+TEST_F(Sensors, ALiveDistanceStatesItsTimeOnTheLinesClockOrElseIsUndated) {
+  scratch_.write("sensors", "");
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  const auto distance = [](LocalNs sent) {
+    return live_line(3, hal::RangingResult{.peer = 7, .sent = sent, .distance_m = 5});
+  };
+  scratch_.write(
+      "sensors",
+      distance(kFirstSampleNs + kNsPerSecond) + distance(kNsPerSecond) +
+          R"({"boot_id":"b007","boottime_ns":1003000000000,"kind":"ranging","peer":7,"distance_m":5})"
+          "\n" +
+          live_line(3, hal::RangingResult{7, 10, 0, 0, 20}));
+  const std::vector<hal::RangingResult> results = at(feed, 3).ranging;
+  ASSERT_EQ(results.size(), 3);
+  EXPECT_EQ(results[0].sent, kNsPerSecond);
+  EXPECT_EQ(results[1].sent, 0);
+  EXPECT_FALSE(results[2].sent_is_local);
+  EXPECT_EQ(feed.dropped_lines(), 1);
 }
 
 TEST_F(Sensors, OnlyTheListOfTheOptionsIsNeverOutOfDate) {
   scratch_.write("sensors", "");
   for (const bool has_peers : {false, true}) {
     settings_.peers.assign(has_peers ? 1 : 0, parse_neighbour("6=127.0.0.1:7006"));
-    SensorFeed feed(settings_, warn_, feeder_);
+    SensorFeed feed(settings_, warn_, feeder_, boot_);
     EXPECT_EQ(at(feed, 1).neighbours_are_exact, has_peers);
   }
-  SensorFeed feed(settings_, warn_, feeder_);
-  std::ofstream(settings_.sensors) << sensor_json({0, settings_.peers}) << '\n';
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  scratch_.write("sensors", live_line(0, settings_.peers));
   const hal::Readings replaced = at(feed, 2);
   EXPECT_TRUE(replaced.neighbours && !replaced.neighbours_are_exact);
 }
 
-TEST_F(Sensors, ALiveRunFindsTheLastNeighboursFarBackInADriversFile) {
-  const auto list = [](const char* peer) { return sensor_json({0, std::vector{parse_neighbour(peer)}}); };
-  std::string heights;
-  while (heights.size() < 1'500'000) heights += height_line(1, 10);
-  scratch_.write("sensors", list("6=127.0.0.1:7006") + heights + list("7=127.0.0.1:7007") + heights);
-  std::filesystem::last_write_time(
-      settings_.sensors, std::filesystem::last_write_time(settings_.sensors) + std::chrono::hours(1));
-  SensorFeed feed(settings_, warn_, feeder_);
-  EXPECT_THAT(at(feed, 1).neighbours, ::testing::Optional(ElementsAre(7)));
-}
-
-TEST_F(Sensors, ALiveRunPlaysNoEarlierRunOfAFileThatWasWrittenAhead) {
-  scratch_.write("sensors",
-                 height_line(1, 10) + height_line(60, 10) + height_line(1, 20) + height_line(60, 20));
-  SensorFeed feed(settings_, warn_, feeder_);
-  for (const hal::BarometerSample& sample : at(feed, 1).barometer) EXPECT_EQ(sample.height_m, 20);
-  EXPECT_THAT(warnings_, ::testing::Contains(HasSubstr("before this run")));
-}
-
 TEST_F(Sensors, ALiveRunFollowsAFileThatIsWrittenAnewAtAnyLengthOrReplaced) {
-  scratch_.write("sensors", "");
-  SensorFeed feed(settings_, warn_, feeder_);
-  std::ofstream(settings_.sensors) << height_line(1, 10);
+  scratch_.write("sensors", live_height(1, 90, "dead"));
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  std::ofstream(settings_.sensors) << live_height(1, 10);
   EXPECT_THAT(heights_at(feed, 1), ElementsAre(10));
-  std::ofstream(settings_.sensors) << height_line(2, 20);
+  std::ofstream(settings_.sensors) << live_height(2, 20);
   EXPECT_THAT(heights_at(feed, 2), ElementsAre(20));
-  const std::string longer = height_line(3, 30) + height_line(3, 31);
+  const std::string longer = live_height(3, 30) + live_height(3, 31);
   std::ofstream(settings_.sensors) << longer;
   EXPECT_THAT(heights_at(feed, 3), ElementsAre(30, 31));
   // As an editor adds a line.
-  std::filesystem::rename(scratch_.write("draft", longer + height_line(4, 40)), settings_.sensors);
+  std::filesystem::rename(scratch_.write("draft", longer + live_height(4, 40)), settings_.sensors);
   EXPECT_THAT(heights_at(feed, 4), ElementsAre(40));
   std::filesystem::remove(settings_.sensors);
   EXPECT_THAT(heights_at(feed, 5), IsEmpty());
-  std::ofstream(settings_.sensors) << height_line(6, 60);
+  std::ofstream(settings_.sensors) << live_height(6, 60);
   EXPECT_THAT(heights_at(feed, 6), ElementsAre(60));
   EXPECT_THAT(warnings_, IsEmpty());
 }
 
-TEST_F(Sensors, AFileThatIsTrimmedOrRotatedRepeatsAndLosesNoReading) {
+// A driver that does not append goes on at its old place, after a hole.
+TEST_F(Sensors, ALineThatIsTooLongOrAHoleCostsNoOtherLine) {
   scratch_.write("sensors", "");
-  SensorFeed feed(settings_, warn_, feeder_);
-  std::ofstream(settings_.sensors) << height_line(1, 10) << height_line(2, 20);
-  EXPECT_THAT(heights_at(feed, 2), ElementsAre(10, 20));
-  std::ofstream driver(settings_.sensors);
-  driver << height_line(2, 20) << height_line(3, 30) << std::flush;
-  EXPECT_THAT(heights_at(feed, 3), ElementsAre(30));
-  std::filesystem::rename(settings_.sensors, scratch_ / "sensors.1");
-  scratch_.write("sensors", "");
-  driver << height_line(4, 40) << std::flush;
-  EXPECT_THAT(heights_at(feed, 4), ElementsAre(40));
-  std::ofstream(settings_.sensors) << height_line(5, 50);
-  EXPECT_THAT(heights_at(feed, 5), ElementsAre(50));
-}
-
-// A driver's file that holds an earlier run of 600 s, at a height of 10 m.
-class SensorsAfterARestart : public Sensors {
- protected:
-  SensorsAfterARestart() {
-    scratch_.write("sensors", lines(1, 600, 10));
-    std::filesystem::last_write_time(
-        settings_.sensors, std::filesystem::last_write_time(settings_.sensors) + std::chrono::hours(1));
-    feed_ = std::make_unique<SensorFeed>(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  int second = 0;
+  for (std::size_t size = kMaxSensorLineBytes; size < kMaxSensorLineBytes + 80'000; size += 4090) {
+    scratch_.write("sensors", std::string(size, '\0') + live_height(++second, 10));
+    EXPECT_THAT(heights_at(feed, second), ElementsAre(10)) << size;
   }
-
-  static std::string lines(int from_s, int to_s, double height_m) {
-    std::string text;
-    for (int second = from_s; second <= to_s; ++second) text += height_line(second, height_m);
-    return text;
-  }
-  void replace(const std::string& text) {
-    std::filesystem::rename(scratch_.write("draft", text), settings_.sensors);
-  }
-  // The driver goes on, at 20 m. Returns the heights that the device gets.
-  std::vector<double> drive(int from_s, int to_s) {
-    std::vector<double> heights_m;
-    for (int second = from_s; second <= to_s; ++second) {
-      std::ofstream(settings_.sensors, std::ios::app) << height_line(second, 20);
-      std::ranges::copy(heights_at(*feed_, second), std::back_inserter(heights_m));
-    }
-    return heights_m;
-  }
-
-  std::unique_ptr<SensorFeed> feed_;
-};
-
-TEST_F(SensorsAfterARestart, ATrimmedFileBringsBackNoEarlierRun) {
-  ASSERT_THAT(drive(1, 5), ElementsAre(20, 20, 20, 20, 20));
-  replace(lines(3, 600, 10) + lines(1, 5, 20));
-  EXPECT_THAT(drive(6, 8), ElementsAre(20, 20, 20));
-  replace(lines(599, 600, 10) + lines(1, 8, 20));
-  EXPECT_THAT(drive(9, 10), ElementsAre(20, 20));
-}
-
-TEST_F(SensorsAfterARestart, AFileThatWasTrimmedWhileTheDaemonWasDownIsTheDriversOnceItWrites) {
-  for (const int last_s : {30, 600}) {
-    replace(lines(2, last_s, 10));
-    feed_ = std::make_unique<SensorFeed>(settings_, warn_, feeder_);
-    EXPECT_THAT(heights_at(*feed_, 0), IsEmpty());
-    EXPECT_THAT(drive(1, 5), ElementsAre(20, 20, 20, 20, 20)) << last_s;
-  }
-}
-
-// A file that was written ahead has the same content and dates.
-TEST_F(SensorsAfterARestart, OpenSuchAFileGivesNoReadingWhileItsDriverIsSilent) {
-  replace(lines(3, 600, 10));
-  feed_ = std::make_unique<SensorFeed>(settings_, warn_, feeder_);
-  const std::vector<double> heights_m = heights_at(*feed_, 3);
-  testing::expect_failure([&] { EXPECT_THAT(heights_m, IsEmpty()); });
-}
-
-TEST_F(SensorsAfterARestart, ACopyThatIsWrittenBackOverTheDriversLineBringsBackNoEarlierRun) {
-  ASSERT_THAT(drive(1, 2), ElementsAre(20, 20));
-  scratch_.write("sensors", "");
-  EXPECT_THAT(drive(3, 3), ElementsAre(20));
-  std::ofstream(settings_.sensors) << lines(2, 600, 10) + lines(1, 2, 20);
-  const std::vector<double> heights_m = drive(4, 9);
-  EXPECT_THAT(heights_m, AllOf(::testing::Each(20), ::testing::SizeIs(6)));
-}
-
-class SensorsWrittenBack : public SensorsAfterARestart, public ::testing::WithParamInterface<int> {
- protected:
-  // Ten readings a second, of which the driver's are at 20 m.
-  static std::string tenths(int from, int to, double height_m) {
-    std::string text;
-    for (int tenth = from; tenth < to; ++tenth)
-      text += sensor_json({tenth * kNsPerSecond / 10, hal::BarometerSample{0, height_m}});
-    return text;
-  }
-};
-
-// As by `: > file; filter copy >> file`. The parameter is how many lines the filter writes in 0.1 s.
-TEST_P(SensorsWrittenBack, ByAppendingBringBackNoEarlierRun) {
-  ASSERT_THAT(drive(1, 5), ElementsAre(20, 20, 20, 20, 20));
-  scratch_.write("sensors", "");
-  std::ofstream file(settings_.sensors, std::ios::app);
-  std::vector<double> heights_m;
-  for (int tenth = 51, copied = 10; tenth < 200; ++tenth) {
-    const int from = copied;
-    if (tenth > 53) copied = std::min(copied + GetParam(), 1200);
-    file << tenths(from, copied, 10) << tenths(tenth, tenth + 1, 20) << std::flush;
-    std::ranges::copy(heights_at(*feed_, tenth / 10.0), std::back_inserter(heights_m));
-  }
-  EXPECT_THAT(heights_m, ::testing::Each(20));
-  EXPECT_GT(heights_m.size(), 90);
-}
-
-INSTANTIATE_TEST_SUITE_P(Lines, SensorsWrittenBack, ::testing::Values(40, 2000));
-
-TEST_F(SensorsAfterARestart, AFileThatIsTrimmedBeforeTheDriversFirstLineGivesNoReading) {
-  for (const int first_s : {2, 599}) {
-    replace(lines(first_s, 600, 10));
-    for (const int later_s : {0, 1, 2, 3}) EXPECT_THAT(heights_at(*feed_, first_s - 2 + later_s), IsEmpty());
-  }
-}
-
-TEST_F(SensorsAfterARestart, AFileThatIsTrimmedInPlaceIsNotPlayedWhileHalfWritten) {
-  ASSERT_THAT(drive(1, 2), ElementsAre(20, 20));
-  std::ofstream copy(settings_.sensors);
-  EXPECT_THAT(heights_at(*feed_, 2.9), IsEmpty());
-  copy << lines(2, 300, 10) << std::flush;
-  EXPECT_THAT(heights_at(*feed_, 3), IsEmpty());
-  copy << lines(301, 600, 10) << lines(1, 2, 20) << std::flush;
-  EXPECT_THAT(drive(4, 6), ElementsAre(20, 20, 20));
-}
-
-TEST_F(SensorsAfterARestart, AFileWithLinesTakenOutOfItsEndBringsBackNoEarlierRun) {
-  ASSERT_THAT(drive(1, 3), ElementsAre(20, 20, 20));
-  replace(lines(1, 590, 10) + lines(1, 2, 20));
-  EXPECT_THAT(drive(4, 8), ElementsAre(20, 20, 20, 20, 20));
-}
-
-TEST_F(Sensors, ARotationBetweenTwoTurnsLosesNoLine) {
-  scratch_.write("sensors", "");
-  SensorFeed feed(settings_, warn_, feeder_);
-  std::ofstream driver(settings_.sensors);
-  driver << height_line(1, 10) << std::flush;
-  EXPECT_THAT(heights_at(feed, 1), ElementsAre(10));
-  driver << sensor_json({kNsPerSecond, std::vector{parse_neighbour("7=127.0.0.1:7007")}}) << '\n'
-         << height_line(2, 20) << std::flush;
-  std::filesystem::rename(settings_.sensors, scratch_ / "sensors.1");
-  scratch_.write("sensors", height_line(3, 30));
-  EXPECT_THAT(at(feed, 1.025).neighbours, ::testing::Optional(ElementsAre(7)));
-  EXPECT_THAT(heights_at(feed, 1.05), IsEmpty());
-  EXPECT_THAT(heights_at(feed, 3), ElementsAre(20, 30));
-}
-
-TEST_F(Sensors, ARunNoticesThatAnEarlierRunsFileIsWrittenAnewAtTheSameLength) {
-  scratch_.write("sensors", height_line(1, 10));
-  std::filesystem::last_write_time(
-      settings_.sensors, std::filesystem::last_write_time(settings_.sensors) + std::chrono::hours(1));
-  SensorFeed feed(settings_, warn_, feeder_);
-  EXPECT_THAT(heights_at(feed, 1), IsEmpty());
-  std::ofstream(settings_.sensors) << height_line(2, 20);
-  EXPECT_THAT(heights_at(feed, 2), ElementsAre(20));
+  EXPECT_GE(feed.dropped_lines(), second);
 }
 
 TEST_F(Sensors, LinesThatAreDatedTooLateHoldBackNoOthers) {
   settings_.samples.start.emplace();
   scratch_.write("sensors", height_line(1, 10) + height_line(200, 20) + height_line(201, 21) +
                                 height_line(3, 30) + height_line(4, 40));
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   EXPECT_THAT(heights_at(feed, 3), ElementsAre(10, 30));
   EXPECT_THAT(heights_at(feed, 4), ElementsAre(40));
   EXPECT_THAT(heights_at(feed, 200), ElementsAre(20));
   EXPECT_THAT(warnings_, ElementsAre(AllOf(HasSubstr("sensors:4:"), HasSubstr("out of order"))));
 }
 
-TEST_F(Sensors, ALiveLineThatIsEarlyHoldsBackNoOthers) {
+TEST_F(Sensors, ADriverMayServeARecordingAsItServesLiveSamples) {
+  settings_.samples.start.emplace();
   ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
-  SensorFeed feed(settings_, warn_, feeder_);
-  scratch_.write("sensors", height_line(3, 30));
-  EXPECT_THAT(heights_at(feed, 1.5), IsEmpty());
-  scratch_.write("sensors", height_line(2, 20));
-  EXPECT_THAT(heights_at(feed, 2), ElementsAre(20));
-  EXPECT_THAT(heights_at(feed, 3), ElementsAre(30));
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  scratch_.write("sensors", live_height(1.5, 20));
+  EXPECT_EQ(at(feed, 2).barometer.at(0).at, 1500 * kNsPerMs);
 }
 
 TEST_F(Sensors, ASecondRunInARecordedFileIsNotMixedWithTheFirst) {
@@ -355,33 +247,63 @@ TEST_F(Sensors, ASecondRunInARecordedFileIsNotMixedWithTheFirst) {
     for (int second = 0; second < 200; ++second) text += height_line(second, height_m);
   }
   scratch_.write("sensors", text);
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   for (int second = 0; second < 199; ++second)
     EXPECT_THAT(heights_at(feed, second), ElementsAre(10)) << second;
 }
 
 TEST_F(Sensors, ADriverThatIsKilledInMidLineCostsItsSuccessorNoLine) {
-  const std::string torn =
-      height_line(1, 10).substr(0, 30) + sensor_json({0, std::vector{parse_neighbour("7=7007")}});
+  const std::string torn = live_height(0, 10).substr(0, 30) + live_list(0, "7=7007");
   scratch_.write("sensors", torn);
-  for (const int took_s : {0, 3600}) {
-    std::filesystem::last_write_time(settings_.sensors, std::filesystem::last_write_time(settings_.sensors) +
-                                                            std::chrono::seconds(took_s));
-    SensorFeed feed(settings_, warn_, feeder_);
-    EXPECT_THAT(at(feed, 1).neighbours, ::testing::Optional(ElementsAre(7))) << took_s;
+  {
+    SensorFeed feed(settings_, warn_, feeder_, boot_);
+    EXPECT_THAT(at(feed, 1).neighbours, ::testing::Optional(ElementsAre(7)));
   }
   std::filesystem::remove(settings_.sensors);
   ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   scratch_.write("sensors", torn);
   EXPECT_THAT(at(feed, 2).neighbours, ::testing::Optional(ElementsAre(7)));
   EXPECT_THAT(warnings_, ::testing::Contains(HasSubstr("sensors:1:")));
 }
 
+// `canopy generate` of commit b367a66 wrote this file, for a device with timestamps and with distances.
+TEST_F(Sensors, AnEarlierReleasesRecordingPlaysWholeFromItsStartOrFromTheMiddle) {
+  settings_.samples.start.emplace();
+  settings_.sensors = CANOPY_TEST_DATA "/b367a66.sensors.jsonl";
+  std::vector<SensorLine> lines;
+  std::ifstream file(settings_.sensors);
+  for (std::string text; std::getline(file, text);) lines.push_back(parse_sensor_line(text));
+  ASSERT_GT(lines.size(), 50);
+  for (const LocalNs from : {LocalNs{0}, 2 * kNsPerSecond}) {
+    frontend::Feeder feeder(1);
+    feeder.set_clock(0, 0);
+    now_ = from;
+    frontend::Receiver receiver(feeder.path(), [this] { return now_; });
+    SensorFeed feed(settings_, warn_, feeder, boot_);
+    relative_nav::Survey survey(1);
+    std::ptrdiff_t readings = 0;
+    std::set<bool> have_timestamps;
+    for (; now_ < lines.back().at + kNsPerSecond; now_ += 25 * kNsPerMs) {
+      feed.pump(now_);
+      const hal::Readings polled = receiver.poll();
+      readings += std::ssize(polled.motion) + std::ssize(polled.barometer) + std::ssize(polled.ranging);
+      survey.add_readings(polled, now_);
+      for (const relative_nav::Ranging& ranging : survey.take_report(now_).rangings)
+        have_timestamps.insert(ranging.offset_ns.has_value());
+    }
+    EXPECT_EQ(readings,
+              std::ranges::count_if(lines, [&](const SensorLine& line) { return line.at >= from; }));
+    EXPECT_EQ(survey.undated_rangings(), 0);
+    EXPECT_THAT(have_timestamps, ElementsAre(false, true));
+  }
+  EXPECT_THAT(warnings_, IsEmpty());
+}
+
 TEST_F(Sensors, ALineOfSpacesIsBlank) {
   settings_.samples.start.emplace();
   scratch_.write("sensors", " \t \r\n" + height_line(1, 10));
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   EXPECT_THAT(heights_at(feed, 1), ElementsAre(10));
   EXPECT_THAT(warnings_, IsEmpty());
 }
@@ -390,31 +312,33 @@ TEST_F(Sensors, DriverOnPipesMayComeAndGo) {
   settings_.ranging_requests = scratch_ / "requests";
   ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
   ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   now_ = 5;
   receiver_->request_ranging(7, now_);
   EXPECT_THAT(at(feed, 1).ranging, IsEmpty());
   std::string request;
   std::getline(std::ifstream(settings_.ranging_requests), request);
-  EXPECT_EQ(request, R"({"at_ns":5,"peer":7})");
+  EXPECT_EQ(request, R"({"at_ns":5,"peer":7,"token":"5"})");
 
-  const hal::RangingResult result{7, 10, (LocalNs{1} << 58) + 1, (LocalNs{1} << 58) + 3, 20};
-  const std::string line = sensor_json({kNsPerSecond, result});
-  scratch_.write("sensors", sensor_json({3600 * kNsPerSecond, result}) + line.substr(0, 30));
+  const hal::RangingResult result{7, 10, (LocalNs{1} << 58) + 1, (LocalNs{1} << 58) + 3, 20, {}, 5};
+  const std::string line = live_line(1, result);
+  scratch_.write("sensors", live_line(3600, result) + line.substr(0, 30));
   EXPECT_THAT(at(feed, 2).ranging, IsEmpty());
   scratch_.write("sensors", line.substr(30));
-  EXPECT_EQ(at(feed, 3).ranging.at(0).peer_received, result.peer_received);
+  const hal::RangingResult taken = at(feed, 3).ranging.at(0);
+  EXPECT_EQ(taken.peer_received, result.peer_received);
+  EXPECT_EQ(taken.token, 5);
   EXPECT_THAT(warnings_, ElementsAre(HasSubstr("in the future")));
 }
 
 TEST_F(Sensors, TimestampsMayCountFrom1970Or1980) {
   ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   constexpr LocalNs kUnix = 1'799'000'000 * kNsPerSecond;
   constexpr LocalNs kGps = 1'483'000'000 * kNsPerSecond;
   const hal::RangingResult result{7, kUnix, kGps, kGps + 500'000, kUnix + 500'200};
   feeder_.push(result, kNsPerSecond);
-  scratch_.write("sensors", sensor_json({kNsPerSecond, result}));
+  scratch_.write("sensors", live_line(1, result));
   const std::vector<hal::RangingResult> taken = at(feed, 1).ranging;
   ASSERT_EQ(taken.size(), 2);
   for (const hal::RangingResult& each : taken)
@@ -425,13 +349,13 @@ TEST_F(Sensors, ADriverThatComesLateFindsOnlyRecentRequests) {
   settings_.sensors.clear();
   settings_.ranging_requests = scratch_ / "requests";
   ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   for (DeviceId second = 1; second <= 100; ++second) {
     receiver_->request_ranging(second, now_);
     at(feed, second);
   }
   std::ifstream driver(settings_.ranging_requests);
-  for (const char* peer : {":98}", ":99}", ":100}"}) {
+  for (const char* peer : {":98,", ":99,", ":100,"}) {
     std::string request;
     std::getline(driver, request);
     ASSERT_THAT(request, AllOf(::testing::StartsWith("{"), HasSubstr(peer)));
@@ -442,7 +366,7 @@ TEST_F(Sensors, RequestsThatNobodyReadsNeverBlock) {
   settings_.sensors.clear();
   settings_.ranging_requests = scratch_ / "requests";
   ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
-  SensorFeed feed(settings_, warn_, feeder_);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
   for (int turn = 0; turn < 10'000; ++turn) {
     receiver_->request_ranging(7, now_);
     at(feed, turn);
