@@ -25,11 +25,11 @@ constexpr auto kTexts = std::to_array<ProblemText>({
      "no neighbour has answered: they are off or out of reach, or their lists of peers lack this device's "
      "id"},
     {kPeerUnlisted, "peer_unlisted", "a member keeps asking for a link, and the list of peers lacks its id"},
+    {kSensorLinesDropped, "sensor_lines_dropped",
+     "lines of --sensors are malformed or do not name this run: the daemon's messages say why"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
     {kRangingUndated, "ranging_undated",
-     "nothing shows when the ranging's exchanges took place, so they are not used: have the driver answer "
-     "the "
-     "requests, or give distances"},
+     "ranging results are not used: each must echo its request's token or state its own time, and be recent"},
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are near their end: renew the navigation data"},
@@ -91,6 +91,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(cannot_send, kSendsFailing);
   add_if(has_had_neighbours && !heard && !refused && !cannot_send, kPeersSilent);
   add_if(link.unlisted > before.health.link.unlisted, kPeerUnlisted);
+  add_if(now.inputs.dropped_sensor_lines > before.inputs.dropped_sensor_lines, kSensorLinesDropped);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);
   add_if(full && 2 * (now.health.undated_rangings - before.health.undated_rangings) > rangings,
          kRangingUndated);

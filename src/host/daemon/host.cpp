@@ -203,7 +203,10 @@ Status Host::status() {
   status.send_errors = network_.send_errors();
   publisher_.describe(status);
   status.inputs = inputs_.inputs();
-  if (standalone_) status.inputs.lost_sample_ms += standalone_->slipped_ms();
+  if (standalone_) {
+    status.inputs.lost_sample_ms += standalone_->slipped_ms();
+    status.inputs.dropped_sensor_lines = standalone_->dropped_sensor_lines();
+  }
   status.problems = diagnosis_.problems(status);
   return status;
 }

@@ -24,6 +24,7 @@ struct Inputs {
   double sample_age_s = 0;  // since the newest sample
   std::uint64_t lost_sample_ms = 0;
   std::uint64_t rangings = 0;
+  std::uint64_t dropped_sensor_lines = 0;
   // Until most of the satellites that have an ephemeris have lost it. Nothing without assistance.
   std::optional<double> ephemeris_left_s;
   // The error that the assistance's time admits to.
@@ -43,6 +44,7 @@ enum class Problem {
   kSendsFailing,
   kPeersSilent,
   kPeerUnlisted,
+  kSensorLinesDropped,
   kNoRanging,
   kRangingUndated,
   kRangingDisagrees,

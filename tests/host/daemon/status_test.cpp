@@ -55,6 +55,13 @@ TEST_F(Diagnosing, RangingThatStopsOrDisagreesIsNamedUntilItMends) {
       IsEmpty());
 }
 
+TEST_F(Diagnosing, SensorLinesThatAreDroppedAreNamedUntilTheyStop) {
+  EXPECT_THAT(after(100, sound), IsEmpty());
+  EXPECT_THAT(after(2, [](Status& s) { sound(s), ++s.inputs.dropped_sensor_lines; }),
+              ElementsAre(Problem::kSensorLinesDropped));
+  EXPECT_THAT(after(12, sound), IsEmpty());
+}
+
 TEST_F(Diagnosing, RangingThatCannotBeDatedIsNamedUntilItMends) {
   EXPECT_THAT(after(100, sound), IsEmpty());
   EXPECT_THAT(after(12, [](Status& s) { sound(s), s.health.undated_rangings = s.inputs.rangings; }),
