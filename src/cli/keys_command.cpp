@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
+#include <csignal>
 #include <ctime>
-#include <thread>
 
 #include "cli/commands.h"
 #include "daemon/keys/key_folder.h"
@@ -18,8 +18,10 @@ constexpr std::uint32_t kRollLeadS = 86400;
 struct Arguments {
   std::filesystem::path path;
   std::vector<std::string> ids;
+  std::vector<std::filesystem::path> files;
   std::string at;
   bool operator_key = false;
+  bool trust = false;
 };
 
 std::uint32_t gps_second(const gnss::GpsTime& time) {
@@ -41,12 +43,14 @@ void show(const link::Membership& membership) {
     fmt::print("generation {}{}\n", generation.number,
                generation.from_second == 0 ? "" : " from " + utc(generation.from_second));
   }
+  for (const link::Term& term : membership.terms) {
+    if (term.key == membership.generations.back().issuer)
+      fmt::print("operator's key of term {}\n", term.number);
+  }
 }
 
-// A generation is numbered by the second of its command, so no later command may share that second.
-void outlast_number(const KeyFolder& folder) {
-  while (now_second() == folder.membership().generations.back().number)
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+std::uint32_t roll_second(const Arguments& arguments) {
+  return arguments.at.empty() ? now_second() + kRollLeadS : gps_second(gnss::parse_utc(arguments.at));
 }
 
 void ask_for_copies_before_roll(const KeyFolder& folder) {
@@ -59,12 +63,11 @@ void certify(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
   folder.certify(ids);
-  if (folder.has_renewed_roll()) outlast_number(folder);
   if (folder.adopts_key()) {
     fmt::print(stderr,
                "canopy: this starts a new member list for an existing key. If that key has signed a list "
-               "before, copy the latest over {}: devices refuse one that has forgotten a revocation\n",
-               folder.member_list().string());
+               "before, run `canopy keys reconcile` with the latest: devices refuse one that has forgotten a "
+               "revocation\n");
   }
   show(folder.membership());
   fmt::print("Give each device its own file from {}, and every device {}.\n", folder.devices().string(),
@@ -76,7 +79,6 @@ void revoke(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   folder.revoke(ids);
-  outlast_number(folder);
   show(folder.membership());
   if (folder.has_pending_roll()) {
     ask_for_copies_before_roll(folder);
@@ -87,12 +89,10 @@ void revoke(const Arguments& arguments) {
 }
 
 void roll(const Arguments& arguments) {
-  const std::uint32_t from =
-      arguments.at.empty() ? now_second() + kRollLeadS : gps_second(gnss::parse_utc(arguments.at));
+  const std::uint32_t from = roll_second(arguments);
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   const bool was_pending = folder.has_pending_operator_key();
   folder.roll(from, arguments.operator_key);
-  outlast_number(folder);
   show(folder.membership());
   if (was_pending && arguments.operator_key) {
     fmt::print(
@@ -107,17 +107,56 @@ void roll(const Arguments& arguments) {
       was_pending || arguments.operator_key ? ", with its new file from " + folder.devices().string() : "");
 }
 
+void print_ids(const char* name, std::span<const DeviceId> ids) {
+  if (!ids.empty()) fmt::print("{} {}\n", name, daemon::ids_text(ids));
+}
+
+void reconcile(const Arguments& arguments) {
+  const std::uint32_t from = roll_second(arguments);
+  KeyFolder folder(arguments.path, KeyFolder::Open::kToReconcile, now_second());
+  const link::Membership before = folder.membership();
+  folder.reconcile(arguments.files, from, arguments.trust);
+  show(folder.membership());
+  print_ids("newly certified", daemon::without(folder.membership().members, before.members));
+  print_ids("newly revoked", daemon::without(folder.membership().revoked, before.revoked));
+  if (folder.has_new_operator_key())
+    fmt::print(
+        "The devices' operator's key had to be replaced. operator.key has changed: back it up again.\n");
+  const std::string files =
+      fmt::format("{} to every device{}", folder.member_list().string(),
+                  folder.has_new_terms() ? ", with its new file from " + folder.devices().string() : "");
+  if (folder.has_pending_roll()) {
+    fmt::print("Before {}, copy {}.\n", utc(folder.membership().generations.back().from_second), files);
+  } else {
+    fmt::print("Copy {}.\n", files);
+  }
+}
+
+void migrate(const Arguments& arguments) {
+  KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
+  folder.migrate();
+  show(folder.membership());
+  fmt::print(
+      "Give each device {} and its own file from {}. A daemon of an earlier release can read neither.\n",
+      folder.member_list().string(), folder.devices().string());
+  if (folder.has_renewed_roll()) ask_for_copies_before_roll(folder);
+  if (folder.may_need_roll())
+    fmt::print(
+        "A revoked device may have the keys in force, and read multicasts until `canopy keys roll`.\n");
+}
+
 void show_file(const Arguments& arguments) {
   const bool is_folder = std::filesystem::is_directory(arguments.path);
   const link::MemberList list =
       daemon::read_member_list(is_folder ? arguments.path / daemon::kMemberListName : arguments.path);
   show(list.membership());
-  for (const auto& [name, ids] :
-       {std::pair("members", &list.membership().members), std::pair("revoked", &list.membership().revoked)}) {
-    if (!ids->empty()) fmt::print("{} {}\n", name, daemon::ids_text(*ids));
-  }
-  if (const std::string advice = daemon::missing_notices(list); !advice.empty()) fmt::print("{}.\n", advice);
+  print_ids("members", list.membership().members);
+  print_ids("revoked", list.membership().revoked);
+  if (list.membership().terms.empty())
+    fmt::print("An earlier release signed this list. `canopy keys migrate` signs it anew.\n");
 }
+
+void keygen(const Arguments& arguments) { daemon::write_key_file(arguments.path, link::random_secret()); }
 
 }  // namespace
 
@@ -125,10 +164,17 @@ void add_keys_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* keys = app.add_subcommand("keys", "Certify and revoke devices, and roll a network's keys");
   keys->require_subcommand(1);
+  const auto on_call = [arguments](CLI::App* command, void (*action)(const Arguments&)) {
+    command->callback([arguments, action] {
+      // A limit on the size of files then fails a write, as a full disk does, and the drafts are removed.
+      std::signal(SIGXFSZ, SIG_IGN);
+      action(*arguments);
+    });
+  };
   const auto add = [&](const char* name, const char* help, void (*action)(const Arguments&)) {
     CLI::App* command = keys->add_subcommand(name, help);
     command->add_option("FOLDER", arguments->path, "The operator's folder")->required();
-    command->callback([arguments, action] { action(*arguments); });
+    on_call(command, action);
     return command;
   };
   for (CLI::App* command : {add("certify", "Give devices their keys, and sign the member list", certify),
@@ -141,11 +187,16 @@ void add_keys_commands(CLI::App& app) {
   rolling->add_option("--at", arguments->at, "UTC, like 2024-03-01T08:00:00Z. Default: in 24 hours");
   rolling->add_flag("--operator-key", arguments->operator_key,
                     "Also replace it, and so every device's key file");
+  CLI::App* reconciling = add("reconcile", "Bring a restored backup up to what the devices know", reconcile);
+  reconciling->add_option("FILES", arguments->files, "Devices' member lists, or their records")->required();
+  reconciling->add_option("--at", arguments->at, "UTC of the roll, if one is needed. Default: in 24 hours");
+  reconciling->add_flag("--trust", arguments->trust, "Take files that name none of the folder's keys");
+  add("migrate", "Write the list and the key files of an earlier release anew", migrate);
   add("show", "Describe a member list, or the one in a folder", show_file);
 
-  CLI::App* keygen = app.add_subcommand("keygen", "Make one key for a few devices that trust each other");
-  keygen->add_option("FILE", arguments->path, "A new file, which only its owner may read")->required();
-  keygen->callback([arguments] { daemon::write_key_file(arguments->path, link::random_secret()); });
+  CLI::App* making = app.add_subcommand("keygen", "Make one key for a few devices that trust each other");
+  making->add_option("FILE", arguments->path, "A new file, which only its owner may read")->required();
+  on_call(making, keygen);
 }
 
 }  // namespace canopy::cli

@@ -12,11 +12,12 @@ constexpr NetworkKey kKey = {1};
 constexpr std::size_t kIssuerAt = 21;
 
 // Makes the input a list of one generation from kKey's operator, so that the fuzzer gets past the signature.
+// It keeps its format's digit.
 Bytes with_signature(ByteView input) {
   static const Signer issuer = issuer_of(kKey);
   Bytes list(input.begin(), input.end());
   list.resize(std::max(list.size(), kIssuerAt + sizeof(PublicKey)));
-  std::ranges::copy(std::string_view("CNPYMEM1"), list.begin());
+  std::ranges::copy(std::string_view("CNPYMEM"), list.begin());
   list[12] = 1;
   std::ranges::copy(issuer.public_key(), list.begin() + kIssuerAt);
   std::array<std::uint8_t, crypto_generichash_BYTES_MAX> hash;

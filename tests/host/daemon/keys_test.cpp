@@ -6,105 +6,21 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
-#include <map>
 
-#include "daemon/keys/key_folder.h"
-#include "daemon/keys/key_watcher.h"
 #include "gnss/time.h"
-#include "link/identity/sealer.h"
+#include "keys_fixture.h"
 #include "standalone/assistant.h"
 #include "store/folder_disk.h"
 #include "store/log_writer.h"
-#include "support.h"
 #include "support/bad_sector.h"
 #include "support/expected_failure.h"
-#include "support/old_member_list.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
 namespace {
 
-namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 using testing::refusal;
-
-class Keys : public Daemons {
- protected:
-  testing::Outcome keys(const char* command, const Words& more = {}) const {
-    return testing::run_canopy(Words{"keys", command, folder_} + more);
-  }
-  fs::path key_of(int id) const { return folder_ / "devices" / (std::to_string(id) + ".key"); }
-  fs::path data_of(int id) const {
-    fs::create_directory(file(id, ".data"));
-    return file(id, ".data");
-  }
-  KeyWatcher watcher(int id) {
-    return {static_cast<DeviceId>(id), key_of(id), members_, data_of(id),
-            [this](const std::string& text) { noted_ = text; }};
-  }
-  // Device 1 of a network that is being upgraded, still without a key file of its own.
-  KeyWatcher straggler() {
-    return {1, dir_ / "shared.key", members_, data_of(1), [this](const std::string& text) { noted_ = text; }};
-  }
-  void start_upgrade(std::uint32_t now_second) {
-    fs::create_directory(folder_);
-    for (const fs::path& file : {folder_ / "operator.key", dir_ / "shared.key"})
-      write_key_file(file, link::NetworkKey{7});
-    keys("certify", {"1-3"});
-    at(now_second).roll(now_second + 10, true);
-  }
-  KeyFolder at(std::uint32_t second) const { return {folder_, KeyFolder::Open::kExisting, second}; }
-  // The operator's list, as version 0.2 would have signed it.
-  void sign_as_version_02() const {
-    write_member_list(members_, testing::old_member_list(read_member_list(members_).membership(),
-                                                         read_operator_keys(folder_ / "operator.key")));
-  }
-  // Device 1 has the list of before `commands`, and hears all that a neighbour with the later one can tell.
-  bool learns_from_a_list_of_version_02(const std::function<void()>& commands) {
-    const std::string old_list = testing::read_text(members_);
-    commands();
-    sign_as_version_02();
-    const link::Keyring neighbour = watcher(2).keyring();
-    dir_.write(members_, old_list);
-    KeyWatcher device = watcher(1);
-    if (!neighbour.at(0).notices) return false;
-    device.obey(notices_for(device, neighbour));
-    device.reload();
-    next_note(device);
-    return !device.keyring().at(0).public_key_of(3);
-  }
-  // All that a neighbour can pass on to it.
-  static std::vector<link::Notice> notices_for(const KeyWatcher& device, const link::Keyring& neighbour) {
-    link::Sealer sealer(1, device.keyring());
-    std::vector<link::Notice> notices;
-    for (const Bytes& datagram : neighbour.at(0).notices->all()) {
-      if (std::optional<link::Notice> notice = sealer.open_notice(datagram)) notices.push_back(*notice);
-    }
-    return notices;
-  }
-  std::map<fs::path, std::string> folder_content() const {
-    std::map<fs::path, std::string> files;
-    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder_)) {
-      if (entry.path().string().find(".key.revision") != std::string::npos) continue;  // a daemon's
-      files[entry.path()] = entry.is_regular_file() ? testing::read_text(entry.path()) : "";
-    }
-    return files;
-  }
-  // What it notes of the files as they are now.
-  std::string next_note(KeyWatcher& watcher) {
-    noted_.clear();
-    eventually([&] {
-      watcher.poll(now_ns_ += 3 * kNsPerSecond);
-      return !noted_.empty();
-    });
-    return noted_;
-  }
-
-  const fs::path folder_ = dir_ / "operator";
-  const fs::path members_ = folder_ / "members";
-  std::string noted_;
-  std::int64_t now_ns_ = 0;
-};
 
 TEST_F(Keys, OneCommandCertifiesFortyThousand) {
   EXPECT_THAT(keys("certify", {"1-40000"}).out, HasSubstr("40000 members"));
@@ -177,16 +93,94 @@ TEST_F(Keys, TheDocumentedStepsRestoreABackupThatLacksAnOperatorsKey) {
     EXPECT_THAT(keys(command, {word}).err, HasSubstr("put back the list of the same backup")) << command;
     EXPECT_EQ(folder_content(), with_devices_list) << command;
   }
-  EXPECT_THAT(keys("show").out, HasSubstr("members 1-2,4,6,9\nrevoked 3,5\n"));
+  EXPECT_THAT(keys("show").out, HasSubstr("term 2\nmembers 1-2,4,6,9\nrevoked 3,5\n"));
 
+  fs::rename(members_, dir_ / "devices-list");
   dir_.write(members_, backup.at(members_));
-  ASSERT_EQ(keys("certify", {"4-6,9"}).status, 0);
-  ASSERT_EQ(keys("revoke", {"3,5"}).status, 0);
-  ASSERT_EQ(keys("roll", {"--operator-key"}).status, 0);
-  EXPECT_THAT(next_note(device), HasSubstr("using revision 4"));
+  EXPECT_THAT(keys("reconcile", {dir_ / "devices-list"}).out,
+              HasSubstr("term 3\nnewly certified 4,6,9\nnewly revoked 3,5\n"));
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 5"));
   EXPECT_FALSE(device.is_list_old());
   EXPECT_EQ(device.keyring().at(0).from_second, kNow + 10);
   EXPECT_TRUE(device.keyring().at(1).public_key_of(9));
+}
+
+TEST_F(Keys, ReconcilingAnOlderBackupKeepsTheDevicesKeysAndTheirPendingRoll) {
+  keys("certify", {"1-3"});
+  const std::string backup = testing::read_text(members_);
+  keys("revoke", {"3"});
+  keys("certify", {"4"});
+  keys("roll");
+  const link::Membership latest = read_member_list(members_).membership();
+  fs::copy(members_, dir_ / "devices-list");
+  watcher(1);
+  for (const fs::path& account : {dir_ / "devices-list", data_of(1) / "members.revision"}) {
+    for (const bool has_list : {true, false}) {
+      dir_.write(members_, backup);
+      if (!has_list) fs::remove(members_);
+      ASSERT_EQ(keys("reconcile", {account}).status, 0) << account;
+      const link::Membership made = read_member_list(members_).membership();
+      EXPECT_EQ(std::tie(made.generations, made.members, made.revoked),
+                std::tie(latest.generations, latest.members, latest.revoked));
+      EXPECT_EQ(made.revision, latest.revision + 1);
+    }
+  }
+  EXPECT_FALSE(watcher(1).is_list_old());
+}
+
+TEST_F(Keys, ReconcilingRefusesWhatIsNotThisNetworksAndChangesNothing) {
+  keys("certify", {"1-3"});
+  testing::run_canopy({"keys", "certify", dir_ / "other", "1-9"});
+  const auto before = folder_content();
+  const std::pair<Words, const char*> cases[] = {
+      {{dir_ / "other/members"}, "names none of this folder's keys"},
+      {{members_, key_of(1)}, "neither a whole member list nor a device's whole record"},
+      {{dir_.write("cut", testing::read_text(members_).substr(0, 90))}, "not a whole member list"},
+      {{dir_ / "absent"}, "absent"},
+      {{members_, "--at", "2024-03-01T00:00:00Z"}, "has passed"}};
+  for (const auto& [words, cause] : cases) EXPECT_THAT(keys("reconcile", words).err, HasSubstr(cause));
+  EXPECT_EQ(folder_content(), before);
+}
+
+TEST_F(Keys, AThiefsNumbersAreNotGoneOnFrom) {
+  keys("certify", {"1-3"});
+  const std::string true_list = testing::read_text(members_);
+  link::Membership forged = read_member_list(members_).membership();
+  const std::vector<link::NetworkKey> stolen{read_operator_keys(folder_ / "operator.key").at(0), {66}};
+  forged.revision = link::kNever;
+  forged.generations.push_back({7, link::kNever - 1, link::issuer_of(stolen[1]).public_key()});
+  forged.terms = {{forged.generations[0].issuer, link::kNever - 1},
+                  {forged.generations[1].issuer, link::kNever}};
+  write_member_list(members_, link::sign_member_list(forged, stolen));
+  KeyWatcher device = watcher(1);
+  fs::rename(members_, dir_ / "forged");
+  dir_.write(members_, true_list);
+  EXPECT_THAT(keys("reconcile", {dir_ / "forged"}).out, HasSubstr("term 3"));
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
+  EXPECT_FALSE(device.is_list_old());
+}
+
+TEST_F(Keys, AnyChangedCharacterOfAKeyFileIsRefusedButALaterReleasesFieldIsNot) {
+  keys("certify", {"1"});
+  keys("roll", {"--operator-key"});
+  const std::string text = testing::read_text(key_of(1));
+  for (std::size_t k = 0; k < text.size(); ++k) {
+    std::string changed = text;
+    changed[k] ^= 0x10;
+    EXPECT_NE(refusal([&] { parse_key_file(changed, "key"); }), "(accepted)") << k;
+  }
+  const std::string grown = text.substr(0, text.find(" check=")) + " role=guest";
+  const KeyFile content = parse_key_file(grown + " check=" + checksum_of(grown), "key");
+  EXPECT_EQ(std::get<DeviceKeys>(content).authorities.at(0).term, 1);
+}
+
+TEST_F(Keys, ALimitOnTheSizeOfFilesLeavesNoEmptyKey) {
+  fs::create_directory(folder_);
+  for (const Words& command : {Words{"keygen", folder_ / "a.key"}, Words{"keys", "certify", folder_, "1"}}) {
+    const Words limited{"/bin/sh", "-c", "ulimit -f 0; exec \"$@\"", "sh", kCanopy};
+    EXPECT_EQ(testing::run_program(limited + command).status, 2);
+    EXPECT_TRUE(fs::is_empty(folder_));
+  }
 }
 
 TEST_F(Keys, ADaemonNamesWhatIsWrongWithItsFiles) {
@@ -333,26 +327,31 @@ TEST_F(Keys, ARunningDaemonWritesItsRecordOverARestoredCopy) {
 TEST_F(Keys, ARollFromARestoredListBringsNoEndedKeysBackAndRepeatsNone) {
   constexpr std::uint32_t kNow = 1'400'000'000;
   for (const bool operator_key : {false, true}) {
+    SCOPED_TRACE(operator_key);
     for (const fs::path& folder : {folder_, data_of(1)}) fs::remove_all(folder);
     keys("certify", {"1-3"});
     const std::string backup = testing::read_text(members_);
-    KeyFolder(folder_, KeyFolder::Open::kExisting, kNow).roll(kNow + 10, operator_key);
+    at(kNow).roll(kNow + 10, operator_key);
     link::Keyring before;
     {
       KeyWatcher device = watcher(1);
       before = device.keyring();
       dir_.write(members_, backup);
-      KeyFolder restored(folder_, KeyFolder::Open::kExisting, kNow + 3600);
-      restored.certify(std::array{DeviceId{4}});
-      restored.roll(kNow + 90'000, operator_key);
-      EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
-      ASSERT_EQ(device.keyring().size(), 2);
-      EXPECT_EQ(device.keyring()[0].group_key, before.at(1).group_key) << operator_key;
+      at(kNow + 3600).certify(std::array{DeviceId{4}});
+      // Even a clock that has gone back to the same second repeats no keys.
+      at(kNow).roll(kNow + 90'000, operator_key);
+      EXPECT_THAT(next_note(device), HasSubstr("canopy keys reconcile"));
+      ASSERT_EQ(device.keyring().size(), operator_key ? 3 : 2);
+      EXPECT_EQ(device.keyring()[0].until_second, kNow + 10);
+      EXPECT_EQ(device.keyring()[1].group_key, before.at(1).group_key);
     }
-    const link::Keyring restarted = watcher(1).keyring();
-    ASSERT_EQ(restarted.size(), operator_key ? 1 : 2);
-    EXPECT_TRUE(operator_key || restarted[0].group_key == before.at(1).group_key);
-    for (const link::Credentials& earlier : before) EXPECT_NE(restarted.back().group_key, earlier.group_key);
+    reconcile(kNow + 3600, kNow + 90'000);
+    const KeyWatcher restarted = watcher(1);
+    EXPECT_FALSE(restarted.is_list_old()) << noted_;
+    ASSERT_EQ(restarted.keyring().size(), 2);
+    EXPECT_EQ(restarted.keyring()[0].group_key, before.at(1).group_key);
+    for (const link::Credentials& earlier : before)
+      EXPECT_NE(restarted.keyring()[1].group_key, earlier.group_key);
   }
 }
 
@@ -362,19 +361,22 @@ TEST_F(Keys, ANewOperatorsKeyOnARestoredListBringsNoEndedKeysBack) {
   const std::string backup = testing::read_text(members_);
   at(kNow).roll(kNow + 10, false);
   link::Keyring before;
+  const auto check = [&](const link::Keyring& keyring) {
+    ASSERT_EQ(keyring.size(), 3);
+    EXPECT_EQ(keyring[0].until_second, kNow + 10);
+    EXPECT_EQ(keyring[1].group_key, before.at(1).group_key);
+    EXPECT_EQ(keyring[1].until_second, kNow + 90'000);
+    EXPECT_NE(keyring[2].group_key, before.at(0).group_key);
+  };
   {
     KeyWatcher device = watcher(1);
     before = device.keyring();
     dir_.write(members_, backup);
     at(kNow + 3600).roll(kNow + 90'000, true);
     ASSERT_THAT(next_note(device), HasSubstr("using revision"));
-    ASSERT_EQ(device.keyring().size(), 2);
-    EXPECT_EQ(device.keyring()[0].group_key, before.at(1).group_key);
+    check(device.keyring());
   }
-  const link::Keyring restarted = watcher(1).keyring();
-  ASSERT_EQ(restarted.size(), 2);
-  EXPECT_EQ(restarted[0].group_key, before.at(1).group_key);
-  EXPECT_NE(restarted[1].group_key, before.at(0).group_key);
+  check(watcher(1).keyring());
 }
 
 TEST_F(Keys, ARestoreWhileARollIsPendingKeepsTheKeysInForceUntilItsOwnRoll) {
@@ -398,7 +400,10 @@ TEST_F(Keys, ARestoreWhileARollIsPendingKeepsTheKeysInForceUntilItsOwnRoll) {
       dir_.write(members_, backup);
       for (const DeviceId id : {4, 5}) at(kNow + 7200).certify(std::array{id});
       at(kNow + 7200).roll(kNow + 99'000, operator_key);
-      ASSERT_THAT(next_note(device), HasSubstr("using revision 4"));
+      ASSERT_THAT(next_note(device), HasSubstr("has forgotten"));
+      EXPECT_EQ(device.keyring().at(0).group_key, in_force);
+      reconcile(kNow + 7200, kNow + 99'000);
+      ASSERT_THAT(next_note(device), HasSubstr("using revision 5"));
       check(device);
     }
     check(watcher(1));
@@ -419,6 +424,8 @@ TEST_F(Keys, ASecondRestoreBringsNoKeysBackThatEndedBeforeTheFirst) {
     dir_.write(members_, backups[k]);
     at(kNow + 7200 + k).certify(std::array{DeviceId{4}});
     at(kNow + 7200 + k).roll(kNow + 99'000, false);
+    ASSERT_THAT(next_note(device), HasSubstr("The keys in use stay"));
+    reconcile(kNow + 7200 + k, kNow + 99'000);
     ASSERT_THAT(next_note(device), HasSubstr("using revision"));
     EXPECT_EQ(device.keyring().at(0).group_key, in_force) << k;
   }
@@ -484,16 +491,34 @@ TEST_F(Keys, AThiefsIdsDoNotKeepOutTheNewOperatorsKey) {
   EXPECT_THAT(next_note(restarted), HasSubstr("has been replaced"));
 }
 
-// The same files come from a backup that lacks a true revocation, and would let that device read again.
-TEST_F(Keys, OpenAThiefsRevocationsDoNotKeepOutTheNewOperatorsKey) {
+// The same files come from a backup that lacks a true revocation, and that device must read nothing.
+TEST_F(Keys, AThiefsRevocationsStayFinalAndDoNotKeepOutTheNewOperatorsKey) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
   keys("certify", {"1-3"});
   const std::string true_list = testing::read_text(members_);
   keys("revoke", {"3"});
+  const std::string thiefs_list = testing::read_text(members_);
   KeyWatcher device = watcher(1);
   dir_.write(members_, true_list);
-  keys("roll", {"--operator-key"});
+  at(kNow).roll(kNow + 10, true);
+  EXPECT_THAT(next_note(device), HasSubstr("has forgotten the revocation of 3"));
+  EXPECT_TRUE(device.is_list_old());
+  ASSERT_EQ(device.keyring().size(), 2);
+  EXPECT_EQ(device.keyring()[0].until_second, kNow + 10);
+  EXPECT_TRUE(device.keyring()[1].public_key_of(2));
+  EXPECT_FALSE(device.keyring()[1].public_key_of(3));
+  EXPECT_TRUE(device.keyring()[1].is_group_key_exposed);
+  const link::Secret exposed = device.keyring()[1].group_key;
+
+  reconcile(kNow + 100, kNow + 200);
+  at(kNow + 100).certify(std::array{DeviceId{4}});
   next_note(device);
-  testing::expect_failure([&] { EXPECT_EQ(device.keyring().size(), 2); });
+  EXPECT_FALSE(device.is_list_old());
+  EXPECT_TRUE(device.keyring().at(1).public_key_of(4));
+  EXPECT_FALSE(device.keyring().at(1).is_group_key_exposed);
+  EXPECT_NE(device.keyring().at(1).group_key, exposed);
+  dir_.write(members_, thiefs_list);
+  EXPECT_THAT(next_note(device), HasSubstr("has been replaced"));
 }
 
 TEST_F(Keys, ARestartOnARestoredListKeepsThePeersUntilItsRoll) {
@@ -510,23 +535,42 @@ TEST_F(Keys, ARestartOnARestoredListKeepsThePeersUntilItsRoll) {
     const link::Credentials before = watcher(1).keyring().back();
     dir_.write(members_, backup);
     at(kNow + 3600).roll(kNow + 90'000, true);
-    const link::Credentials after = watcher(1).keyring().at(0);
+    const link::Keyring keyring = watcher(1).keyring();
+    const link::Credentials& after = keyring.at(keyring.size() - 2);
+    EXPECT_EQ(after.until_second, kNow + 90'000);
     const DeviceId peer = lacks_roll ? 2 : 3;
     EXPECT_EQ(after.public_key_of(peer), before.public_key_of(peer));
   }
 }
 
-// The new key file lacks the device's secret under the lost key, and a daemon stores no secret.
-TEST_F(Keys, OpenARestartOnARestoredListKeepsThePeersThoughTheOperatorsKeyIsLost) {
+// The new key file lacks the device's secret under the lost key.
+TEST_F(Keys, ARestartOnARestoredListKeepsThePeersThoughTheOperatorsKeyIsLost) {
   constexpr std::uint32_t kNow = 1'400'000'000;
-  keys("certify", {"1-2"});
-  const std::string backup = testing::read_text(members_);
-  at(kNow).roll(kNow + 10, true);
-  const link::Credentials before = watcher(1).keyring().back();
-  dir_.write(members_, backup);
-  at(kNow + 3600).roll(kNow + 90'000, true);
-  const link::Credentials after = watcher(1).keyring().at(0);
-  testing::expect_failure([&] { EXPECT_EQ(after.public_key_of(2), before.public_key_of(2)); });
+  for (const bool is_reconciled : {false, true}) {
+    SCOPED_TRACE(is_reconciled);
+    for (const fs::path& folder : {folder_, data_of(1)}) fs::remove_all(folder);
+    keys("certify", {"1-2"});
+    const auto backup = folder_content();
+    at(kNow).roll(kNow + 10, true);
+    const link::Credentials before = watcher(1).keyring().back();
+    dir_.write(members_, backup.at(members_));
+    if (is_reconciled) {
+      dir_.write(folder_ / "operator.key", backup.at(folder_ / "operator.key"));
+      reconcile(kNow + 3600, kNow + 90'000);
+    } else {
+      at(kNow + 3600).roll(kNow + 90'000, true);
+    }
+    for (int starts = 0; starts < 2; ++starts) {
+      const link::Keyring keyring = watcher(1).keyring();
+      ASSERT_EQ(keyring.size(), 3);
+      EXPECT_EQ(keyring[1].identity.public_key(), before.identity.public_key());
+      EXPECT_EQ(keyring[1].public_key_of(2), before.public_key_of(2));
+      EXPECT_EQ(keyring[1].until_second, kNow + 90'000);
+    }
+    const std::string secret(before.device_secret.begin(), before.device_secret.end());
+    EXPECT_THAT(testing::read_text(key_of(1).string() + ".revision.1.locked"),
+                ::testing::Not(HasSubstr(secret)));
+  }
 }
 
 TEST_F(Keys, ALostOperatorsKeyThatHasNotStartedLeavesTheKeysInForce) {
@@ -537,6 +581,8 @@ TEST_F(Keys, ALostOperatorsKeyThatHasNotStartedLeavesTheKeysInForce) {
   const link::Secret in_force = watcher(1).keyring().at(0).group_key;
   dir_.write(members_, backup);
   at(kNow + 3600).roll(kNow + 90'000, true);
+  EXPECT_EQ(watcher(1).keyring().at(0).group_key, in_force);
+  reconcile(kNow + 3600, kNow + 90'000);
   const link::Credentials after = watcher(1).keyring().at(0);
   EXPECT_EQ(after.group_key, in_force);
   EXPECT_EQ(after.until_second, kNow + 90'000);
@@ -560,12 +606,13 @@ TEST_F(Keys, ALostOperatorsKeyThatADeviceNeverSawIsIgnoredEvenWithItsKeyFile) {
   watcher(1);
   in_lost(kNow + 4000).revoke(std::array{DeviceId{2}});
   EXPECT_TRUE(start_on_lost_files().empty());
-  EXPECT_THAT(noted_, HasSubstr("is older than the one in use"));
+  EXPECT_THAT(noted_, HasSubstr("another operator's key of term 2"));
   EXPECT_TRUE(watcher(1).keyring().at(1).public_key_of(2));
 
-  // That folder may be the true one, on a machine whose clock was slow.
-  in_lost(kNow + 5000).roll(kNow + 5010, true);
-  EXPECT_EQ(start_on_lost_files().at(0).from_second, kNow + 5010);
+  // That folder may be the true one, restored from a backup. The device has the same inputs then.
+  in_lost(kNow + 5000).reconcile(std::array{data_of(1) / "members.revision"}, kNow + 5010);
+  EXPECT_EQ(start_on_lost_files().back().from_second, kNow + 5010);
+  EXPECT_TRUE(watcher(1).keyring().empty());
 }
 
 TEST_F(Keys, ANewOperatorsKeyReplacesThoseThatTheBackupLacks) {
@@ -588,11 +635,13 @@ TEST_F(Keys, ANewOperatorsKeyReplacesThoseThatTheBackupLacks) {
     in_lost(kNow + 2000).certify(std::array{DeviceId{4}});
     start(lost, lost);
     at(kNow + 3600).roll(kNow + 3610, true);
-    start(folder_, folder_);
-    EXPECT_THAT(noted_, HasSubstr("were certified: 4."));
+    EXPECT_TRUE(start(folder_, folder_).is_list_old());
+    EXPECT_THAT(noted_, HasSubstr("canopy keys reconcile"));
+    reconcile(kNow + 3700, kNow + 3710);
+    EXPECT_TRUE(start(folder_, folder_).keyring().back().public_key_of(4));
     in_lost(kNow + 4000).revoke(std::array{DeviceId{2}});
     for (const fs::path& key_from : {folder_, lost}) EXPECT_TRUE(start(key_from, lost).keyring().empty());
-    EXPECT_TRUE(start(folder_, folder_).keyring().at(0).public_key_of(2));
+    EXPECT_TRUE(start(folder_, folder_).keyring().back().public_key_of(2));
   }
 }
 
@@ -613,17 +662,27 @@ TEST_F(Keys, ALostOperatorsKeyWithALaterDateYieldsToTheKeyFile) {
   EXPECT_TRUE(device.keyring().back().public_key_of(2));
 }
 
-// A lost key that comes back with its own key file gives the device the same inputs.
-TEST_F(Keys, OpenANewOperatorsKeyThatIsDatedBeforeTheLostOneIsTaken) {
+TEST_F(Keys, ANewOperatorsKeyThatIsDatedBeforeTheLostOneIsTaken) {
   constexpr std::uint32_t kNow = 1'400'000'000;
-  keys("certify", {"1-3"});
-  const std::string backup = testing::read_text(members_);
-  at(kNow + 9000).roll(kNow + 9010, true);
-  KeyWatcher device = watcher(1);
-  dir_.write(members_, backup);
-  at(kNow).roll(kNow + 10, true);
-  const std::string note = next_note(device);
-  testing::expect_failure([&] { EXPECT_THAT(note, HasSubstr("using revision 2")); });
+  for (const bool lacks_key : {false, true}) {
+    SCOPED_TRACE(lacks_key);
+    for (const fs::path& folder : {folder_, data_of(1)}) fs::remove_all(folder);
+    keys("certify", {"1-3"});
+    const auto backup = folder_content();
+    at(kNow + 9000).roll(kNow + 9010, true);
+    watcher(1);
+    KeyWatcher device = watcher(1);
+    dir_.write(members_, backup.at(members_));
+    if (lacks_key) {
+      dir_.write(folder_ / "operator.key", backup.at(folder_ / "operator.key"));
+      reconcile(kNow, kNow + 10);
+    } else {
+      at(kNow).roll(kNow + 10, true);
+    }
+    EXPECT_THAT(next_note(device), HasSubstr("using revision"));
+    EXPECT_EQ(device.keyring().back().issuer,
+              read_member_list(members_).membership().generations.back().issuer);
+  }
 }
 
 TEST_F(Keys, AThiefsDatesDoNotEndTheNewOperatorsKey) {
@@ -818,15 +877,30 @@ TEST_F(Keys, ANoticeFromAPendingRollOfTheOperatorsKeyHoldsUnderTheNewKeyToo) {
   }
 }
 
-TEST_F(Keys, ANewOperatorsKeyUndoesTheNoticesOfAThiefOfTheOld) {
+TEST_F(Keys, ANewOperatorsKeyEndsTheNoticesOfAThiefOfTheOldWhoseVictimsStayRevoked) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-4"});
+  KeyWatcher device = watcher(1);
+  const link::PublicKey stolen = device.keyring().at(0).issuer;
+  device.obey(std::array{link::Notice{stolen, 99, 0, {2}}});
+  at(kNow).roll(kNow + 10, true);
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
+  EXPECT_EQ(device.keyring().at(1).until_second, link::kNever);
+  EXPECT_FALSE(device.obey(std::array{link::Notice{stolen, 100, 0, {1, 3}}}));
+  for (const DeviceId id : {2, 3}) EXPECT_EQ(device.keyring().at(1).public_key_of(id).has_value(), id == 3);
+  reconcile(kNow, kNow + 10);
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
+  EXPECT_FALSE(device.is_list_old());
+}
+
+TEST_F(Keys, AFloodOfAThiefsNoticesHidesNoRevocationOfAMember) {
   keys("certify", {"1-3"});
   KeyWatcher device = watcher(1);
-  device.obey(std::array{link::Notice{device.keyring().at(0).issuer, 99, 0, {1, 2}}});
-  keys("roll", {"--operator-key"});
-  EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
-  EXPECT_TRUE(device.keyring().at(1).public_key_of(2));
-  EXPECT_EQ(device.keyring().at(1).until_second, link::kNever);
-  EXPECT_FALSE(device.is_list_old());
+  const link::PublicKey issuer = device.keyring().at(0).issuer;
+  ASSERT_TRUE(
+      device.obey(std::array{link::Notice{issuer, 9, link::kNever, ids_in({{1'000'001, 2'000'000}})}}));
+  EXPECT_FALSE(device.obey(std::array{link::Notice{issuer, 9, link::kNever, {999}}}));
+  EXPECT_TRUE(device.obey(std::array{link::Notice{issuer, 9, link::kNever, {3}}}));
 }
 
 TEST_F(Keys, ARunningDaemonWithAnOldListLearnsOfARevocationFromItsPeer) {
@@ -974,124 +1048,6 @@ TEST_F(Keys, TheFoldersOfVersion02KeepTheirRevision) {
   for (const int id : {1, 2}) EXPECT_FALSE(watcher(id).keyring().empty()) << id;
 }
 
-TEST_F(Keys, AListOfVersion02KeepsItsRevocationsAndIsSignedAnewWithNotices) {
-  keys("certify", {"1-3"});
-  keys("revoke", {"3"});
-  sign_as_version_02();
-
-  KeyWatcher device = watcher(1);
-  EXPECT_TRUE(device.keyring().at(0).public_key_of(2));
-  EXPECT_FALSE(device.keyring().at(0).public_key_of(3));
-  for (const std::string& said : {noted_, keys("show").out}) EXPECT_THAT(said, HasSubstr("signs it anew"));
-  keys("certify", {"1"});
-  EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
-  EXPECT_TRUE(device.keyring().at(0).notices);
-  EXPECT_TRUE(read_member_list(members_).has_notices());
-}
-
-// That release left a pending roll its keys, which the revoked device had from the roll's list.
-TEST_F(Keys, APendingRollOfVersion02GetsKeysThatItsRevokedDevicesNeverHad) {
-  for (const auto& [command, id] : {std::pair("revoke", "3"), std::pair("certify", "1")}) {
-    fs::remove_all(folder_);
-    keys("certify", {"1-3"});
-    keys("revoke", {"3"});
-    link::Membership list = read_member_list(members_).membership();
-    list.generations.push_back({1, link::kNever - 1, list.generations[0].issuer});
-    write_member_list(members_, testing::old_member_list(list, read_operator_keys(folder_ / "operator.key")));
-    EXPECT_THAT(keys(command, {id}).out, HasSubstr("the roll at that time has new keys")) << command;
-    const link::Generation roll = read_member_list(members_).membership().generations.back();
-    EXPECT_GT(roll.number, 1) << command;
-    EXPECT_EQ(roll.from_second, link::kNever - 1);
-    keys(command, {id});
-    EXPECT_EQ(read_member_list(members_).membership().generations.back().number, roll.number) << command;
-  }
-}
-
-// That release counted its rolls, and kept no record of those that it replaced.
-TEST_F(Keys, ADeviceThatMissedAPostponementUnderVersion02UsesTheKeysOfTheRest) {
-  constexpr std::uint32_t kNow = 1'400'000'000;
-  keys("certify", {"1-3"});
-  link::Membership list = read_member_list(members_).membership();
-  const auto order_roll = [&](std::uint32_t number, std::uint32_t from_second) {
-    ++list.revision;
-    list.generations = {list.generations[0], {number, from_second, list.generations[0].issuer}};
-    write_member_list(members_, testing::old_member_list(list, read_operator_keys(folder_ / "operator.key")));
-  };
-  order_roll(1, kNow + 10);
-  KeyWatcher device = watcher(1);
-  order_roll(2, kNow + 90'000);
-  at(kNow + 3600).revoke(std::array{DeviceId{3}});
-  ASSERT_THAT(next_note(device), HasSubstr("using revision 4"));
-  EXPECT_EQ(device.keyring().at(0).group_key, watcher(2).keyring().at(0).group_key);
-}
-
-TEST_F(Keys, ExcerptsFromAPendingRollOfTheOperatorsKeyHoldUnderTheNewKeyToo) {
-  keys("certify", {"1-3"});
-  const std::string first_key = testing::read_text(key_of(1));
-  keys("roll", {"--operator-key"});
-  const std::string rolls_key = testing::read_text(key_of(1));
-  dir_.write(key_of(1), first_key);
-  ASSERT_TRUE(learns_from_a_list_of_version_02([&] {
-    link::Membership list = read_member_list(members_).membership();
-    ++list.revision;
-    list.members.pop_back();
-    list.revoked = {3};
-    write_member_list(members_, link::sign_member_list(list, read_operator_keys(folder_ / "operator.key")));
-  }));
-  dir_.write(key_of(1), rolls_key);
-  EXPECT_FALSE(watcher(1).keyring().at(1).public_key_of(3));
-}
-
-// A thief of the old key could make the same excerpts, and would revoke a sound device for good.
-TEST_F(Keys, OpenARevocationFromTheOldKeysExcerptsAloneOutlastsTheRoll) {
-  keys("certify", {"1-3"});
-  keys("roll", {"--operator-key"});
-  const std::string old_list = testing::read_text(members_);
-  link::Membership list = read_member_list(members_).membership();
-  ++list.revision;
-  list.members.pop_back();
-  list.revoked = {3};
-  write_member_list(members_, testing::old_member_list(list, read_operator_keys(folder_ / "operator.key")));
-  const link::Keyring neighbour = watcher(2).keyring();
-  dir_.write(members_, old_list);
-  KeyWatcher device = watcher(1);
-  std::vector<link::Notice> notices = notices_for(device, neighbour);
-  std::erase_if(notices,
-                [&](const link::Notice& notice) { return notice.issuer != list.generations[0].issuer; });
-  device.obey(notices);
-  device.reload();
-  next_note(device);
-  ASSERT_FALSE(device.keyring().at(0).public_key_of(3));
-  testing::expect_failure([&] { EXPECT_FALSE(device.keyring().at(1).public_key_of(3)); });
-}
-
-TEST_F(Keys, RevocationsInAListOfVersion02ArePassedOnForGood) {
-  keys("certify", {"1-300"});
-  keys("roll");
-  keys("revoke", {"9"});
-  EXPECT_TRUE(learns_from_a_list_of_version_02([&] {
-    // A day after the roll, the list loses its first generation too.
-    const std::uint32_t later =
-        read_member_list(members_).membership().generations.back().from_second + 90'000;
-    at(later).revoke(parse_ids(Words{"3", "100-200"}));
-  }));
-  const KeyWatcher restarted = watcher(1);
-  EXPECT_TRUE(restarted.is_list_old());
-  for (const DeviceId id : {2, 3, 99, 100, 200, 201})
-    EXPECT_EQ(restarted.keyring().back().public_key_of(id).has_value(), id == 2 || id == 99 || id == 201)
-        << id;
-}
-
-// Its one signature covers keys that the device has never had.
-TEST_F(Keys, OpenAListOfVersion02TellsOfARevocationThoughItHasNewMembersToo) {
-  keys("certify", {"1-3"});
-  const bool learns = learns_from_a_list_of_version_02([&] {
-    keys("certify", {"4"});
-    keys("revoke", {"3"});
-  });
-  testing::expect_failure([&] { EXPECT_TRUE(learns); });
-}
-
 // Until a neighbour speaks, it has the files of a new device from before the revocation, which must pool.
 TEST_F(Keys, OpenARevocationOutlastsTheLossOfBothCopiesOfTheRecord) {
   keys("certify", {"1-3"});
@@ -1101,7 +1057,35 @@ TEST_F(Keys, OpenARevocationOutlastsTheLossOfBothCopiesOfTheRecord) {
   for (const fs::path& file : {data_of(1), fs::path(key_of(1).string() + ".revision")}) fs::remove_all(file);
   dir_.write(members_, old_list);
   const link::Keyring keyring = watcher(1).keyring();
-  testing::expect_failure([&] { EXPECT_TRUE(keyring.empty() || !keyring[0].public_key_of(3)); });
+  testing::expect_failure("it hears the revoked device", [&] {
+    EXPECT_TRUE(keyring.empty() || !keyring[0].public_key_of(3)) << "it hears the revoked device";
+  });
+}
+
+// The twin of that test. Every file of the device is the same, byte for byte, and here it must hear device 3.
+TEST_F(Keys, ADeviceFromBeforeARevocationHasTheSameFilesAsOneThatHasLostItsRecord) {
+  keys("certify", {"1-3"});
+  const std::string old_list = testing::read_text(members_);
+  const auto erase_record = [&] {
+    fs::remove_all(data_of(1));
+    for (const char* ending : {".revision", ".revision.spare"}) fs::remove(key_of(1).string() + ending);
+  };
+  const auto files = [&] {
+    std::map<fs::path, std::string> content;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(dir_ / "")) {
+      if (entry.is_regular_file() && entry.path() != key_of(3))
+        content[entry.path()] = testing::read_text(entry.path());
+    }
+    return content;
+  };
+  EXPECT_TRUE(watcher(1).keyring().at(0).public_key_of(3));
+  erase_record();
+  const auto of_sound_device = files();
+  keys("revoke", {"3"});
+  ASSERT_FALSE(watcher(1).keyring().at(0).public_key_of(3));
+  erase_record();
+  dir_.write(members_, old_list);
+  EXPECT_EQ(files(), of_sound_device);
 }
 
 TEST_F(Keys, ADeviceThatNeverSawAKeyBeingReplacedDoesNotGoBackToIt) {
@@ -1239,7 +1223,7 @@ TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
   const std::uint32_t first_roll = read_member_list(members_).membership().generations.back().number;
   ASSERT_EQ(keys("roll").status, 0);
   EXPECT_THAT(keys("show").out, ::testing::AllOf(HasSubstr("generation 0\n"), HasSubstr(" from ")));
-  EXPECT_GT(read_member_list(members_).membership().generations.back().number, first_roll);
+  EXPECT_NE(read_member_list(members_).membership().generations.back().number, first_roll);
   const std::uint32_t much_later = device.keyring()[1].from_second + 3 * 86400;
   KeyFolder(folder_, KeyFolder::Open::kExisting, much_later).revoke(std::array{DeviceId{2}});
   EXPECT_FALSE(read_member_list(members_).is_issued_by(link::issuer_of(shared).public_key()));

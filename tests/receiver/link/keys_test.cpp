@@ -1,8 +1,8 @@
 // The member list, and revocations and rolls among running devices.
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 #include "mock_cluster.h"
-#include "support/old_member_list.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -41,6 +41,38 @@ TEST(MemberList, GivesKeysOnlyToListedDevicesOfItsOwnOperator) {
   DeviceKey renamed = device_key(2);
   renamed.id = 3;
   EXPECT_THROW(list.keyring(std::array{renamed}), InputError);
+}
+
+TEST(MemberList, PassesOverALaterReleasesSectionUnlessItIsVital) {
+  const auto with_section = [](std::uint16_t type) {
+    Bytes list = sign(membership_of(3));
+    list.resize(list.size() - sizeof(Signature));
+    ByteWriter out(list);
+    out.put(type);
+    out.put(std::uint32_t{1});
+    out.put(std::uint8_t{7});
+    std::array<std::uint8_t, crypto_generichash_BYTES_MAX> hash;
+    crypto_generichash(hash.data(), hash.size(), list.data(), list.size(), nullptr, 0);
+    out.put_bytes(issuer_of(kKey).sign(hash));
+    return list;
+  };
+  const MemberList list(with_section(0x7FFF));
+  EXPECT_TRUE(list.has_unknown_sections());
+  EXPECT_TRUE(list.keyring(std::array{device_key(2)}).at(0).public_key_of(3));
+  EXPECT_FALSE(MemberList(sign(membership_of(3))).has_unknown_sections());
+  EXPECT_THROW(MemberList{with_section(0x8000)}, InputError);
+}
+
+TEST(MemberList, ALostGenerationGivesNoKeysAndNoSignature) {
+  Membership membership = membership_of(3);
+  const PublicKey lost = issuer_of(NetworkKey{9}).public_key();
+  membership.generations = {{5, 0, lost, true}, {6, 100, issuer_of(NetworkKey{4}).public_key()}};
+  const MemberList list(sign(membership));
+  EXPECT_FALSE(list.is_issued_by(lost));
+  const Keyring keyring =
+      list.keyring(std::array{device_key(2, NetworkKey{9}), device_key(2, NetworkKey{4})});
+  ASSERT_EQ(keyring.size(), 1);
+  EXPECT_EQ(keyring[0].number, 6);
 }
 
 class LinkKeys : public ::testing::TestWithParam<bool> {
@@ -171,6 +203,36 @@ TEST_P(LinkKeys, AReplacedOperatorsKeyEndsEvenForDevicesWithoutTheirNewKeyFile) 
   expect_first_cut_off(15);
 }
 
+// The devices have a third generation, from a list that knows nothing of the second.
+TEST_P(LinkKeys, ThreeGenerationsFollowOneAnotherWithoutLoss) {
+  Membership two = membership_of(kDevices);
+  two.generations.push_back({1, kStartSecond + 6, two.generations[0].issuer});
+  Membership third = membership_of(kDevices);
+  third.generations = {{2, kStartSecond + 12, two.generations[0].issuer}};
+  cluster.keyring_of = [&](DeviceId id) {
+    Keyring keyring = MemberList(sign(two)).keyring(std::array{device_key(id)});
+    keyring.back().until_second = kStartSecond + 12;
+    keyring.push_back(MemberList(sign(third)).keyring(std::array{device_key(id)}).at(0));
+    return keyring;
+  };
+  cluster.add(kDevices);
+  cluster.run(18);
+  expect_no_grid_lost(1);
+}
+
+TEST_P(LinkKeys, NothingIsSealedUnderAnExposedGroupKey) {
+  cluster.keyring_of = [](DeviceId id) {
+    Keyring keyring = certified(id);
+    keyring.at(0).is_group_key_exposed = id == 1;
+    return keyring;
+  };
+  cluster.add(kDevices);
+  cluster.run(8);
+  EXPECT_EQ(cluster.node(2).grids[5].contains(1), !cluster.offer.multicast);
+  EXPECT_EQ(cluster.node(1).grids[5].size(), kDevices - 1);
+  expect_no_grid_lost(2);
+}
+
 TEST_P(LinkKeys, DevicesMoveFromASharedKeyToTheirOwnOneByOne) {
   cluster.keyring_of = [](DeviceId id) { return shared_keyring(kKey, id); };
   cluster.add(kDevices);
@@ -195,9 +257,7 @@ class LinkNotices : public ::testing::TestWithParam<std::tuple<bool, bool>> {
     latest.revoked = {2};
   }
   void start(int devices = kDevices) {
-    cluster.keyring_of = [list = MemberList(is_of_version_02
-                                                ? canopy::testing::old_member_list(latest, {&kKey, 1})
-                                                : sign(latest))](DeviceId id) {
+    cluster.keyring_of = [list = MemberList(sign(latest))](DeviceId id) {
       return id <= 2 ? certified(id)
                      : list.keyring(std::array{device_key(id), device_key(id, NetworkKey{4})});
     };
@@ -237,7 +297,6 @@ class LinkNotices : public ::testing::TestWithParam<std::tuple<bool, bool>> {
 
   MockCluster cluster{1};
   Membership latest = membership_of(kDevices);
-  bool is_of_version_02 = false;
 };
 
 TEST_P(LinkNotices, ADeviceThatRestartsOnAnOldListIsToldOfTheRevokedNeighbourAmongThousands) {
@@ -336,29 +395,9 @@ TEST_P(LinkNotices, StayWithinATightBudget) {
   EXPECT_LE(cluster.peak_load(), 1);
 }
 
-TEST_P(LinkNotices, AListOfVersion02IsToldInExcerptsWithinATightBudget) {
-  cluster.kbit_s = 60;
-  is_of_version_02 = true;
-  start();
-  const MemberList own(sign(membership_of(kDevices)));
-  EXPECT_TRUE(is_told_within(30, [&](const Notice& notice) {
-    EXPECT_TRUE(notice.revoked.empty());
-    return revokes_second(own.prove({&notice.excerpt, 1}, notice.issuer).value_or(Notice{}));
-  }));
-  cluster.run(30);
-  EXPECT_LE(cluster.peak_load(), 1);
-}
-
 TEST_P(LinkNotices, ShowAListenerNoRevokedIdAndNoOperatorsKey) {
   latest.revoked.push_back(kFarId);
   latest.generations.push_back({1, kStartSecond + 100, issuer_of(NetworkKey{4}).public_key()});
-  start(8);
-  expect_nothing_shown();
-}
-
-TEST_P(LinkNotices, ExcerptsShowAListenerNoRevokedId) {
-  latest.revoked.push_back(kFarId);
-  is_of_version_02 = true;
   start(8);
   expect_nothing_shown();
 }
@@ -433,29 +472,6 @@ TEST(Notice, TheFirstIdOfAQuestionIsAnsweredFirst) {
   cluster.run(1);
   EXPECT_TRUE(std::ranges::any_of(cluster.node(1).link->take_notices(),
                                   [](const Notice& notice) { return notice.revoked.at(0) == 1000; }));
-}
-
-TEST(Notice, OnlyAllTheUnchangedExcerptsOfAListProveItsRevocations) {
-  Membership later = membership_of(3);
-  const MemberList own(sign(later));
-  later.revision = 7;
-  later.members.pop_back();
-  for (DeviceId id = 3; id < 50; ++id) later.revoked.push_back(id);
-  const Keyring teller =
-      MemberList(canopy::testing::old_member_list(later, {&kKey, 1})).keyring(std::array{device_key(1)});
-  ASSERT_TRUE(teller.at(0).notices);
-  const PublicKey issuer = teller[0].issuer;
-  std::vector<Bytes> excerpts;
-  for (const Bytes& told : teller[0].notices->all()) excerpts.push_back(veil(told, issuer));
-  ASSERT_EQ(excerpts.size(), 2);
-  EXPECT_EQ(own.prove(excerpts, issuer).value_or(Notice{}).revoked, later.revoked);
-  EXPECT_FALSE(own.prove(std::span(excerpts).first(1), issuer));
-  EXPECT_FALSE(own.prove(excerpts, issuer_of(NetworkKey{4}).public_key()));
-  for (std::size_t k = 0; k < excerpts[0].size(); ++k) {
-    excerpts[0][k] ^= 1U << k % 8;
-    EXPECT_FALSE(own.prove(excerpts, issuer)) << k;
-    excerpts[0][k] ^= 1U << k % 8;
-  }
 }
 
 TEST(Notice, OnlyTheOperatorsOwnUnchangedWordCounts) {

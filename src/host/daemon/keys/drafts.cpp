@@ -16,8 +16,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDraftEnding = ".canopy-draft";
 
-}  // namespace
-
 void create_file(const fs::path& file, std::string_view content, mode_t mode, Drafts::Sync sync) {
   const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!out) os::fail("cannot write " + file.string());
@@ -28,6 +26,21 @@ void create_file(const fs::path& file, std::string_view content, mode_t mode, Dr
   ::unlink(file.c_str());
   errno = cause;
   os::fail("cannot write " + file.string());
+}
+
+}  // namespace
+
+void write_new_file(const fs::path& file, std::string_view content, mode_t mode) {
+  const std::string draft = file.string() + kDraftEnding + std::to_string(::getpid());
+  ::unlink(draft.c_str());
+  create_file(draft, content, mode, Drafts::Sync::kYes);
+  // Some file systems have no links, and others cannot rename in this way.
+  const bool is_named = ::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) == 0 ||
+                        (errno == EINVAL && ::link(draft.c_str(), file.c_str()) == 0);
+  const int cause = errno;
+  ::unlink(draft.c_str());
+  errno = cause;
+  if (!is_named || !os::sync_name(file)) os::fail("cannot write " + file.string());
 }
 
 fs::path behind_link(const fs::path& name) {

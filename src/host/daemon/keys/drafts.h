@@ -41,8 +41,9 @@ class Drafts {
   std::deque<Draft> folders_;
 };
 
-// Never replaces a file, and leaves none if it fails. Throws InputError.
-void create_file(const std::filesystem::path& file, std::string_view content, mode_t mode, Drafts::Sync sync);
+// Never replaces a file. Even if the process is killed, the name has the whole content or does not exist.
+// Throws InputError.
+void write_new_file(const std::filesystem::path& file, std::string_view content, mode_t mode);
 // The operator's key may lie on a disk of its own.
 std::filesystem::path behind_link(const std::filesystem::path& name);
 

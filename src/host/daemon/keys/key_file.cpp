@@ -1,86 +1,112 @@
 #include "daemon/keys/key_file.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
+#include <charconv>
+#include <iterator>
+#include <map>
 #include <sstream>
 
-#include "os/descriptor.h"
 #include "os/file.h"
+#include "store/reader.h"
 
 namespace canopy::daemon {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kDeviceKeyWord = "canopy-device-key";
+constexpr std::string_view kDeviceKeyWord = "canopy-device-key-2";
+constexpr std::string_view kEarlierKeyWord = "canopy-device-key";
+constexpr std::string_view kCheckName = "check=";
 constexpr std::size_t kMaxKeyFileBytes = 1 << 20;
 constexpr std::string_view kListMark = " # Back this file up together with the member list, `members`.";
+constexpr std::string_view kTermsMark = " Terms: ";
 constexpr mode_t kOwnerAlone = 0600;
 constexpr mode_t kEveryone = 0644;
 
 using Sync = Drafts::Sync;
 
-fs::path spare_of(const fs::path& file) { return behind_link(file).string() + ".spare"; }
-
-void replace_file(const fs::path& file, std::string_view content, const std::string& writer = "") {
-  Drafts drafts;
-  drafts.add(file, content, kOwnerAlone, Sync::kYes, writer);
-  drafts.commit();
-}
-
 std::string read_text(const fs::path& file) {
   return std::string(os::without_byte_order_mark(os::read_file(file, kMaxKeyFileBytes)));
 }
 
-std::string without_comment(const std::string& text) { return text.substr(0, text.find('#')); }
+std::string_view without_comment(std::string_view text) { return text.substr(0, text.find('#')); }
 
-std::vector<link::DeviceKey> parse_device_keys(const std::string& text, const fs::path& file) {
-  std::vector<link::DeviceKey> keys;
-  std::istringstream in(text);
-  for (std::string word, issuer, secret; in >> word;) {
-    DeviceId id = 0;
-    in >> id >> issuer >> secret;
-    const auto halves = in ? from_hex(issuer + secret) : std::nullopt;
-    if (word != kDeviceKeyWord || id == 0 || !halves || halves->size() != 2) {
-      throw InputError(file.string() + " is not a whole device key. `canopy keys certify` writes it again");
-    }
-    keys.push_back({id, halves->front(), halves->back()});
+std::uint32_t number_in(const std::string& text) {
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  return error == std::errc() && end == text.data() + text.size() ? number : 0;
+}
+
+// Each reads what follows an entry's first word, and returns false if that is not whole.
+bool read_earlier_entry(std::istream& in, DeviceKeys& found) {
+  DeviceId id = 0;
+  std::string issuer;
+  std::string secret;
+  in >> id >> issuer >> secret;
+  const auto halves = in ? from_hex(issuer + secret) : std::nullopt;
+  if (id == 0 || !halves || halves->size() != 2) return false;
+  Authority authority{halves->front()};
+  for (const link::DeviceKey& key : found.keys) authority.after.push_back(key.issuer);
+  found.keys.push_back({id, halves->front(), halves->back()});
+  found.authorities.push_back(std::move(authority));
+  return true;
+}
+
+// A device never goes back to a lower term, so one damaged digit must not raise it. Hence the check. Fields
+// with other names are left to later releases.
+bool read_entry(std::istream& in, DeviceKeys& found) {
+  std::map<std::string, std::string> fields;
+  std::string checked(kDeviceKeyWord);
+  std::string word;
+  while (in >> word && !word.starts_with(kCheckName)) {
+    checked += " " + word;
+    fields[word.substr(0, word.find('='))] = word.substr(word.find('=') + 1);
   }
-  return keys;
+  const DeviceId id = number_in(fields["id"]);
+  const std::uint32_t term = number_in(fields["term"]);
+  const auto issuer = one_from_hex(fields["operator"]);
+  const auto secret = one_from_hex(fields["secret"]);
+  if (word != std::string(kCheckName) + checksum_of(checked) || id == 0 || term == 0 || !issuer || !secret)
+    return false;
+  found.keys.push_back({id, *issuer, *secret});
+  found.authorities.push_back(
+      {*issuer, term, from_hex(fields["after"]).value_or(std::vector<link::Secret>())});
+  found.locker = one_from_hex(fields["locker"]);
+  return true;
+}
+
+DeviceKeys parse_device_keys(std::string_view text, const fs::path& file) {
+  DeviceKeys found;
+  std::istringstream in{std::string(text)};
+  for (std::string word; in >> word;) {
+    if (word == kDeviceKeyWord ? read_entry(in, found)
+                               : word == kEarlierKeyWord && read_earlier_entry(in, found))
+      continue;
+    throw InputError(file.string() + " is not a whole device key. `canopy keys certify` writes it again");
+  }
+  return found;
+}
+
+const link::PublicKey& first_key_of(const Authority& authority) {
+  return authority.after.empty() ? authority.key : authority.after.front();
 }
 
 }  // namespace
 
-// The file and its spare change places, so the next version finds blocks too.
-void write_despite_full_disk(const fs::path& file, std::string_view text, DeviceId writer) {
-  try {
-    replace_file(file, text, std::to_string(writer));
-  } catch (const InputError&) {
-    const fs::path target = behind_link(file);
-    const fs::path spare = spare_of(file);
-    const os::Descriptor out(::open(spare.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
-    std::error_code error;
-    if (!out || fs::is_other(target, error) ||
-        ::write(out.get(), text.data(), text.size()) != std::ssize(text) ||
-        ::ftruncate(out.get(), std::ssize(text)) != 0 || ::fsync(out.get()) != 0)
-      throw;
-    const bool is_exchanged =
-        ::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE) == 0;
-    if (is_exchanged ? !os::sync_name(target) : !os::rename_durably(spare, target)) throw;
-  }
+bool Authority::shares_network_with(const Authority& other) const {
+  return term != 0 && other.term != 0 && first_key_of(*this) == first_key_of(other);
 }
 
-void set_room_aside(const fs::path& file, std::size_t bytes) {
-  constexpr std::size_t kGrowthBytes = 16 << 10;  // about 2,000 revocations
-  const os::Descriptor out(
-      ::open(spare_of(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, kOwnerAlone));
-  const auto wanted = static_cast<off_t>(bytes + kGrowthBytes);
-  if (out && ::lseek(out.get(), 0, SEEK_END) < wanted) ::posix_fallocate(out.get(), 0, wanted);
+bool Authority::replaces(const Authority& other) const {
+  if (key == other.key || std::ranges::count(other.after, key) > 0) return false;
+  return std::ranges::count(after, other.key) > 0 || (shares_network_with(other) && term > other.term);
+}
+
+std::string checksum_of(std::string_view text) {
+  return store::payload_hash({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
 }
 
 std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
@@ -97,30 +123,28 @@ std::optional<std::vector<link::Secret>> from_hex(std::string_view text) {
   return keys;
 }
 
-std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b) {
-  std::vector<DeviceId> both;
-  std::ranges::set_union(a, b, std::back_inserter(both));
-  return both;
-}
-
-Runs runs_of(std::span<const DeviceId> ids) {
-  Runs runs;
-  for (const DeviceId id : ids) {
-    if (runs.empty() || runs.back().second + 1 != id) runs.emplace_back(id, id);
-    runs.back().second = id;
-  }
-  return runs;
+std::optional<link::Secret> one_from_hex(std::string_view text) {
+  const auto keys = from_hex(text);
+  return keys && keys->size() == 1 ? std::optional(keys->front()) : std::nullopt;
 }
 
 void write_key_file(const fs::path& file, const link::NetworkKey& key) {
-  create_file(file, to_hex(key) + "\n", kOwnerAlone, Sync::kYes);
-  if (!os::sync_name(file)) os::fail("cannot write " + file.string());
+  write_new_file(file, to_hex(key) + "\n", kOwnerAlone);
 }
 
-void draft_operator_keys(Drafts& drafts, const fs::path& file, std::span<const link::NetworkKey> keys) {
+void draft_operator_keys(Drafts& drafts, const fs::path& file, std::span<const link::NetworkKey> keys,
+                         std::span<const std::uint32_t> terms) {
   std::string text;
   for (const link::NetworkKey& key : keys) text += (text.empty() ? "" : "\n") + to_hex(key);
-  drafts.add(file, text.append(kListMark) + "\n", kOwnerAlone, Sync::kYes);
+  drafts.add(file, fmt::format("{}{}{}{}\n", text, kListMark, kTermsMark, fmt::join(terms, " ")), kOwnerAlone,
+             Sync::kYes);
+}
+
+std::vector<std::uint32_t> read_operator_terms(const fs::path& file) {
+  const std::string text = read_text(file);
+  const std::size_t mark = text.find(kTermsMark);
+  std::istringstream in(mark == std::string::npos ? "" : text.substr(mark + kTermsMark.size()));
+  return {std::istream_iterator<std::uint32_t>(in), {}};
 }
 
 std::vector<link::NetworkKey> read_operator_keys(const fs::path& file) {
@@ -133,25 +157,66 @@ bool has_signed_a_list(const fs::path& operator_file) {
 }
 
 void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> keys) {
+  DeviceKeys content{{keys.begin(), keys.end()}, {}};
+  std::vector<link::PublicKey> after;
+  for (const link::DeviceKey& key : keys) {
+    content.authorities.push_back({key.issuer, static_cast<std::uint32_t>(after.size() + 1), after});
+    after.push_back(key.issuer);
+  }
   Drafts drafts;
-  draft_device_keys(drafts, file, keys);
+  draft_device_keys(drafts, file, content);
   drafts.commit();
 }
 
-void draft_device_keys(Drafts& drafts, const fs::path& file, std::span<const link::DeviceKey> keys) {
+void draft_device_keys(Drafts& drafts, const fs::path& file, const DeviceKeys& keys) {
   std::string text;
-  for (const link::DeviceKey& key : keys) {
-    text += fmt::format("{} {} {} {}\n", kDeviceKeyWord, key.id, to_hex(key.issuer), to_hex(key.secret));
+  for (std::size_t k = 0; k < keys.keys.size(); ++k) {
+    const Authority& authority = keys.authorities[k];
+    std::string entry = fmt::format("{} id={} term={} operator={} secret={}", kDeviceKeyWord, keys.keys[k].id,
+                                    authority.term, to_hex(authority.key), to_hex(keys.keys[k].secret));
+    if (keys.locker) entry += " locker=" + to_hex(*keys.locker);
+    if (!authority.after.empty()) entry += " after=";
+    for (const link::PublicKey& key : authority.after) entry += to_hex(key);
+    text += fmt::format("{} {}{}\n", entry, kCheckName, checksum_of(entry));
   }
   drafts.add(file, text, kOwnerAlone, Sync::kNo);
 }
 
 KeyFile read_key_file(const fs::path& file) {
-  const std::string text = read_text(file);
-  if (text.starts_with(kDeviceKeyWord)) return parse_device_keys(text, file);
-  if (const auto keys = from_hex(without_comment(text)); keys && keys->size() == 1) return keys->front();
+  return parse_key_file(os::read_file(file, kMaxKeyFileBytes), file);
+}
+
+KeyFile parse_key_file(std::string_view content, const fs::path& file) {
+  const std::string_view text = os::without_byte_order_mark(content);
+  if (text.starts_with(kEarlierKeyWord)) return parse_device_keys(text, file);
+  if (const auto key = one_from_hex(without_comment(text))) return *key;
   throw InputError(file.string() +
                    " holds neither a device's key from `canopy keys certify` nor 64 hexadecimal digits");
+}
+
+// The nonce is a keyed hash of the content, so the same keys give the same bytes, and are not written again.
+std::string lock_keys(std::span<const link::DeviceKey> keys, const link::Secret& locker) {
+  static_assert(std::has_unique_object_representations_v<link::DeviceKey>);
+  const auto* const plain = reinterpret_cast<const std::uint8_t*>(keys.data());
+  std::string bytes(crypto_secretbox_NONCEBYTES + crypto_secretbox_MACBYTES + keys.size_bytes(), '\0');
+  auto* const nonce = reinterpret_cast<std::uint8_t*>(bytes.data());
+  crypto_generichash(nonce, crypto_secretbox_NONCEBYTES, plain, keys.size_bytes(),
+                     link::wrapping_key(locker, 0).data(), locker.size());
+  crypto_secretbox_easy(nonce + crypto_secretbox_NONCEBYTES, plain, keys.size_bytes(), nonce,
+                        link::wrapping_key(locker, 1).data());
+  return bytes;
+}
+
+std::vector<link::DeviceKey> unlock_keys(std::string_view bytes, const link::Secret& locker) {
+  constexpr std::size_t kOverhead = crypto_secretbox_NONCEBYTES + crypto_secretbox_MACBYTES;
+  if (bytes.size() <= kOverhead || (bytes.size() - kOverhead) % sizeof(link::DeviceKey) != 0) return {};
+  std::vector<link::DeviceKey> keys((bytes.size() - kOverhead) / sizeof(link::DeviceKey));
+  const auto* const nonce = reinterpret_cast<const std::uint8_t*>(bytes.data());
+  if (crypto_secretbox_open_easy(
+          reinterpret_cast<std::uint8_t*>(keys.data()), nonce + crypto_secretbox_NONCEBYTES,
+          bytes.size() - crypto_secretbox_NONCEBYTES, nonce, link::wrapping_key(locker, 1).data()) != 0)
+    return {};
+  return keys;
 }
 
 void write_member_list(const fs::path& file, ByteView bytes) {
@@ -175,16 +240,5 @@ link::MemberList parse_member_list(std::string_view bytes, const fs::path& file)
     throw InputError(file.string() + ": " + error.what());
   }
 }
-
-std::string missing_notices(const link::MemberList& list) {
-  if (list.has_notices() || list.membership().revoked.empty()) return {};
-  return fmt::format(
-      "An earlier release signed this list, so not every device can learn its revocations from a neighbour. "
-      "`canopy keys revoke "
-      "FOLDER {}` signs it anew",
-      list.membership().revoked.front());
-}
-
-void write_private_file(const fs::path& file, std::string_view text) { replace_file(file, text); }
 
 }  // namespace canopy::daemon

@@ -12,21 +12,55 @@ namespace canopy::daemon {
 // A daemon looks for the member list under this name beside its key, unless it is told another.
 inline constexpr const char* kMemberListName = "members";
 
+// An operator's key, and its place among the others, as a device's key file gives them.
+struct Authority {
+  link::PublicKey key{};
+  std::uint32_t term = 0;  // zero in a key file of an earlier release, and for a shared key
+  // The keys that came before it, the network's first one first. Without a term, only those that are known.
+  std::vector<link::PublicKey> after{};
+
+  // Whether both have terms, and count them from the same first key.
+  bool shares_network_with(const Authority& other) const;
+  // Of two keys, at most one replaces the other. Neither does if they are of different networks, or were made
+  // in copies of one folder that did not know of each other.
+  bool replaces(const Authority& other) const;
+
+  friend bool operator==(const Authority&, const Authority&) = default;
+};
+
+// What the operator hands to one device.
+struct DeviceKeys {
+  // One of each for every operator's key in use, oldest first.
+  std::vector<link::DeviceKey> keys;
+  std::vector<Authority> authorities;
+  // The same in every key file of this device, so that what it seals outlasts a new one.
+  std::optional<link::Secret> locker{};
+};
+
 // An operator's key is 64 hexadecimal digits on one line. This never replaces a file.
 void write_key_file(const std::filesystem::path& file, const link::NetworkKey& key);
-// A file has every key that the operator has had, oldest first. This marks it as one that has a member list.
+// A file has every key that the operator has had, oldest first. This marks it as one that has a member list,
+// and gives the keys' terms, which a list from an older backup may lack.
 void draft_operator_keys(Drafts& drafts, const std::filesystem::path& file,
-                         std::span<const link::NetworkKey> keys);
+                         std::span<const link::NetworkKey> keys, std::span<const std::uint32_t> terms);
+// Of its first keys. A file of an earlier release has none.
+std::vector<std::uint32_t> read_operator_terms(const std::filesystem::path& file);
 std::vector<link::NetworkKey> read_operator_keys(const std::filesystem::path& file);
 bool has_signed_a_list(const std::filesystem::path& operator_file);
 
-// One line for each operator's key that has certified the device. It is not synced to the disk.
+// For a network whose operator has had just the issuers of these keys. It is not synced to the disk.
 void write_device_keys(const std::filesystem::path& file, std::span<const link::DeviceKey> keys);
-void draft_device_keys(Drafts& drafts, const std::filesystem::path& file,
-                       std::span<const link::DeviceKey> keys);
+void draft_device_keys(Drafts& drafts, const std::filesystem::path& file, const DeviceKeys& keys);
 // What --key may name: a device's own keys, or an operator's key that all devices share.
-using KeyFile = std::variant<std::vector<link::DeviceKey>, link::NetworkKey>;
+using KeyFile = std::variant<DeviceKeys, link::NetworkKey>;
 KeyFile read_key_file(const std::filesystem::path& file);
+// For the content of that file.
+KeyFile parse_key_file(std::string_view content, const std::filesystem::path& file);
+
+// A device's keys, hidden from whoever lacks its locker.
+std::string lock_keys(std::span<const link::DeviceKey> keys, const link::Secret& locker);
+// None if the bytes are damaged, or were locked with another.
+std::vector<link::DeviceKey> unlock_keys(std::string_view bytes, const link::Secret& locker);
 
 void write_member_list(const std::filesystem::path& file, ByteView bytes);
 void draft_member_list(Drafts& drafts, const std::filesystem::path& file, ByteView bytes);
@@ -34,27 +68,11 @@ link::MemberList read_member_list(const std::filesystem::path& file);
 // For the content of that file.
 link::MemberList parse_member_list(std::string_view bytes, const std::filesystem::path& file);
 
-// What the operator must do about a list whose revocations devices cannot always pass on, or nothing.
-std::string missing_notices(const link::MemberList& list);
-
-// For its owner alone, and synced to the disk.
-void write_private_file(const std::filesystem::path& file, std::string_view text);
-
-// The same, even on a full disk, if set_room_aside() was called for the file while there was room. Several
-// devices may write one file at once.
-void write_despite_full_disk(const std::filesystem::path& file, std::string_view text, DeviceId writer);
-// As far as it can, for a file that may grow somewhat past `bytes`. The room is a file with the ending
-// .spare.
-void set_room_aside(const std::filesystem::path& file, std::size_t bytes);
-
 std::string to_hex(const link::Secret& bytes);
 // Nothing unless the text is a whole number of keys, and at least one.
 std::optional<std::vector<link::Secret>> from_hex(std::string_view text);
-// Both are in increasing order, and so is the result.
-std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b);
-// The first and the last id of each.
-using Runs = std::vector<std::pair<DeviceId, DeviceId>>;
-// Of ids in increasing order.
-Runs runs_of(std::span<const DeviceId> ids);
+// Nothing unless the text is one key.
+std::optional<link::Secret> one_from_hex(std::string_view text);
+std::string checksum_of(std::string_view text);
 
 }  // namespace canopy::daemon

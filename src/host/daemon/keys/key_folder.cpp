@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
+#include <utility>
 
+#include "base/bytes.h"
+#include "base/invariant.h"
 #include "gnss/time.h"
 #include "os/file.h"
 
@@ -21,16 +23,36 @@ namespace fs = std::filesystem;
 constexpr std::uint32_t kReplacedKeptS = 86400;
 // A time that has passed by less than this means "now".
 constexpr std::uint32_t kTypingS = 60;
-// Any higher number of a generation is a GPS second.
-constexpr std::uint32_t kMostCountedRolls = 100'000;
+// A list that is further ahead than this, in revisions or in terms, is a thief's. Going on from its numbers
+// could use them up.
+constexpr std::uint32_t kMostAhead = 1'000'000;
 
 void make_private_folder(const fs::path& folder) {
   if (::mkdir(folder.c_str(), 0700) == 0 ? !os::sync_name(fs::canonical(folder)) : errno != EEXIST)
     os::fail("cannot make " + folder.string());
 }
 
-[[noreturn]] void refuse_count() {
-  throw InputError(fmt::format("a network has at most {} ids, the revoked included", link::kMaxMembers));
+link::PublicKey public_key_of(const link::NetworkKey& key) { return link::issuer_of(key).public_key(); }
+
+std::uint32_t term_in(std::span<const link::Term> terms, const link::PublicKey& key) {
+  const auto term = std::ranges::find(terms, key, &link::Term::key);
+  return term == terms.end() ? 0 : term->number;
+}
+
+// Devices use a list's first generation however early their clocks are. But a record of an earlier release
+// has only the last, which may be still to come.
+std::optional<link::Generation> in_force(const link::Membership& list, std::uint32_t second) {
+  if (list.generations.empty()) return std::nullopt;
+  if (list.generations.back().from_second <= second) return list.generations.back();
+  return list.generations.size() > 1 || !list.terms.empty() ? std::optional(list.generations.front())
+                                                            : std::nullopt;
+}
+
+// Devices would change over as each got the list, and the next roll would drop the keys that the rest use.
+void require_not_past(std::uint32_t from_second, std::uint32_t now_second) {
+  if (std::int64_t{from_second} + kTypingS >= now_second) return;
+  throw InputError(fmt::format("{} has passed: it is now {}", gnss::utc_text({from_second, 0}),
+                               gnss::utc_text({now_second, 0})));
 }
 
 }  // namespace
@@ -44,64 +66,149 @@ KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
   if (!has_list && open == Open::kExisting) {
     throw InputError(folder_.string() + " holds no member list. `canopy keys certify` makes one");
   }
-  is_key_new_ = !has_list && !fs::exists(operator_file());
-  // A list made afresh would forget who was revoked, and running daemons would refuse it.
-  if (!has_list && (fs::exists(devices()) || (!is_key_new_ && has_signed_a_list(operator_file())))) {
-    throw InputError(member_list().string() +
-                     " is missing. Copy the latest back, from a backup or from the device with the highest "
-                     "members_revision");
+  if (!has_list && open == Open::kOrCreate) {
+    is_key_new_ = !fs::exists(operator_file());
+    adopts_key_ = !is_key_new_;
+    // A list made afresh would forget who was revoked, and running daemons would refuse it.
+    if (fs::exists(devices()) || (adopts_key_ && has_signed_a_list(operator_file()))) {
+      throw InputError(member_list().string() +
+                       " is missing. `canopy keys reconcile` makes it again from a device's list or record");
+    }
   }
-  adopts_key_ = !has_list && !is_key_new_;
   keys_ = is_key_new_ ? std::vector{link::random_secret()} : read_operator_keys(operator_file());
-  if (!has_list) {
-    membership_.generations = {{.issuer = link::issuer_of(keys_.back()).public_key()}};
-    return;
+  if (has_list) {
+    read_list();
+  } else {
+    membership_.generations = {
+        {.issuer = public_key_of(keys_[open == Open::kToReconcile ? 0 : keys_.size() - 1])}};
   }
-  const link::MemberList list = read_member_list(member_list());
-  membership_ = list.membership();
-  if (std::ranges::count(keys_, membership_.generations.back().issuer, [](const link::NetworkKey& key) {
-        return link::issuer_of(key).public_key();
-      }) == 0) {
-    throw InputError(
-        fmt::format("{} was signed with another operator's key than those in {}. If that key is lost, put "
-                    "back the list of "
-                    "the same backup, repeat what it lacks, and run `canopy keys roll --operator-key`",
-                    member_list().string(), operator_file().string()));
-  }
-  for (const link::NetworkKey& key : keys_) {
-    if (const std::optional<link::Notice> end = list.end_of(link::issuer_of(key).public_key()))
-      membership_.ends[end->issuer] = end->until_second;
-  }
-  lacks_notices_ = !list.has_notices() &&
-                   (!membership_.revoked.empty() ||
-                    membership_.generations.back().issuer != link::issuer_of(keys_.front()).public_key());
-  std::vector<link::Generation>& generations = membership_.generations;
-  if (generations.size() > 1 && generations.back().from_second + std::int64_t{kReplacedKeptS} < now_second) {
-    generations.erase(generations.begin());
+  // The list may be of an earlier release, or older than the operator's file.
+  const std::vector<std::uint32_t> stated =
+      is_key_new_ ? std::vector<std::uint32_t>() : read_operator_terms(operator_file());
+  for (std::size_t k = 0; k < keys_.size(); ++k) {
+    const link::PublicKey key = public_key_of(keys_[k]);
+    const bool is_stated = k < stated.size() && stated[k] > 0 && stated[k] <= next_term() + kMostAhead;
+    if (term_of(key) == 0) membership_.terms.push_back({key, is_stated ? stated[k] : next_term()});
   }
 }
 
-std::vector<link::NetworkKey> KeyFolder::keys_in_use() const {
-  std::vector<link::NetworkKey> used;
-  for (const link::Generation& generation : membership_.generations) {
-    const link::NetworkKey& key = link::key_of(generation, keys_);
-    if (used.empty() || used.back() != key) used.push_back(key);
+void KeyFolder::read_list() {
+  const link::MemberList list = read_member_list(member_list());
+  if (list.has_unknown_sections())
+    throw InputError(member_list().string() +
+                     " is from a later release, and this one would lose a part of it");
+  membership_ = list.membership();
+  std::vector<link::Generation>& generations = membership_.generations;
+  if (!holds(generations.back().issuer)) {
+    throw InputError(fmt::format(
+        "{} was signed with another operator's key than those in {}. If that key is lost, move the "
+        "list elsewhere, put back the list of the same backup, and run `canopy keys reconcile` with "
+        "the one that you moved",
+        member_list().string(), operator_file().string()));
   }
-  return used;
+  for (const link::NetworkKey& key : keys_) {
+    if (const std::optional<link::Notice> end = list.end_of(public_key_of(key)))
+      membership_.ends[end->issuer] = end->until_second;
+  }
+  is_of_earlier_release_ = membership_.terms.empty();
+  remember(list.membership());
+  if (generations.size() > 1 && generations.back().from_second + std::int64_t{kReplacedKeptS} < now_second_)
+    generations.erase(generations.begin());
+  // Release 0.2.0 left a revoked device the keys of a pending roll.
+  if (!list.lacks_notices()) return;
+  renew_pending_roll();
+  may_need_roll_ = !has_pending_roll();
+}
+
+bool KeyFolder::holds(const link::PublicKey& key) const {
+  return std::ranges::count(keys_, key, public_key_of) > 0;
+}
+
+std::uint32_t KeyFolder::term_of(const link::PublicKey& key) const { return term_in(membership_.terms, key); }
+
+std::uint32_t KeyFolder::next_term() const {
+  return membership_.terms.empty() ? 1
+                                   : std::ranges::max(membership_.terms, {}, &link::Term::number).number + 1;
+}
+
+Authority KeyFolder::authority_of(const link::PublicKey& key) const {
+  Authority authority{key, term_of(key)};
+  for (const link::Term& term : membership_.terms) {
+    if (term.number < authority.term) authority.after.push_back(term.key);
+  }
+  return authority;
+}
+
+// A device that has had one of a list's generations can then tell that the next list knows of it.
+void KeyFolder::remember(const link::Membership& list) {
+  link::History& past = membership_.past;
+  past.up_to = std::max(past.up_to, list.past.up_to);
+  // Only a thief's list has so many.
+  if (past.numbers.size() + list.past.numbers.size() <= link::kMaxPastGenerations / 2)
+    past.numbers = united(past.numbers, list.past.numbers);
+  for (const link::Generation& generation : list.generations)
+    past.numbers = united(past.numbers, {&generation.number, 1});
+  std::erase_if(past.numbers, [&](std::uint32_t number) { return number <= past.up_to; });
+}
+
+bool KeyFolder::has_pending_roll() const {
+  return membership_.generations.size() > 1 && membership_.generations.back().from_second > now_second_;
+}
+
+link::Generation KeyFolder::current_generation() const {
+  return has_pending_roll() ? membership_.generations.front() : membership_.generations.back();
+}
+
+bool KeyFolder::has_pending_operator_key() const {
+  return has_pending_roll() &&
+         membership_.generations.front().issuer != membership_.generations.back().issuer;
+}
+
+// Keys follow from the number. A count or a date could give a restored list, or a wrong clock, the keys of a
+// roll that it has forgotten.
+void KeyFolder::order_roll(link::Generation current, std::uint32_t from_second,
+                           const link::PublicKey& issuer) {
+  // A fast clock may have dated the keys in force, and must not hold up the next.
+  current.from_second = std::min(current.from_second, std::max(now_second_, 1U) - 1);
+  remember(link::Membership(membership_));
+  std::uint32_t number = 0;
+  while (membership_.knows_generation(number))
+    number = ByteReader(link::random_secret()).get<std::uint32_t>() | link::kLeastDrawnNumber;
+  membership_.generations = {current, {number, std::max(from_second, now_second_), issuer}};
+  has_renewed_roll_ = true;
+}
+
+// The lists so far have given newly revoked devices the keys of the generation that is to come.
+void KeyFolder::renew_pending_roll() {
+  if (!has_pending_roll()) return;
+  const link::Generation next = membership_.generations.back();
+  order_roll(membership_.generations.front(), next.from_second, next.issuer);
+}
+
+// No key is ever dropped from the file, since the list may be an old copy.
+link::PublicKey KeyFolder::make_operator_key() {
+  keys_.push_back(link::random_secret());
+  membership_.terms.push_back({public_key_of(keys_.back()), next_term()});
+  has_new_operator_key_ = has_new_terms_ = true;
+  return membership_.terms.back().key;
 }
 
 void KeyFolder::draft_device_files(Drafts& drafts, std::span<const DeviceId> ids) const {
-  const std::vector<link::NetworkKey> keys = keys_in_use();
-  std::vector<link::DeviceKey> device_keys;
-  device_keys.reserve(keys.size());
-  for (const link::NetworkKey& key : keys)
-    device_keys.push_back({.issuer = link::issuer_of(key).public_key()});
+  DeviceKeys content;
+  std::vector<link::NetworkKey> used;
+  for (const link::Generation& generation : membership_.generations) {
+    if (!holds(generation.issuer) || (!used.empty() && content.authorities.back().key == generation.issuer))
+      continue;
+    used.push_back(link::key_of(generation, keys_));
+    content.authorities.push_back(authority_of(generation.issuer));
+  }
   const fs::path folder = drafts.add_folder(devices());
   for (const DeviceId id : ids) {
-    for (std::size_t k = 0; k < keys.size(); ++k) {
-      device_keys[k] = {id, device_keys[k].issuer, link::device_secret(keys[k], id)};
-    }
-    draft_device_keys(drafts, folder / device_file(id).filename(), device_keys);
+    content.keys.clear();
+    for (std::size_t k = 0; k < used.size(); ++k)
+      content.keys.push_back({id, content.authorities[k].key, link::device_secret(used[k], id)});
+    content.locker = link::locker_secret(keys_.front(), id);
+    draft_device_keys(drafts, folder / device_file(id).filename(), content);
   }
   sync();
 }
@@ -111,144 +218,164 @@ void KeyFolder::sync() const {
   if (::syncfs(lock_.get()) != 0) os::fail("cannot write " + devices().string());
 }
 
-// Keys follow from the number. A count would give a restored list the keys of a roll that it has forgotten.
-std::uint32_t KeyFolder::next_number() const {
-  return std::max(membership_.generations.back().number + 1, now_second_);
-}
-
-// A device that has seen the roll must be able to tell this from a restored list, which overlooks one.
-void KeyFolder::abandon_pending_roll() {
-  if (!has_pending_roll()) return;
-  const std::uint32_t last = membership_.generations.back().number;
-  // Version 0.2 counted its rolls, so it has replaced each one between those of its list.
-  const bool is_counted = last < kMostCountedRolls && membership_.abandoned.empty();
-  for (std::uint32_t number = membership_.generations.front().number + 1; is_counted && number < last;
-       ++number)
-    membership_.abandoned.push_back(number);
-  membership_.abandoned.push_back(last);
-}
-
-// The lists so far have given newly revoked devices the keys of the generation that is to come. Version 0.2
-// left it at that, so the same holds for any device that it revoked.
-void KeyFolder::renew_pending_roll() {
-  if (!has_pending_roll()) return;
-  abandon_pending_roll();
-  membership_.generations.back().number = next_number();
-  has_renewed_roll_ = true;
-}
-
-bool KeyFolder::has_pending_roll() const {
-  return membership_.generations.size() > 1 && membership_.generations.back().from_second > now_second_;
-}
-
-bool KeyFolder::has_pending_operator_key() const {
-  return has_pending_roll() &&
-         membership_.generations.front().issuer != membership_.generations.back().issuer;
+void KeyFolder::draft_keys(Drafts& drafts) const {
+  std::vector<std::uint32_t> terms;
+  terms.reserve(keys_.size());
+  for (const link::NetworkKey& key : keys_) terms.push_back(term_of(public_key_of(key)));
+  draft_operator_keys(drafts, operator_file(), keys_, terms);
 }
 
 void KeyFolder::draft_list(Drafts& drafts) {
+  CANOPY_INVARIANT(common(membership_.members, membership_.revoked).empty());
+  CANOPY_INVARIANT(holds(membership_.generations.back().issuer));
+  require_room_for(membership_.members.size() + membership_.revoked.size());
+  if (membership_.terms.size() > link::kMaxOperatorKeys ||
+      membership_.past.numbers.size() > link::kMaxPastGenerations)
+    throw InputError("the member list has no room for another roll");
   ++membership_.revision;
-  lacks_notices_ = false;
-  std::erase_if(membership_.abandoned,
-                [&](std::uint32_t number) { return number < membership_.generations.front().number; });
+  is_of_earlier_release_ = false;
+  for (link::Generation& generation : membership_.generations) generation.is_lost = !holds(generation.issuer);
   draft_member_list(drafts, member_list(), link::sign_member_list(membership_, keys_));
 }
 
-void KeyFolder::certify(std::span<const DeviceId> ids) {
-  for (const DeviceId id : ids) {
-    if (!std::ranges::binary_search(membership_.revoked, id)) continue;
-    throw InputError(
-        fmt::format("device {} is revoked, and its key would be the same again. Give it a new id", id));
-  }
-  std::vector<DeviceId> members = united(membership_.members, ids);
-  if (members.size() + membership_.revoked.size() > link::kMaxMembers) refuse_count();
-  if (lacks_notices_ && !membership_.revoked.empty()) renew_pending_roll();
+// A new operator's key is there before the files that need it.
+void KeyFolder::save(std::span<const DeviceId> with_key_files) {
   Drafts drafts;
-  if (lacks_notices_ || members != membership_.members) {
+  if (has_new_operator_key_) draft_keys(drafts);
+  if (!with_key_files.empty()) draft_device_files(drafts, with_key_files);
+  draft_list(drafts);
+  drafts.commit();
+  if (!with_key_files.empty()) sync();
+}
+
+void KeyFolder::certify(std::span<const DeviceId> ids) {
+  if (const Ids revoked = common(ids, membership_.revoked); !revoked.empty()) {
+    throw InputError(fmt::format(
+        "device {} is revoked, and its key would be the same again. Give it a new id", revoked.front()));
+  }
+  Ids members = united(membership_.members, ids);
+  Drafts drafts;
+  if (is_of_earlier_release_ || members != membership_.members) {
     membership_.members = std::move(members);
     draft_list(drafts);
   }
   // A new key is there before its list, and is marked as having one only after it.
-  if (is_key_new_) draft_operator_keys(drafts, operator_file(), keys_);
+  if (is_key_new_) draft_keys(drafts);
   draft_device_files(drafts, ids);
   if (std::exchange(is_key_new_, false)) write_key_file(operator_file(), keys_.front());
   drafts.commit();
   sync();
 }
 
+void KeyFolder::migrate() { certify(Ids(membership_.members)); }
+
 void KeyFolder::revoke(std::span<const DeviceId> ids) {
-  const std::vector<DeviceId> known = united(membership_.members, membership_.revoked);
-  for (const DeviceId id : ids) {
-    if (!std::ranges::binary_search(known, id))
-      throw InputError(fmt::format("device {} was never certified", id));
-  }
-  std::vector<DeviceId> revoked = united(membership_.revoked, ids);
-  if (lacks_notices_ || revoked != membership_.revoked) renew_pending_roll();
-  membership_.revoked = std::move(revoked);
-  std::erase_if(membership_.members, [&](DeviceId id) { return std::ranges::binary_search(ids, id); });
-  Drafts drafts;
-  draft_list(drafts);
-  drafts.commit();
+  if (const Ids unknown = without(without(ids, membership_.members), membership_.revoked); !unknown.empty())
+    throw InputError(fmt::format("device {} was never certified", unknown.front()));
+  if (!common(ids, membership_.members).empty()) renew_pending_roll();
+  membership_.revoked = united(membership_.revoked, ids);
+  membership_.members = without(membership_.members, ids);
+  save({});
   for (const DeviceId id : ids) ::unlink(device_file(id).c_str());
 }
 
 void KeyFolder::roll(std::uint32_t from_second, bool new_operator_key) {
-  std::vector<link::Generation>& generations = membership_.generations;
-  link::Generation next = generations.back();
-  const link::Generation current = has_pending_roll() ? generations.front() : next;
-  // Devices would change over as each got the list, and the next roll would drop the keys that the rest use.
-  if (std::int64_t{from_second} + kTypingS < now_second_) {
-    throw InputError(fmt::format("{} has passed: it is now {}", gnss::utc_text({from_second, 0}),
-                                 gnss::utc_text({now_second_, 0})));
-  }
-  if (from_second <= current.from_second) throw InputError("the new keys must start after those in use did");
-  next.number = next_number();
-  next.from_second = std::max(from_second, now_second_);
-  Drafts drafts;
-  // Devices that have seen the pending key's signature take no list without it. No key is ever dropped from
-  // the file, since the list may be an old copy.
-  if (new_operator_key && !has_pending_operator_key()) {
-    keys_.push_back(link::random_secret());
-    draft_operator_keys(drafts, operator_file(), keys_);
-    next.issuer = link::issuer_of(keys_.back()).public_key();
-  }
-  abandon_pending_roll();
-  generations = {current, next};
-  if (new_operator_key) draft_device_files(drafts, membership_.members);
-  draft_list(drafts);
-  drafts.commit();
-  if (new_operator_key) sync();
+  require_not_past(from_second, now_second_);
+  // Devices that have seen the pending key's signature take no list without it.
+  const link::PublicKey issuer = new_operator_key && !has_pending_operator_key()
+                                     ? make_operator_key()
+                                     : membership_.generations.back().issuer;
+  order_roll(current_generation(), from_second, issuer);
+  save(new_operator_key ? std::span<const DeviceId>(membership_.members) : std::span<const DeviceId>());
 }
 
-std::vector<DeviceId> parse_ids(std::span<const std::string> words) {
-  std::vector<DeviceId> ids;
-  for (const std::string& word : words) {
-    const char* const end = word.data() + word.size();
-    DeviceId first = 0;
-    std::from_chars_result result = std::from_chars(word.data(), end, first);
-    DeviceId last = first;
-    if (result.ec == std::errc() && result.ptr != end && *result.ptr == '-') {
-      result = std::from_chars(result.ptr + 1, end, last);
-    }
-    if (result.ec != std::errc() || result.ptr != end || first == 0 || last < first) {
-      throw InputError(fmt::format("'{}' is not an id from 1 to {}, or a range like 1-40000", word,
-                                   std::numeric_limits<DeviceId>::max()));
-    }
-    if (ids.size() + (last - first) >= link::kMaxMembers) refuse_count();
-    for (std::uint64_t id = first; id <= last; ++id) ids.push_back(static_cast<DeviceId>(id));
+// True if the device obeys a lost key that the folder's own does not replace.
+bool KeyFolder::learn_terms(const Account& account) {
+  const std::uint32_t own = term_of(membership_.generations.back().issuer);
+  bool is_outranked = false;
+  for (const link::Generation& generation : account.list.generations) {
+    if (term_of(generation.issuer) != 0) continue;
+    std::uint32_t term = term_in(account.list.terms, generation.issuer);
+    // Without a term of its own, a lost key is later than all, unless the device has replaced it.
+    if (term == 0 || term > next_term() + kMostAhead) term = account.is_replaced ? 1 : next_term();
+    membership_.terms.push_back({generation.issuer, term});
+    has_new_terms_ = true;
+    is_outranked = is_outranked || (term >= own && !account.is_replaced);
   }
-  std::ranges::sort(ids);
-  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  return ids;
+  return is_outranked;
 }
 
-std::string ids_text(std::span<const DeviceId> ids) {
-  std::string text;
-  for (const auto& [first, last] : runs_of(ids)) {
-    text += (text.empty() ? "" : ",") + std::to_string(first);
-    if (last != first) text += "-" + std::to_string(last);
+// One new key serves a whole command, since no file names it yet.
+link::PublicKey KeyFolder::outrank_all_keys() {
+  if (!has_new_operator_key_) return make_operator_key();
+  const link::PublicKey key = public_key_of(keys_.back());
+  std::ranges::find(membership_.terms, key, &link::Term::key)->number = next_term();
+  return key;
+}
+
+void KeyFolder::merge(const Account& account, std::uint32_t from_second) {
+  const link::Membership own = membership_;
+  const link::Membership& other = account.list;
+  const link::Generation& own_last = own.generations.back();
+  const link::Generation other_last = other.generations.empty() ? own_last : other.generations.back();
+  const bool is_forged = other.revision > std::uint64_t{own.revision} + kMostAhead;
+  const bool needs_key = learn_terms(account) || (is_forged && other_last.issuer == own_last.issuer);
+  if (!is_forged) membership_.revision = std::max(own.revision, other.revision);
+  membership_.revoked = united(own.revoked, other.revoked);
+  membership_.members = without(united(own.members, other.members), membership_.revoked);
+  remember(own);
+  remember(other);
+
+  // The devices' generation in force stands, unless the folder has ended it or its operator's key.
+  const link::Generation own_current = current_generation();
+  const link::Generation other_current = in_force(other, now_second_).value_or(own_current);
+  const bool is_overtaken = term_of(own_current.issuer) > term_of(other_current.issuer);
+  const bool is_other_key_later =
+      holds(other_last.issuer) && term_of(other_last.issuer) >= term_of(own_last.issuer);
+  // One list may simply have gone on from the other. Its generations then stay as they are.
+  const link::Membership* later = nullptr;
+  if (own.knows_generation(other_last.number) || (is_overtaken && !is_other_key_later)) {
+    later = &own;
+  } else if (other.knows_generation(own_last.number) && is_other_key_later && in_force(other, now_second_)) {
+    later = &other;
   }
-  return text;
+  if (later == nullptr || needs_key) {
+    const link::PublicKey issuer =
+        needs_key ? outrank_all_keys() : (is_other_key_later ? other_last : own_last).issuer;
+    order_roll(is_overtaken || own.knows_generation(other_current.number) ? own_current : other_current,
+               from_second, issuer);
+  } else {
+    membership_.generations = later->generations;
+    // That list has given its keys to devices that only the other has revoked.
+    if (!common(later->members, membership_.revoked).empty()) {
+      const link::Generation last = later->generations.back();
+      has_pending_roll() ? renew_pending_roll() : order_roll(last, from_second, last.issuer);
+    }
+  }
+  has_new_terms_ = has_new_terms_ || membership_.generations.back().issuer != own_last.issuer;
+}
+
+void KeyFolder::reconcile(std::span<const fs::path> files, std::uint32_t from_second, bool are_trusted) {
+  require_not_past(from_second, now_second_);
+  const link::Membership before = membership_;
+  std::vector<Account> accounts;
+  for (const fs::path& file : files)
+    std::ranges::move(read_accounts(file, before.terms, are_trusted), std::back_inserter(accounts));
+  // The latest first, so that the folder already knows the others' generations to have ended.
+  std::ranges::stable_sort(accounts, std::greater(), [](const Account& account) {
+    const link::Membership& list = account.list;
+    return std::tuple(!account.is_replaced,
+                      list.generations.empty() ? 0 : term_in(list.terms, list.generations.back().issuer),
+                      list.revision);
+  });
+  for (const Account& account : accounts) merge(account, from_second);
+  // A device that has heard of a key's end never uses it again, though it has never seen its successor.
+  if (std::ranges::any_of(accounts, [&](const Account& account) {
+        return account.list.ends.contains(membership_.generations.back().issuer);
+      }))
+    order_roll(current_generation(), from_second, outrank_all_keys());
+  save(has_new_terms_ ? membership_.members : without(membership_.members, before.members));
+  for (const DeviceId id : without(before.members, membership_.members)) ::unlink(device_file(id).c_str());
 }
 
 }  // namespace canopy::daemon

@@ -1,118 +1,94 @@
-// What a device remembers of the member lists that it has seen, and the one rule by which it takes another.
-// docs/keys.md states that rule under "A revocation is final".
+// What a device remembers of the member lists that it has seen, and the one order by which it takes another.
+//
+// Lists are ordered by the term of the operator's key that signs them, and then by revision. Terms come from
+// the device's key file, which a thief of an operator's key cannot write. No clock has a say. A list of a
+// higher term is always taken, so that no thief can keep the next key out. Within a term, a list must also
+// hold all that the last one held, which a list from a restored backup does not. The set of revoked ids only
+// grows.
 #pragma once
 
 #include <map>
 #include <string>
 
+#include "daemon/keys/id_sets.h"
 #include "daemon/keys/key_file.h"
 
 namespace canopy::daemon {
 
-// A genuine member list, and the operators' keys that the device's key file names, oldest first.
+// A genuine member list, and the operator's keys that the device's key file names, oldest first.
 struct Offer {
-  std::vector<link::PublicKey> issuers;
+  std::vector<Authority> authorities;
   // Without generations under a shared key, which has no list.
   link::Membership membership;
-  std::string digest;         // of the list
-  std::vector<Bytes> ends{};  // its notices of earlier operators' keys
-  std::uint32_t second = 0;   // of GPS time, by the device's clock, at which it was read
+  std::string digest;  // of the list
+  bool lacks_notices = false;
 };
 
-class ListRecord {
- public:
-  // Learns what the offer proves, even if it is refused. Returns why it is refused, to follow the file's
-  // name, or nothing if it is taken.
+// What a list has forgotten of an earlier one.
+struct Forgotten {
+  Ids revocations;  // of ids that it has as members
+  Ids members;
+  bool roll = false;
+};
+
+// All that a record keeps of a list. A record of an earlier release may lack all but the first two.
+struct Summary {
+  Authority signer;
+  std::uint32_t revision = 0;
+  std::string digest{};
+  std::vector<link::Generation> generations{};
+  link::History past{};
+  Runs ids{};  // the revoked included
+  Ids revoked{};
+
+  Forgotten forgotten_by(const link::Membership& list) const;
+  friend bool operator==(const Summary&, const Summary&) = default;
+};
+
+// When an operator's key is replaced, by its own notice.
+struct End {
+  std::uint32_t second = link::kNever;
+  std::uint32_t revision = 0;  // a list of this revision or a later one knows better
+
+  friend bool operator==(const End&, const End&) = default;
+};
+
+// record_text.h reads and writes it.
+struct ListRecord {
+  std::optional<Summary> last;  // of the list that was taken last
+  // Of the last list of the term before, with all ids that were known to be revoked when that term ended.
+  std::optional<Summary> outgoing;
+  Ids revoked;
+  std::map<link::PublicKey, End> ends;
+
+  // Learns the offer's revocations, unless its signer has been replaced. Returns why it is refused, to follow
+  // the file's name, or nothing if it is taken.
   std::string consider(const Offer& offer);
   // Learns a notice that has come from a neighbour, or in a list that its issuer has not signed. True if it
-  // is news. It counts only against its signers' own generations, so that a new operator's key undoes what a
-  // thief of the old one has said.
+  // is news.
   bool obey(const link::Notice& notice);
-  // Whether notices tell of a revocation or an end that this keyring, as a list gives it, lacks.
-  bool is_outdated(const link::Keyring& keyring) const;
-  // The keyring without any device that is known to be revoked, and ending when its issuers are known to.
-  // Empty if a list has revoked `self`.
-  link::Keyring without_revoked(link::Keyring keyring, DeviceId self) const;
-  // The highest that has been taken from the operator's key that decides about this offer.
-  std::uint32_t revision(const Offer& offer) const;
-  // For an offer that has been taken: whether it keeps in use a generation that is known to have ended.
-  bool revives_keys(const Offer& offer) const;
-  // For such an offer: the number of the generation that was in force when its roll was ordered.
-  std::uint32_t in_force(const Offer& offer) const;
-  // For an offer that has been taken: names the ids that only a replaced operator's key has certified, if
-  // any.
-  std::string left_behind(const Offer& offer) const;
-  // Adds all that another copy knows.
+  // Adds all that another copy knows. Of two lists that have no order, this one's stands.
   void merge(const ListRecord& other);
 
-  std::string to_text() const;
-  // Version 0.2 recorded one revision, of an operator's key that it did not always name. That is then the
-  // oldest of `issuers`. Throws InputError.
-  static ListRecord from_text(const std::string& text, std::span<const link::PublicKey> issuers);
+  // What the last list, which is given, has forgotten of the term before. Its members and its roll count only
+  // while the list's first generation is from that time.
+  Forgotten forgotten_by(const link::Membership& list) const;
+  // The revoked ids that the last list does not have as such.
+  Ids unlisted_revocations() const;
+  // Whether a notice has told of an end that this keyring, as a list gives it, lacks.
+  bool ends_early(const link::Keyring& keyring) const;
+  // The keyring without any revoked device, and ending when its issuers are known to. Empty if `self` is
+  // revoked.
+  link::Keyring applied_to(link::Keyring keyring, DeviceId self) const;
 
   friend bool operator==(const ListRecord&, const ListRecord&) = default;
 
  private:
-  // An operator's key moves only forward through these.
-  enum class Standing {
-    kNamed,    // it has signed a list beside a trusted key, but was in no key file yet
-    kTrusted,  // a list has been taken on its word
-    kReplaced
-  };
-  // A network's first operator's key, and the number of the first generation that this device has seen a
-  // key issue there.
-  using Debut = std::pair<link::IssuerTag, std::uint32_t>;
-  // As numbers of generations. They differ if a restored list has a generation that never came into force
-  // here.
-  struct Progress {
-    std::uint32_t oldest_unended = 0;  // no list brings an earlier one into use
-    std::uint32_t in_force = 0;        // when the latest roll was ordered
-
-    void advance(const Progress& other);
-    friend bool operator==(const Progress&, const Progress&) = default;
-  };
-  struct Issuer {
-    Standing standing = Standing::kNamed;
-    // Of the lists with its signature that have been taken: the newest, and the latest generation.
-    std::uint32_t revision = 0;
-    std::uint32_t generation = 0;
-    std::string digest;
-    std::uint32_t last_start = 0;  // of that generation
-    Progress progress{};
-    // From its notices.
-    std::vector<DeviceId> told_revoked{};  // in increasing order
-    std::uint32_t told_end = link::kNever;
-    std::uint32_t told_end_revision = 0;  // a list of this revision or a later one knows better
-    Runs certified{};                     // the ids in that list, the revoked included
-    Runs inherited{};                     // those of the key that it has replaced, while that list lacks some
-    std::optional<Debut> debut{};
-    // A GPS second by which the key existed, by both the operator's clock and this device's. Zero if unknown.
-    std::uint32_t made_by = 0;
-
-    std::uint32_t end() const { return told_end_revision > revision ? told_end : link::kNever; }
-    friend bool operator==(const Issuer&, const Issuer&) = default;
-  };
-
-  Issuer known(const link::PublicKey& key) const;
-  link::PublicKey signer_of(const Offer& offer) const;
-  bool is_replaced(const link::PublicKey& signer, const Offer& offer) const;
-  std::vector<Issuer> rivals(const Offer& offer) const;
-  bool predates_a_rival(const link::PublicKey& key, const Offer& offer) const;
-  std::string objection(const Issuer& signer, const Offer& offer) const;
-  Progress progress_at_roll(const link::PublicKey& signer, const Offer& offer) const;
-  std::vector<link::PublicKey> forerunners(const link::PublicKey& signer, const Offer& offer) const;
-  Runs inherited_by(const link::PublicKey& signer, const Offer& offer) const;
-  void take(const link::PublicKey& signer, const Offer& offer);
-  void keep_end(const Bytes& notice);
-  void recognise_ended(std::span<const link::PublicKey> keys);
-  bool obey_issuer(const link::Notice& notice);
-  void learn(const link::PublicKey& key, const Issuer& news);
-
-  std::map<link::PublicKey, Issuer> issuers_;
-  // From lists that were taken. The device may never have had those keys, and can check each only if it is
-  // given it.
-  std::map<link::IssuerTag, Bytes> ends_;
-  std::vector<DeviceId> revoked_;  // in increasing order
+  std::optional<Authority> signer_of(const Offer& offer) const;
+  std::string objection_to(const Authority& signer) const;
+  void take(Summary list);
+  bool learn_end(const link::PublicKey& issuer, const End& end);
+  std::uint32_t end_of(const link::Credentials& keys) const;
 };
 
 }  // namespace canopy::daemon

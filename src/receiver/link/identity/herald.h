@@ -25,7 +25,7 @@ class Herald {
   bool hear(ByteView datagram, const LinkTime& now);
   // Call at every step.
   void tell(const LinkTime& now);
-  // The genuine ones, and the excerpts, that have come since the last call.
+  // The genuine ones that have come since the last call.
   std::vector<Notice> take_notices() { return std::exchange(heard_, {}); }
   // Bytes a second, both directions together.
   int load() const;

@@ -53,6 +53,7 @@ bool is_signed(const PublicKey& signer, ByteView message, ByteView signature) {
 
 Signer issuer_of(const NetworkKey& key) { return Signer(derive(key, "issuer  ", 0)); }
 Secret device_secret(const NetworkKey& key, DeviceId id) { return derive(key, "device  ", id); }
+Secret locker_secret(const NetworkKey& key, DeviceId id) { return derive(key, "locker  ", id); }
 Secret group_key(const NetworkKey& key, std::uint32_t generation) {
   return derive(key, "group   ", generation);
 }

@@ -45,8 +45,10 @@ struct DeviceKey {
 
 Signer issuer_of(const NetworkKey& key);
 Secret device_secret(const NetworkKey& key, DeviceId id);
-// The network's keys come in generations, numbered from 0, which have nothing in common. A roll starts the
-// next.
+// With the network's first key: what a device seals its own secrets under, whichever key file it has.
+Secret locker_secret(const NetworkKey& key, DeviceId id);
+// The network's keys come in generations, which have nothing in common. The first has the number 0, and a
+// roll starts another.
 Secret group_key(const NetworkKey& key, std::uint32_t generation);
 Signer identity_of(const Secret& device_secret, std::uint32_t generation);
 // Hides the group key in the device's entry of the member list.
@@ -64,13 +66,14 @@ struct Credentials {
   // When the next generation starts, whether or not this device has its keys.
   std::uint32_t until_second = kNever;
   PublicKey issuer{};
-  std::optional<PublicKey> next_issuer{};  // of that next generation
-  std::uint32_t revision = 0;              // of its member list
+  std::uint32_t revision = 0;  // of its member list
   // All that this list has, or null.
   std::shared_ptr<const Notices> notices{};
   // From these follows the identity that a neighbour with an old list knows this device by.
   std::uint32_t number = 0;
   Secret device_secret{};
+  // The list has given the group key to a device that was revoked before, so nothing is sealed under it.
+  bool is_group_key_exposed = false;
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

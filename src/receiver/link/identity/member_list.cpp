@@ -10,7 +10,15 @@
 namespace canopy::link {
 namespace {
 
-constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'N', 'P', 'Y', 'M', 'E', 'M', '1'};
+// The digit of the format follows.
+constexpr std::array<std::uint8_t, 7> kMagic = {'C', 'N', 'P', 'Y', 'M', 'E', 'M'};
+constexpr std::uint8_t kFormat = '2';
+constexpr std::uint8_t kEarlierFormat = '1';
+constexpr std::uint16_t kNoticesSection = 1;
+constexpr std::uint16_t kPastSection = 2;
+constexpr std::uint16_t kTermsSection = 3;
+// A reader passes over an unknown type below this one, and refuses a list with any other.
+constexpr std::uint16_t kLeastVitalSection = 0x8000;
 // A wrapping key only ever hides one value.
 constexpr std::array<std::uint8_t, crypto_secretbox_NONCEBYTES> kWrappingNonce{};
 
@@ -26,6 +34,10 @@ void require(bool condition) {
   if (!condition) throw InputError("it is not a whole member list");
 }
 
+[[noreturn]] void refuse_later_release() {
+  throw InputError("a later release has signed this member list. Upgrade this one to read it");
+}
+
 void put_ids(ByteWriter& out, std::span<const DeviceId> ids) {
   out.put(static_cast<std::uint32_t>(ids.size()));
   for (const DeviceId id : ids) out.put(id);
@@ -35,12 +47,14 @@ void put_ids(ByteWriter& out, std::span<const DeviceId> ids) {
 Bytes head_of(const Membership& membership) {
   Bytes bytes(kMagic.begin(), kMagic.end());
   ByteWriter out(bytes);
+  out.put(kFormat);
   out.put(membership.revision);
   out.put(static_cast<std::uint8_t>(membership.generations.size()));
   for (const Generation& generation : membership.generations) {
     out.put(generation.number);
     out.put(generation.from_second);
     out.put_bytes(generation.issuer);
+    out.put(static_cast<std::uint8_t>(generation.is_lost));
   }
   put_ids(out, membership.revoked);
   put_ids(out, membership.members);
@@ -93,8 +107,9 @@ std::vector<Bytes> sign_notices(const Membership& membership, std::span<const Ne
       ids = ids.subspan(count);
     } while (!ids.empty());
   };
-  const Generation& first = membership.generations.front();
   const Generation& last = membership.generations.back();
+  const std::uint32_t first_second = membership.generations.front().from_second;
+  const Generation& first = membership.generations.front().is_lost ? last : membership.generations.front();
   const Signer newest = issuer_of(key_of(last, keys));
   sign(newest, kNever, membership.revoked, nullptr);
   if (first.issuer != last.issuer)
@@ -103,21 +118,54 @@ std::vector<Bytes> sign_notices(const Membership& membership, std::span<const Ne
   for (auto count = in_use - keys.data(); count > 0; --count) {
     const Signer replaced = issuer_of(keys[count - 1]);
     const auto end = membership.ends.find(replaced.public_key());
-    sign(replaced, end == membership.ends.end() ? first.from_second : end->second, {}, nullptr);
+    sign(replaced, end == membership.ends.end() ? first_second : end->second, {}, nullptr);
   }
   return notices;
 }
 
-std::shared_ptr<const Notices> get_notices(ByteReader& in, std::span<const PublicKey> issuers) {
+std::shared_ptr<const Notices> get_notices(ByteReader& in, std::span<const Generation> generations) {
   std::vector<Bytes> notices;
   for (auto count = in.get<std::uint32_t>(); count > 0; --count) {
     notices.push_back(get_array<std::uint8_t>(in, in.get<std::uint16_t>()));
     require(is_notice(notices.back()));
   }
+  std::vector<PublicKey> issuers;
+  std::ranges::transform(generations, std::back_inserter(issuers), &Generation::issuer);
   return notices.empty() ? nullptr : std::make_shared<const Notices>(std::move(notices), issuers);
 }
 
+void put_sections(ByteWriter& list, const Membership& membership, std::span<const NetworkKey> keys) {
+  Bytes section;
+  ByteWriter out(section);
+  const auto finish = [&](std::uint16_t type) {
+    list.put(type);
+    list.put(static_cast<std::uint32_t>(section.size()));
+    list.put_bytes(section);
+    section.clear();
+  };
+  const std::vector<Bytes> notices = sign_notices(membership, keys);
+  out.put(static_cast<std::uint32_t>(notices.size()));
+  for (const Bytes& notice : notices) {
+    out.put(static_cast<std::uint16_t>(notice.size()));
+    out.put_bytes(notice);
+  }
+  finish(kNoticesSection);
+  out.put(membership.past.up_to);
+  put_ids(out, membership.past.numbers);
+  finish(kPastSection);
+  for (const Term& term : membership.terms) {
+    out.put_bytes(term.key);
+    out.put(term.number);
+  }
+  finish(kTermsSection);
+}
+
 }  // namespace
+
+bool Membership::knows_generation(std::uint32_t number) const {
+  return number <= past.up_to || std::ranges::binary_search(past.numbers, number) ||
+         std::ranges::count(generations, number, &Generation::number) > 0;
+}
 
 const NetworkKey& key_of(const Generation& generation, std::span<const NetworkKey> keys) {
   const auto key =
@@ -130,20 +178,13 @@ Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey>
   Bytes bytes = head_of(membership);
   ByteWriter out(bytes);
   for (const Generation& generation : membership.generations) {
-    put_entries(out, membership.members, key_of(generation, keys), generation.number);
+    if (!generation.is_lost)
+      put_entries(out, membership.members, key_of(generation, keys), generation.number);
   }
-  if (const std::vector<Bytes> notices = sign_notices(membership, keys);
-      !notices.empty() || !membership.abandoned.empty()) {
-    put_ids(out, membership.abandoned);
-    out.put(static_cast<std::uint32_t>(notices.size()));
-    for (const Bytes& notice : notices) {
-      out.put(static_cast<std::uint16_t>(notice.size()));
-      out.put_bytes(notice);
-    }
-  }
+  put_sections(out, membership, keys);
   const auto hash = digest(bytes);
   for (const Generation& generation : membership.generations) {
-    out.put_bytes(issuer_of(key_of(generation, keys)).sign(hash));
+    if (!generation.is_lost) out.put_bytes(issuer_of(key_of(generation, keys)).sign(hash));
   }
   return bytes;
 }
@@ -151,80 +192,89 @@ Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey>
 MemberList::MemberList(ByteView bytes) {
   ByteReader in(bytes);
   require(std::ranges::equal(in.get_bytes(kMagic.size()), kMagic));
+  const auto format = in.get<std::uint8_t>();
+  if (format > kFormat && format <= '9') refuse_later_release();
+  require(format == kFormat || format == kEarlierFormat);
   membership_.revision = in.get<std::uint32_t>();
-  const std::size_t generations = in.get<std::uint8_t>();
-  require(generations >= 1 && generations <= kMaxGenerations);
-  std::vector<PublicKey> issuers;
-  for (std::size_t k = 0; k < generations; ++k) {
-    membership_.generations.push_back(
-        {in.get<std::uint32_t>(), in.get<std::uint32_t>(), get_array<PublicKey>(in, 1).front()});
-    issuers.push_back(membership_.generations.back().issuer);
+  std::vector<Generation>& generations = membership_.generations;
+  generations.resize(in.get<std::uint8_t>());
+  require(!generations.empty() && generations.size() <= kMaxGenerations);
+  for (Generation& generation : generations) {
+    generation = {in.get<std::uint32_t>(), in.get<std::uint32_t>(), get_array<PublicKey>(in, 1).front(),
+                  format == kFormat && in.get<std::uint8_t>() != 0};
   }
+  require(!generations.back().is_lost);
   membership_.revoked = get_ids(in);
   membership_.members = get_ids(in);
+  require(membership_.revoked.size() + membership_.members.size() <= kMaxMembers);
   ids_ = std::make_shared<const std::vector<DeviceId>>(membership_.members);
-  for (std::size_t k = 0; k < generations; ++k) {
-    entries_.push_back(
-        {std::make_shared<const std::vector<PublicKey>>(get_array<PublicKey>(in, ids_->size())),
-         get_array<WrappedKey>(in, ids_->size())});
+  for (const Generation& generation : generations) {
+    const std::size_t count = generation.is_lost ? 0 : ids_->size();
+    entries_.push_back({std::make_shared<const std::vector<PublicKey>>(get_array<PublicKey>(in, count)),
+                        get_array<WrappedKey>(in, count)});
   }
-  if (in.remaining() > generations * sizeof(Signature)) {
-    membership_.abandoned = get_ids(in);
-    notices_ = get_notices(in, issuers);
+  const std::size_t signature_bytes =
+      std::ranges::count(generations, false, &Generation::is_lost) * sizeof(Signature);
+  require(in.remaining() >= signature_bytes);
+  const ByteView ending = in.get_bytes(in.remaining() - signature_bytes);
+  if (format == kFormat) {
+    read_sections(ending);
+  } else {
+    read_earlier_ending(ending);
   }
-  require(in.remaining() == generations * sizeof(Signature));
-  const auto hash = link::digest(bytes.first(bytes.size() - in.remaining()));
+  require(membership_.past.numbers.size() <= kMaxPastGenerations);
+  const auto hash = link::digest(bytes.first(bytes.size() - signature_bytes));
   std::copy_n(hash.begin(), digest_.size(), digest_.begin());
-  std::vector<Bytes> excerpts;
-  for (const Generation& generation : membership_.generations) {
-    const ByteView signature = in.get_bytes(sizeof(Signature));
-    if (!is_signed(generation.issuer, hash, signature))
+  for (const Generation& generation : generations) {
+    if (!generation.is_lost && !is_signed(generation.issuer, hash, in.get_bytes(sizeof(Signature))))
       throw InputError("the member list does not match its signature");
-    if (notices_ || (!excerpts.empty() && names_issuer(excerpts.front(), generation.issuer))) continue;
-    const std::vector<Bytes> more =
-        write_excerpts(generation.issuer, membership_.revision, membership_.revoked, signature);
-    excerpts.insert(excerpts.begin(), more.begin(), more.end());
   }
-  if (!excerpts.empty()) excerpts_ = std::make_shared<const Notices>(std::move(excerpts), issuers);
 }
 
-Bytes MemberList::as_of_version_02(const Membership& other) const {
-  Bytes bytes = head_of(other);
-  ByteWriter out(bytes);
-  const auto put_kept = [&](const auto& values) {
-    for (std::size_t k = 0; k < ids_->size(); ++k) {
-      if (std::ranges::binary_search(other.members, (*ids_)[k])) out.put_bytes(values[k]);
+void MemberList::read_sections(ByteView sections) {
+  for (ByteReader list(sections); list.remaining() > 0;) {
+    const auto type = list.get<std::uint16_t>();
+    ByteReader in(list.get_bytes(list.get<std::uint32_t>()));
+    require(list.ok());
+    if (type == kNoticesSection) {
+      notices_ = get_notices(in, membership_.generations);
+    } else if (type == kPastSection) {
+      membership_.past = {in.get<std::uint32_t>(), get_ids(in)};
+      require(membership_.past.up_to < kLeastDrawnNumber);
+    } else if (type == kTermsSection) {
+      while (in.remaining() > 0 && membership_.terms.size() < kMaxOperatorKeys)
+        membership_.terms.push_back({get_array<PublicKey>(in, 1).front(), in.get<std::uint32_t>()});
+    } else if (type < kLeastVitalSection) {
+      has_unknown_sections_ = true;
+      continue;
+    } else {
+      refuse_later_release();
     }
-  };
-  for (const Entries& entries : std::span(entries_).last(other.generations.size())) {
-    put_kept(*entries.public_keys);
-    put_kept(entries.group_keys);
+    require(in.ok() && in.remaining() == 0);
   }
-  return bytes;
 }
 
-std::optional<Notice> MemberList::prove(std::span<const Bytes> excerpts, const PublicKey& issuer) const {
-  std::optional<Excerpt> first;
-  Membership other{0, membership_.generations, {}, {}};
-  for (std::size_t k = 0; k < excerpts.size(); ++k) {
-    const std::optional<Excerpt> excerpt = read_excerpt(excerpts[k], issuer);
-    if (!excerpt || excerpt->index != k || excerpt->count != excerpts.size()) return std::nullopt;
-    if (!first) first = excerpt;
-    other.revoked.insert(other.revoked.end(), excerpt->revoked.begin(), excerpt->revoked.end());
+// Earlier releases numbered their rolls in increasing order, so all before the first generation are past.
+void MemberList::read_earlier_ending(ByteView ending) {
+  // Any higher number is a date.
+  constexpr std::uint32_t kMostCountedRolls = 100'000;
+  const std::uint32_t first = membership_.generations.front().number;
+  const std::uint32_t last = membership_.generations.back().number;
+  History& past = membership_.past;
+  past.up_to = std::min(first, kLeastDrawnNumber - 1);
+  if (ByteReader in(ending); !ending.empty()) {
+    past.numbers = get_ids(in);
+    notices_ = get_notices(in, membership_.generations);
+    require(in.ok() && in.remaining() == 0);
   }
-  if (!first || !std::ranges::is_sorted(other.revoked)) return std::nullopt;
-  other.revision = first->revision;
-  std::ranges::set_difference(*ids_, other.revoked, std::back_inserter(other.members));
-  // A day after a roll, the next list leaves out the generation that it replaced.
-  for (; !other.generations.empty(); other.generations.erase(other.generations.begin())) {
-    if (is_signed(issuer, link::digest(as_of_version_02(other)), first->signature))
-      return Notice{issuer, other.revision, kNever, std::move(other.revoked)};
-  }
-  return std::nullopt;
+  // Release 0.2.0 counted its rolls, and did not list those that it replaced.
+  if (last < kMostCountedRolls) past.up_to = std::max(past.up_to, last);
 }
 
 bool MemberList::is_issued_by(const PublicKey& issuer) const {
-  return std::ranges::count(membership_.generations, issuer, &Generation::issuer) > 0;
+  return std::ranges::any_of(membership_.generations, [&](const Generation& generation) {
+    return generation.issuer == issuer && !generation.is_lost;
+  });
 }
 
 std::optional<Notice> MemberList::end_of(const PublicKey& issuer) const {
@@ -234,23 +284,13 @@ std::optional<Notice> MemberList::end_of(const PublicKey& issuer) const {
   return found == notices_->all().end() ? std::nullopt : open_notice(*found, issuer);
 }
 
-std::vector<Bytes> MemberList::ends() const {
-  std::vector<Bytes> ends;
-  if (!notices_) return ends;
-  std::ranges::copy_if(notices_->all(), std::back_inserter(ends), [&](const Bytes& notice) {
-    return std::ranges::none_of(membership_.generations,
-                                [&](const Generation& g) { return names_issuer(notice, g.issuer); });
-  });
-  return ends;
-}
-
 Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
   Keyring keyring;
   for (std::size_t k = 0; k < entries_.size(); ++k) {
     const Generation& generation = membership_.generations[k];
     const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
     const std::optional<std::size_t> own = key == keys.end() ? std::nullopt : index_of(*ids_, key->id);
-    if (!own) continue;
+    if (!own || generation.is_lost) continue;
     Credentials credentials{
         .from_second = generation.from_second,
         .identity = identity_of(key->secret, generation.number),
@@ -262,11 +302,8 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
     credentials.number = generation.number;
     credentials.device_secret = key->secret;
     credentials.revision = membership_.revision;
-    credentials.notices = notices_ ? notices_ : excerpts_;
-    if (k + 1 < entries_.size()) {
-      credentials.until_second = membership_.generations[k + 1].from_second;
-      credentials.next_issuer = membership_.generations[k + 1].issuer;
-    }
+    credentials.notices = notices_;
+    if (k + 1 < entries_.size()) credentials.until_second = membership_.generations[k + 1].from_second;
     const WrappedKey& wrapped = entries_[k].group_keys[*own];
     if (crypto_secretbox_open_easy(credentials.group_key.data(), wrapped.data(), wrapped.size(),
                                    kWrappingNonce.data(),

@@ -13,10 +13,35 @@ inline constexpr std::size_t kMaxGenerations = 2;      // the one in force, and 
 // A revoked id takes less room than a member, its notices included.
 inline constexpr std::size_t kMaxMemberListBytes = (1 << 20) + kMaxMembers * (4 + 80 * kMaxGenerations);
 
+// Of the history and of the operator's keys in a list. No operator comes near them.
+inline constexpr std::size_t kMaxPastGenerations = 200'000;
+inline constexpr std::size_t kMaxOperatorKeys = 10'000;
+// A roll draws its number from here up. Earlier releases counted their rolls, or dated them, below it.
+inline constexpr std::uint32_t kLeastDrawnNumber = 1U << 31;
+
 struct Generation {
   std::uint32_t number = 0;
   std::uint32_t from_second = 0;  // of GPS time
   PublicKey issuer{};
+  // Only a first generation of two can be. The list then has neither its keys nor its issuer's signature.
+  bool is_lost = false;
+
+  friend bool operator==(const Generation&, const Generation&) = default;
+};
+
+// The numbers of the generations that a list has left behind, whether they ended or never started.
+struct History {
+  std::uint32_t up_to = 0;               // this number and every lower one
+  std::vector<std::uint32_t> numbers{};  // and these, in increasing order
+
+  friend bool operator==(const History&, const History&) = default;
+};
+
+// An operator's key. The network's first has term 1, and one that replaces others has a higher term than
+// they.
+struct Term {
+  PublicKey key{};
+  std::uint32_t number = 0;
 };
 
 // What the operator decides. All else in a member list follows from it and the operator's keys.
@@ -25,15 +50,21 @@ struct Membership {
   std::vector<Generation> generations;  // oldest first
   std::vector<DeviceId> members;        // in increasing order
   std::vector<DeviceId> revoked;        // likewise
-  // The numbers of rolls since the first generation that were replaced before they started.
-  std::vector<std::uint32_t> abandoned{};
+  History past{};
+  // All that the operator knows of, the lost included, and the first one first. A device takes terms from its
+  // key file alone, since a thief of a key could put any here. Empty in the format of earlier releases.
+  std::vector<Term> terms{};
   // For signing only: when replaced operator's keys ended, as earlier lists have told.
   std::map<PublicKey, std::uint32_t> ends{};
+
+  // Whether that generation is in the list, or in its past.
+  bool knows_generation(std::uint32_t number) const;
 };
 
 // The one of `keys` that issues the generation. Throws InputError.
 const NetworkKey& key_of(const Generation& generation, std::span<const NetworkKey> keys);
-// `keys` are oldest first, and must include the issuer of every generation. Throws InputError.
+// `keys` are oldest first, and must include the issuer of every generation that is not lost. Throws
+// InputError.
 Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey> keys);
 
 class MemberList {
@@ -45,15 +76,12 @@ class MemberList {
   // A hash of all that is signed.
   const Secret& digest() const { return digest_; }
   bool is_issued_by(const PublicKey& issuer) const;
-  // A list of version 0.2 has none.
-  bool has_notices() const { return notices_ != nullptr; }
+  // Release 0.2.0 signed no notices, so devices cannot pass on the revocations in its lists.
+  bool lacks_notices() const { return !notices_ && !membership_.revoked.empty(); }
+  // A later release has added something. Devices may pass over it, but a list signed anew would lose it.
+  bool has_unknown_sections() const { return has_unknown_sections_; }
   // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.
   std::optional<Notice> end_of(const PublicKey& issuer) const;
-  // All such notices. Only whoever has their keys' public halves can open them.
-  std::vector<Bytes> ends() const;
-  // The revocations of another list, from all its excerpts in order. Nothing unless this list, with those
-  // revocations, turns out to be the one that the issuer has signed. It hashes the whole list.
-  std::optional<Notice> prove(std::span<const Bytes> excerpts, const PublicKey& issuer) const;
   // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member. It
   // does not refer to this object. Throws InputError if a key does not match its entry.
   Keyring keyring(std::span<const DeviceKey> keys) const;
@@ -65,13 +93,13 @@ class MemberList {
     std::vector<WrappedKey> group_keys;
   };
 
-  // The signed fields, for members and last generations that this list has too.
-  Bytes as_of_version_02(const Membership& other) const;
+  void read_sections(ByteView sections);
+  void read_earlier_ending(ByteView ending);
 
   Membership membership_;
   Secret digest_{};
-  std::shared_ptr<const Notices> notices_;   // null if there are none
-  std::shared_ptr<const Notices> excerpts_;  // in their place
+  std::shared_ptr<const Notices> notices_;  // null if there are none
+  bool has_unknown_sections_ = false;
   std::shared_ptr<const std::vector<DeviceId>> ids_;
   std::vector<Entries> entries_;  // for each generation, in the order of the members
 };

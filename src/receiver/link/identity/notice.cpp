@@ -14,9 +14,6 @@ constexpr Magic kToGroup = {0, 'A', 'L', 'L'};
 constexpr Magic kQuestion = {0, 'A', 'S', 'K'};
 constexpr Magic kSignedOnce = {'N', 'T', 'C', '1'};
 constexpr Magic kSignedTwice = {'N', 'T', 'C', '2'};
-constexpr Magic kExcerpt = {'N', 'T', 'C', '0'};
-// So many make it as long as the longest notice.
-constexpr std::size_t kMostIdsInAnExcerpt = 40;
 constexpr std::size_t kHeadBytes = sizeof(Magic) + 3 * sizeof(std::uint32_t);
 
 bool starts_with(ByteView bytes, const Magic& magic) {
@@ -61,37 +58,10 @@ Bytes sign_notice(const Signer& issuer, std::uint32_t revision, std::uint32_t un
   return notice;
 }
 
-std::vector<Bytes> write_excerpts(const PublicKey& issuer, std::uint32_t revision,
-                                  std::span<const DeviceId> revoked, ByteView signature) {
-  std::vector<Bytes> excerpts((revoked.size() + kMostIdsInAnExcerpt - 1) / kMostIdsInAnExcerpt);
-  for (std::size_t index = 0; index < excerpts.size(); ++index) {
-    ByteWriter out(excerpts[index]);
-    out.put_bytes(kExcerpt);
-    for (const std::uint32_t word : {tag_of(issuer), revision}) out.put(word);
-    for (const std::size_t half : {index, excerpts.size()}) out.put(static_cast<std::uint16_t>(half));
-    const std::span<const DeviceId> rest = revoked.subspan(index * kMostIdsInAnExcerpt);
-    for (const DeviceId id : rest.first(std::min(rest.size(), kMostIdsInAnExcerpt))) out.put(id);
-    out.put_bytes(signature);
-  }
-  return excerpts;
-}
-
-std::optional<Excerpt> read_excerpt(ByteView notice, const PublicKey& issuer) {
-  if (!starts_with(notice, kExcerpt) || !is_notice(notice) || !names_issuer(notice, issuer))
-    return std::nullopt;
-  ByteReader in(notice.subspan(sizeof(Magic) + sizeof(IssuerTag)));
-  Excerpt excerpt{in.get<std::uint32_t>(), in.get<std::uint16_t>(), in.get<std::uint16_t>()};
-  while (in.remaining() > sizeof(Signature)) excerpt.revoked.push_back(in.get<DeviceId>());
-  std::ranges::copy(notice.last(sizeof(Signature)), excerpt.signature.begin());
-  return excerpt.index < excerpt.count ? std::optional(std::move(excerpt)) : std::nullopt;
-}
-
 bool is_notice(ByteView notice) {
   const std::size_t least = kHeadBytes + tail_bytes(notice);
-  const bool is_excerpt = starts_with(notice, kExcerpt);
-  return (is_excerpt || starts_with(notice, kSignedOnce) || starts_with(notice, kSignedTwice)) &&
-         notice.size() >= least &&
-         notice.size() <= least + (is_excerpt ? kMostIdsInAnExcerpt : kMostIdsInANotice) * sizeof(DeviceId) &&
+  return (starts_with(notice, kSignedOnce) || starts_with(notice, kSignedTwice)) && notice.size() >= least &&
+         notice.size() <= least + kMostIdsInANotice * sizeof(DeviceId) &&
          (notice.size() - least) % sizeof(DeviceId) == 0;
 }
 

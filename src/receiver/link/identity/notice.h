@@ -17,20 +17,8 @@ struct Notice {
   std::vector<DeviceId> revoked{};      // in increasing order
   // That other key, if it has signed the revocations too. A device may hear of them before it has that key.
   std::optional<PublicKey> successor{};
-  // In place of all that, from a list of version 0.2. It counts for nothing until MemberList::prove takes it.
-  Bytes excerpt{};
 
   friend bool operator==(const Notice&, const Notice&) = default;
-};
-
-// A list of version 0.2 has no notices, and its signature covers all of it. Its excerpts, which have the form
-// of notices, hold that signature and all that revocations change in a list.
-struct Excerpt {
-  std::uint32_t revision = 0;
-  std::uint16_t index = 0;
-  std::uint16_t count = 0;
-  std::vector<DeviceId> revoked{};
-  Signature signature{};
 };
 
 // The start of an operator's public key.
@@ -39,10 +27,6 @@ IssuerTag tag_of(const PublicKey& issuer);
 
 Bytes sign_notice(const Signer& issuer, std::uint32_t revision, std::uint32_t until_second,
                   std::span<const DeviceId> revoked, const Signer* successor = nullptr);
-std::vector<Bytes> write_excerpts(const PublicKey& issuer, std::uint32_t revision,
-                                  std::span<const DeviceId> revoked, ByteView signature);
-// Nothing for anything else, or for one that names another issuer.
-std::optional<Excerpt> read_excerpt(ByteView notice, const PublicKey& issuer);
 // By its form alone.
 bool is_notice(ByteView notice);
 // Of the issuer that a notice claims.

@@ -8,7 +8,7 @@ namespace canopy::link {
 namespace {
 
 // Part of every nonce, so that a datagram of another version is simply not authentic.
-constexpr std::uint32_t kProtocolVersion = 4;
+constexpr std::uint32_t kProtocolVersion = 5;
 // After a roll the old keys are honoured for this long, for devices whose list or clock is behind.
 constexpr std::uint32_t kGraceS = 600;
 // What was sealed in the last moment of that time is still on its way.
@@ -68,6 +68,17 @@ Sealer::Keys* Sealer::keys_at(std::uint32_t second) {
                                                                                                   : latest;
 }
 
+// The generations before and after the roll that is under way, or else the next, or else the last. There must
+// be two at least.
+std::pair<Sealer::Keys&, Sealer::Keys&> Sealer::roll_at(std::uint32_t second) {
+  std::size_t next = 1;
+  while (next + 1 < generations_.size() && generations_[next + 1].credentials.from_second <= second) ++next;
+  if (next + 1 < generations_.size() &&
+      second >= std::uint64_t{generations_[next].credentials.from_second} + kGraceS)
+    ++next;
+  return {generations_[next - 1], generations_[next]};
+}
+
 Sealer::Peer* Sealer::find_peer(Keys& keys, DeviceId id) {
   if (const auto known = keys.peers.find(id); known != keys.peers.end()) return &known->second;
   const std::optional<PublicKey> public_key = keys.credentials.public_key_of(id);
@@ -91,7 +102,7 @@ bool Sealer::is_member_of_any(DeviceId id) {
 Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
   Keys* keys = keys_at(header.second);
   if (generations_.size() < 2) return keys;
-  Keys& next = generations_.back();
+  const auto [old, next] = roll_at(header.second);
   const bool is_multicast = header.cast == Cast::kMulticast;
   if (keys != &next) {
     // This device's clock may be so slow that the peer has retired the old keys.
@@ -99,7 +110,7 @@ Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
     return peer != next.peers.end() && peer->second.is_using ? &next : keys;
   }
   const bool is_lacked = is_multicast ? !next.lacking.empty() : next.lacking.contains(to);
-  return is_lacked && header.second - next.credentials.from_second < kGraceS ? &generations_.front() : keys;
+  return is_lacked && header.second - next.credentials.from_second < kGraceS ? &old : keys;
 }
 
 // Both ends know each other's public key from the member list, so they agree without a handshake.
@@ -123,7 +134,8 @@ const Sealer::PairKeys* Sealer::pair_keys(Keys& keys, DeviceId id) {
 
 Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
   Keys* keys = sealing_keys(to, header);
-  if (keys == nullptr) return {};
+  if (keys == nullptr || (header.cast == Cast::kMulticast && keys->credentials.is_group_key_exposed))
+    return {};
   Bytes datagram;
   datagram.reserve(datagram_bytes(header.cast, header.from, body.size() + 2 * kChallengeBytes));
   put_clear_part(datagram, header);
@@ -185,10 +197,9 @@ bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) const {
 std::optional<Opened> Sealer::open(const Sealed& sealed) {
   const DeviceId from = sealed.header.from;
   if (generations_.empty() || from == self_) return std::nullopt;
-  Keys& old = generations_.front();
-  Keys& next = generations_.back();
-  if (&old == &next) return open_with(next, sealed);
+  if (generations_.size() == 1) return open_with(generations_.front(), sealed);
 
+  const auto [old, next] = roll_at(sealed.header.second);
   const bool is_due = keys_at(sealed.header.second) == &next;
   std::optional<Opened> opened = open_with(is_due ? next : old, sealed);
   const bool by_stamp = opened.has_value();
@@ -209,11 +220,7 @@ std::optional<Opened> Sealer::open(const Sealed& sealed) {
 
 std::optional<Notice> Sealer::open_notice(ByteView notice) {
   for (const Keys& keys : generations_) {
-    // The device may get its key file for the next issuer only after it has heard of a revocation.
     const PublicKey& own = keys.credentials.issuer;
-    for (const PublicKey& issuer : {own, keys.credentials.next_issuer.value_or(own)}) {
-      if (read_excerpt(notice, issuer)) return Notice{.issuer = issuer, .excerpt = veil(notice, issuer)};
-    }
     if (!names_issuer(notice, own)) continue;
     ++public_key_operations_;
     return link::open_notice(veil(notice, own), own);

@@ -21,12 +21,11 @@ class Sealer {
   bool is_member_of_any(DeviceId id);  // of its generations
 
   // The header's second picks the generation, unless the receiver has shown that it needs the other. A
-  // multicast ignores `to`. Empty if either end is no member.
+  // multicast ignores `to`. Empty if either end is no member, or if a multicast's key is exposed.
   Bytes seal(DeviceId to, const Header& header, ByteView body);
   // Nothing unless another member made the datagram, for this device or for a group.
   std::optional<Opened> open(const Sealed& sealed);
-  // Takes a veiled notice. Nothing unless the issuer of one of this device's generations has signed it, or is
-  // named by its excerpt.
+  // Takes a veiled notice. Nothing unless the issuer of one of this device's generations has signed it.
   std::optional<Notice> open_notice(ByteView notice);
   // The datagram, whose ids the teller can read however much later its list is. For a teller that this
   // device's list lacks, any member of the generation in force at `second` can.
@@ -64,6 +63,7 @@ class Sealer {
 
   Keys* keys_from(IssuerTag issuer);
   Keys* keys_at(std::uint32_t second);
+  std::pair<Keys&, Keys&> roll_at(std::uint32_t second);
   Keys* sealing_keys(DeviceId to, const Header& header);
   static Peer* find_peer(Keys& keys, DeviceId id);
   const PairKeys* pair_keys(Keys& keys, DeviceId id);

@@ -1,0 +1,63 @@
+#include "daemon/keys/account.h"
+
+#include <algorithm>
+
+#include "daemon/keys/record_text.h"
+#include "os/file.h"
+
+namespace canopy::daemon {
+namespace {
+
+link::Membership membership_of(const Summary& list, const Ids& revoked) {
+  link::Membership membership{list.revision, list.generations, without(ids_in(list.ids), list.revoked),
+                              revoked, list.past};
+  if (list.signer.term == 0) return membership;
+  membership.terms = {{list.signer.key, list.signer.term}};
+  // The record has no term for the key that the signer replaces, but it is a lower one.
+  if (!list.generations.empty() && list.generations.front().issuer != list.signer.key)
+    membership.terms.push_back({list.generations.front().issuer, std::max(list.signer.term - 1, 1U)});
+  return membership;
+}
+
+std::vector<Account> accounts_of(const ListRecord& record) {
+  std::vector<Account> accounts;
+  if (record.outgoing) {
+    accounts.push_back({membership_of(*record.outgoing, record.revoked), true});
+    // An earlier release did not record whose generation that was.
+    if (record.outgoing->revision == 0) accounts.back().list.generations.clear();
+  }
+  accounts.push_back({membership_of(record.last.value_or(Summary{}), record.revoked)});
+  for (const auto& [key, end] : record.ends) accounts.back().list.ends[key] = end.second;
+  return accounts;
+}
+
+}  // namespace
+
+std::vector<Account> read_accounts(const std::filesystem::path& file, std::span<const link::Term> keys,
+                                   bool is_trusted) {
+  const auto require_link = [&](const std::function<bool(const link::PublicKey&)>& names) {
+    if (is_trusted || std::ranges::any_of(keys, names, &link::Term::key)) return;
+    throw InputError(file.string() +
+                     " names none of this folder's keys. If it is from one of this network's devices all the "
+                     "same, add --trust");
+  };
+  const std::string content = os::read_file(file, link::kMaxMemberListBytes);
+  if (content.starts_with("CNPYMEM")) {
+    const link::MemberList list = parse_member_list(content, file);
+    require_link([&](const link::PublicKey& key) { return list.is_issued_by(key) || list.end_of(key); });
+    return {{list.membership()}};
+  }
+  ListRecord record;
+  try {
+    record = parse_record(content, {});
+  } catch (const InputError&) {
+    throw InputError(file.string() + " is neither a whole member list nor a device's whole record");
+  }
+  require_link([&](const link::PublicKey& key) {
+    return record.last &&
+           (record.last->signer.key == key || std::ranges::count(record.last->signer.after, key) > 0);
+  });
+  return accounts_of(record);
+}
+
+}  // namespace canopy::daemon

@@ -1,0 +1,21 @@
+// What a device's member list or record tells the operator, whose own list may be from an old backup.
+#pragma once
+
+#include "daemon/keys/key_file.h"
+
+namespace canopy::daemon {
+
+struct Account {
+  // From a record, its revoked ids are all that the device knows, and may be among its members.
+  // Its ends are those that neighbours have told of.
+  // From a record of an earlier release, it may lack the generations, and has no terms.
+  link::Membership list;
+  bool is_replaced = false;  // the device has gone on to a later operator's key
+};
+
+// Oldest first. `keys` are the operator's keys that the folder knows of. A file that shows no link to one of
+// them is refused, unless `is_trusted`. Throws InputError.
+std::vector<Account> read_accounts(const std::filesystem::path& file, std::span<const link::Term> keys,
+                                   bool is_trusted);
+
+}  // namespace canopy::daemon

@@ -1,0 +1,193 @@
+// Key folders, lists, key files and records that the programs of earlier releases wrote.
+// earlier_keys/README.md gives their history.
+#include "daemon/keys/record_text.h"
+#include "keys_fixture.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+
+class KeyUpgrade : public Keys {
+ protected:
+  static fs::path stored(const std::string& name) {
+    return fs::path(CANOPY_SOURCE_DIR) / "tests/host/daemon/earlier_keys" / name;
+  }
+  static void put(const std::string& name, const fs::path& folder) {
+    fs::remove_all(folder);
+    fs::copy(stored(name), folder, fs::copy_options::recursive);
+  }
+  KeyWatcher start() {
+    noted_.clear();
+    return {1, device_ / "network.key", "", device_ / "data",
+            [this](const std::string& text) { noted_ = text; }};
+  }
+  void give(const fs::path& list, const fs::path& key = {}) const {
+    dir_.write(device_ / "members", testing::read_text(list));
+    if (!key.empty()) dir_.write(device_ / "network.key", testing::read_text(key));
+  }
+  Ids heard() {
+    const link::Keyring keyring = start().keyring();
+    Ids ids;
+    for (DeviceId id = 1; id <= 9; ++id) {
+      if (std::ranges::any_of(
+              keyring, [&](const link::Credentials& keys) { return keys.public_key_of(id).has_value(); }))
+        ids.push_back(id);
+    }
+    return ids;
+  }
+
+  const fs::path device_ = dir_ / "device";
+  const fs::path record_ = device_ / "data/members.revision";
+};
+
+class KeyUpgradeFrom : public KeyUpgrade, public ::testing::WithParamInterface<std::string> {
+ protected:
+  static std::string name(const char* folder) { return GetParam() + "/" + folder; }
+};
+
+TEST_P(KeyUpgradeFrom, ADaemonGoesOnWithItsFilesAndTakesTheMigratedOnesInEitherOrder) {
+  for (const bool is_list_first : {false, true}) {
+    put(name("first-device"), device_);
+    put(name("first-folder"), folder_);
+    const link::Credentials before = start().keyring().at(0);
+    EXPECT_EQ(noted_, "");
+    EXPECT_THAT(keys("show").out, HasSubstr("canopy keys migrate"));
+    ASSERT_EQ(keys("migrate").status, 0);
+    give(is_list_first ? members_ : device_ / "members", is_list_first ? "" : key_of(1));
+    EXPECT_FALSE(start().is_list_old()) << noted_;
+    give(members_, key_of(1));
+    const link::Credentials after = start().keyring().at(0);
+    EXPECT_EQ(after.group_key, before.group_key);
+    EXPECT_EQ(after.public_key_of(6), before.public_key_of(6));
+    EXPECT_EQ(after.revision, 2);
+    const auto migrated = folder_content();
+    keys("migrate");
+    EXPECT_EQ(folder_content(), migrated);
+  }
+}
+
+TEST_P(KeyUpgradeFrom, MigrationKeepsEveryRevocationAndTheKeysInForce) {
+  put(name("latest-device"), device_);
+  put(name("latest-folder"), folder_);
+  const link::Membership before = read_member_list(members_).membership();
+  ASSERT_EQ(keys("migrate").status, 0);
+  EXPECT_THAT(keys("show").out, HasSubstr("term 2\nmembers 1-4\nrevoked 5-6\n"));
+  const link::Membership after = read_member_list(members_).membership();
+  EXPECT_EQ(after.generations.front(), before.generations.front());
+  EXPECT_EQ(after.generations.back().from_second, before.generations.back().from_second);
+  // Release 0.2.0 left device 5 the keys of the pending roll.
+  EXPECT_EQ(after.generations.back().number != before.generations.back().number, GetParam() == "0.2.0");
+  give(members_);
+  EXPECT_EQ(heard(), Ids({1, 2, 3, 4}));
+  EXPECT_FALSE(start().is_list_old()) << noted_;
+}
+
+TEST_P(KeyUpgradeFrom, ANeighbourWithTheMigratedListTellsOfEveryRevocation) {
+  put(name("first-device"), device_);
+  put(name("first-folder"), folder_);
+  keys("certify", {"7"});
+  keys("revoke", {"6"});
+  keys("roll", {"--operator-key"});
+  {
+    KeyWatcher device = start();
+    EXPECT_TRUE(device.obey(notices_for(device, watcher(2).keyring())));
+  }
+  EXPECT_EQ(heard(), Ids({1, 2, 3, 4, 5}));
+}
+
+TEST_P(KeyUpgradeFrom, AnOldRecordRefusesOlderFilesEvenOnceThoseAreMigrated) {
+  put(name("first-folder"), folder_);
+  keys("migrate");
+  for (const auto& [list, key] :
+       {std::pair(stored(name("first-device/members")), stored(name("first-device/network.key"))),
+        std::pair(members_, key_of(1)), std::pair(members_, fs::path())}) {
+    put(name("latest-device"), device_);
+    give(list, key);
+    EXPECT_EQ(heard(), Ids());
+    EXPECT_THAT(noted_, HasSubstr("canopy keys reconcile"));
+  }
+}
+
+TEST_P(KeyUpgradeFrom, AnOldBackupThatLacksTheOperatorsKeyIsReconciledWithAnOldList) {
+  put(name("latest-device"), device_);
+  put(name("first-folder"), folder_);
+  // Nothing in a list of release 0.2.0 names an earlier key.
+  const Words trust = GetParam() == "0.2.0" ? Words{"--trust"} : Words{};
+  ASSERT_EQ(keys("reconcile", Words{device_ / "members"} + trust).status, 0);
+  give(members_, key_of(1));
+  EXPECT_EQ(heard(), Ids({1, 2, 3, 4}));
+  EXPECT_FALSE(start().is_list_old()) << noted_;
+}
+
+TEST_P(KeyUpgradeFrom, ADeviceThatMissedAChangeOfKeyNamesTheCommandAndGoesOnAfterIt) {
+  put(name("first-device"), device_);
+  put(name("latest-folder"), folder_);
+  keys("certify", {"1"});
+  const std::string old_key_file = testing::read_text(stored(name("latest-device/network.key")));
+  give(members_, dir_.write("only-the-new.key", old_key_file.substr(old_key_file.find('\n') + 1)));
+  EXPECT_EQ(heard(), Ids());
+  EXPECT_THAT(noted_, HasSubstr("canopy keys migrate"));
+  give(members_, key_of(1));
+  EXPECT_EQ(heard(), Ids({1, 2, 3, 4}));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachRelease, KeyUpgradeFrom, ::testing::Values("0.2.0", "format-1"),
+                         [](const auto& release) { return release.index == 0 ? "Release020" : "Format1"; });
+
+TEST_F(KeyUpgrade, AListWithoutNoticesIsNotUsedButItsRevocationsAreFinal) {
+  put("0.2.0/latest-device", device_);
+  EXPECT_EQ(heard(), Ids());
+  EXPECT_THAT(noted_, HasSubstr("`canopy keys migrate FOLDER` signs it anew"));
+  EXPECT_EQ(parse_record(testing::read_text(record_), {}).revoked, Ids({5, 6}));
+}
+
+// That release counted its rolls, and kept no record of those that it replaced.
+TEST_F(KeyUpgrade, AListOfRelease020KnowsOfEveryRollBeforeItsLast) {
+  put("0.2.0/latest-folder", folder_);
+  keys("migrate");
+  const link::Membership list = read_member_list(members_).membership();
+  for (const std::uint32_t number : {0, 1, 2, 3}) EXPECT_EQ(list.knows_generation(number), number < 3);
+}
+
+TEST_F(KeyUpgrade, ADaemonGoesOnWithRevocationsFromListsAndFromNotices) {
+  for (const char* name : {"format-1/latest-device", "format-1/told-device"}) {
+    for (const char* lost : {"data/members.revision", "network.key.revision"}) {
+      put(name, device_);
+      fs::remove(device_ / lost);
+      // The second start reads the record as the first has rewritten it.
+      for (int starts = 0; starts < 2; ++starts) EXPECT_EQ(heard(), Ids({1, 2, 3, 4})) << name << " " << lost;
+      EXPECT_THAT(testing::read_text(device_ / lost), HasSubstr("\"format\":2"));
+    }
+  }
+}
+
+TEST_F(KeyUpgrade, ADaemonThatHasTakenARestoredListKeepsTheKeysInForce) {
+  put("format-1/restored-device", device_);
+  const std::uint32_t in_force =
+      read_member_list(device_ / "data/members.earlier").membership().generations.back().number;
+  for (int starts = 0; starts < 2; ++starts) {
+    const link::Keyring keyring = start().keyring();
+    ASSERT_EQ(keyring.size(), 3);
+    EXPECT_EQ(keyring[1].number, in_force);
+    EXPECT_EQ(keyring[0].until_second, keyring[1].from_second);
+  }
+  put("format-1/first-folder", folder_);
+  ASSERT_EQ(keys("reconcile", {device_ / "data/members.earlier", device_ / "members"}).status, 0);
+  give(members_);
+  const KeyWatcher device = start();
+  EXPECT_FALSE(device.is_list_old()) << noted_;
+  EXPECT_EQ(device.keyring().at(0).number, in_force);
+}
+
+TEST_F(KeyUpgrade, AnOldRecordAloneReconcilesAnOldBackup) {
+  put("format-1/told-device", device_);
+  put("format-1/first-folder", folder_);
+  EXPECT_THAT(keys("reconcile", {record_}).out, HasSubstr("newly revoked 5-6"));
+  give(members_, key_of(1));
+  EXPECT_EQ(heard(), Ids({1, 2, 3, 4}));
+  EXPECT_FALSE(start().is_list_old()) << noted_;
+}
+
+}  // namespace
+}  // namespace canopy::daemon
