@@ -19,3 +19,5 @@ a second copy of the list on each device: 3.4 MB for 40,000 ids, and twice that 
 
 **What is left:** If the backup lacks the operator's key that is in force, the new key file lacks the device's secret under it (`Keys.OpenARestartOnARestoredList…`). The earlier list is then of no use.
 Storing that secret was rejected, since every backup of a data folder would hold it. The copy also lacks a generation that only a restored list has brought, which matters after a second restore.
+
+**Since then:** Terms in the key file order the keys in place of dates, and `canopy keys reconcile` mends a backup. See [Key lists in one order](../system/key-lists-in-one-order.md).

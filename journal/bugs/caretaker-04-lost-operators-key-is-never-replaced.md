@@ -27,3 +27,5 @@ with past ones, it had the inputs of this bug.
 
 A recovery from a machine whose clock is behind the lost key's date is now refused, with the reason, until the key is replaced again by a right clock. A device whose own
 clock was behind both dates cannot tell the keys apart, and obeys its key file.
+
+**Since then:** Terms in the key file order the keys in place of dates, and `canopy keys reconcile` mends a backup. See [Key lists in one order](../system/key-lists-in-one-order.md).

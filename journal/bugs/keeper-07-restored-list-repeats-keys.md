@@ -13,3 +13,5 @@
 **Cost:** `roll` takes up to a second longer, and generations have long numbers.
 
 **Tried:** Nothing else was tried.
+
+**Since then:** A roll draws its number at random, so no clock can repeat it. See [Key lists in one order](../system/key-lists-in-one-order.md).

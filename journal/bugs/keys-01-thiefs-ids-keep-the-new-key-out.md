@@ -19,3 +19,5 @@ revocation gives the device the same files.
 
 **What failed:** Taking the new key's list, and only leaving the revoked ids out of the keyring, was tried on three real daemons with such a backup. The revoked one got its new key file like the
 rest, and opened 52 messages in 26 s. With the refusal it opened none.
+
+**Since then:** A list of a higher term is always taken, and a thief's revocations stay final (`Keys.AThiefsRevocationsStayFinal…`). See [Key lists in one order](../system/key-lists-in-one-order.md).

@@ -18,3 +18,5 @@ files new. Running the command again mends that.
 **What failed:** Nothing else was tried.
 
 **What was rejected:** Letting `roll --operator-key` go on from the device's list. No key of the operator's vouches for that list, so the command would sign whatever a thief had put on the device.
+
+**Since then:** `canopy keys reconcile` goes on from a device's list, and prints what it adds for the operator to read first. See [Key lists in one order](../system/key-lists-in-one-order.md).

@@ -16,3 +16,5 @@ control name no revoked grid after the roll.
 the roll, until it is told again. That is open, as `Keys.OpenARevocationFromTheOldKeysExcerptsAloneOutlastsTheRoll`.
 
 **What failed:** Counting the old key's proof against the new key would let a thief of the old one revoke devices for good.
+
+**Since then:** The excerpts are gone, with their tests. A daemon does not use such a list, and `canopy keys migrate` signs it anew (`KeyUpgrade.*`). See [Key lists in one order](../system/key-lists-in-one-order.md).

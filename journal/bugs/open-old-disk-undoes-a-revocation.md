@@ -42,3 +42,5 @@ inputs can tell the two apart. That is the expected failure `Keys.OpenARevocatio
 
 **Checked later:** Three of the daemon's tests each fail with one part undone: `…HasLostItsRecord…` if told ids stay in the keyring, `…ThatNeverHad…`
 if a list's ends are ignored, and `…WithAnOldList…` if the host drops the notices.
+
+**Since then:** A notice's revocations are final under every key. The open case's twin is `Keys.ADeviceFromBeforeARevocationHasTheSameFiles…`. See [Key lists in one order](../system/key-lists-in-one-order.md).

@@ -16,3 +16,5 @@ and from the roll on all 17 fixes named the revoked device.
 **Tried:** Nothing else was built. Comparing revisions, or naming the successor without its signature, would let a thief of the old key revoke devices under the new one.
 
 **Checked later:** With the successor ignored, the test fails.
+
+**Since then:** A notice's revocations are final under every key. The open case's twin is `Keys.ADeviceFromBeforeARevocationHasTheSameFiles…`. See [Key lists in one order](../system/key-lists-in-one-order.md).

@@ -23,3 +23,5 @@ take five hours at the notices' rate. A neighbour's own word would let any membe
 
 **Still open:** If the later list also has a new member or a new roll, its signature covers keys that the device has never had. That is the expected
 failure `Keys.OpenAListOfVersion02…`.
+
+**Since then:** The excerpts are gone, with their tests. A daemon does not use such a list, and `canopy keys migrate` signs it anew (`KeyUpgrade.*`). See [Key lists in one order](../system/key-lists-in-one-order.md).
