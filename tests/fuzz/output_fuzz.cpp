@@ -32,7 +32,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     last = output.epoch;
   });
   sequencer.expect(100, 0);
-  sequencer.receive(line.output, line.due_monotonic_ns.value_or(0), [] { return kNsPerSecond; });
+  sequencer.receive(line.output, {line.due_monotonic_ns.value_or(0), line.due_doubt_ns},
+                    [] { return kNsPerSecond; });
   sequencer.advance(3 * kNsPerSecond);
   return 0;
 }

@@ -17,7 +17,7 @@ MOST_BACKLOG = 2  # epochs
 
 
 def without_times(line: Json) -> Json:
-    times = "latency_ms", "due_monotonic_ns", "due_boottime_ns"
+    times = "latency_ms", "due_monotonic_ns", "due_boottime_ns", "due_doubt_ns"
     return {name: value for name, value in line.items() if name not in times}
 
 

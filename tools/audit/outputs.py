@@ -11,7 +11,7 @@ from .verdict import Verdict
 
 GRACE_S = 3  # after a device enters and before it leaves
 FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "reason_code", "unlisted_leap_seconds",
-                      "latency_ms", "due_monotonic_ns", "due_boottime_ns", "utc"}
+                      "latency_ms", "due_monotonic_ns", "due_boottime_ns", "due_doubt_ns", "utc"}
 NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence",
                     "sound_bound_h_m", "sound_bound_v_m", "radius95_m", "height95_m")
 GPS_START = datetime(1980, 1, 6)

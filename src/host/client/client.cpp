@@ -147,7 +147,7 @@ class Client::State {
       const std::int64_t due_ns =
           line->due_boottime_ns.value_or(*line->due_monotonic_ns + os::suspended_ns());
       arrive();
-      connection.sequencer.receive(line->output, due_ns, [this] { return arrive(); });
+      connection.sequencer.receive(line->output, {due_ns, line->due_doubt_ns}, [this] { return arrive(); });
     } else if (const std::optional<std::string> why = parse_refusal(text)) {
       if (std::exchange(connection.refused, true)) return;
       refusals_ += fmt::format("{}the canopyd at {} refuses this reader: {}", refusals_.empty() ? "" : "; ",

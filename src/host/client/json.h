@@ -19,12 +19,15 @@ struct Line {
   std::optional<std::int64_t> due_monotonic_ns;
   // The same instant on the clock that counts a suspend (os::boottime_ns).
   std::optional<std::int64_t> due_boottime_ns;
+  // The true deadline is at most this much later.
+  std::int64_t due_doubt_ns = 0;
 };
 
 // Appends one line with its newline. Numbers are rounded far below their errors, and bounds upwards.
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms = {},
                  std::optional<std::int64_t> due_monotonic_ns = {},
-                 std::optional<std::int64_t> due_boottime_ns = {});
+                 std::optional<std::int64_t> due_boottime_ns = {},
+                 std::optional<std::int64_t> due_doubt_ns = {});
 
 // Appends, each with a comma before it, the members of a fix that say how far off it may be, its height above
 // sea level and its velocity.

@@ -154,6 +154,7 @@ Line parse_line(Object object) {
   line.latency_ms = optional_member<double>(object, "latency_ms");
   line.due_monotonic_ns = optional_instant(object, "due_monotonic_ns");
   line.due_boottime_ns = optional_instant(object, "due_boottime_ns");
+  line.due_doubt_ns = optional_instant(object, "due_doubt_ns").value_or(0);
   return line;
 }
 

@@ -161,7 +161,8 @@ void append_fix_summary(std::string& out, const hal::Fix& fix) {
 }
 
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms,
-                 std::optional<std::int64_t> due_monotonic_ns, std::optional<std::int64_t> due_boottime_ns) {
+                 std::optional<std::int64_t> due_monotonic_ns, std::optional<std::int64_t> due_boottime_ns,
+                 std::optional<std::int64_t> due_doubt_ns) {
   out += R"({"device":")";
   put_integer(out, output.device);
   out += R"(","epoch":)";
@@ -180,6 +181,10 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
   if (due_boottime_ns) {
     out += R"(,"due_boottime_ns":)";
     put_integer(out, *due_boottime_ns);
+  }
+  if (due_doubt_ns) {
+    out += R"(,"due_doubt_ns":)";
+    put_integer(out, *due_doubt_ns);
   }
   if (output.status == hal::Status::kFix) {
     put_fix(out, output.fix);

@@ -9,8 +9,10 @@ namespace {
 // A longer gap, as after a wrong date, gets lines for its last hour alone.
 constexpr Epoch kMaxGapEpochs = 3600;
 constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
-// More than any radio's driver buffers. A deadline that is further past comes from a wrong wall clock.
-constexpr std::int64_t kMostBacklogNs = 5 * kNsPerSecond;
+// A device answers further ahead of its deadline than this, so a smaller doubt is not worth waiting for.
+constexpr std::int64_t kLeastMarginNs = 30 * kNsPerMs;
+// No epoch is awaited for longer than this past its earliest deadline.
+constexpr std::int64_t kMostWaitNs = 900 * kNsPerMs;
 
 }  // namespace
 
@@ -24,43 +26,28 @@ void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
   guessing_ = true;
 }
 
-void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, const Clock& now_ns) {
+void Sequencer::receive(const hal::Output& output, Due due, const Clock& now_ns) {
   if (device_ == kAnyDevice) device_ = output.device;
   if (output.device != device_) return;
   unlisted_leap_seconds_ = output.unlisted_leap_seconds;
   samples_late_at_ns_ =
       output.reason_code == hal::Reason::kSamplesLate ? std::optional(now_ns()) : std::nullopt;
-  // Even an output that comes too late to be used says when the next is due. But a device that cannot bound
-  // the delay of its samples states a deadline that may be early by any time, and lines that were written by
-  // that would take the place of its later fixes.
-  if (!is_anchor_bounded_ || (!samples_late_at_ns_ && !is_vaguer_than_anchor(output.epoch, due_ns))) {
-    is_anchor_bounded_ = !samples_late_at_ns_;
-    anchor_epoch_ = output.epoch;
-    const bool is_too_old = samples_late_at_ns_ && due_ns < *samples_late_at_ns_ - kMostBacklogNs;
-    anchor_due_ns_ = is_too_old ? *samples_late_at_ns_ - kNsPerSecond : due_ns;
-  }
+  // Even an output that comes too late to be used says when the next is due.
+  anchor_epoch_ = output.epoch;
+  anchor_due_ns_ = due.earliest_ns;
+  wait_ns_ = std::clamp<std::int64_t>(due.doubt_ns - kLeastMarginNs, 0, kMostWaitNs);
+  is_anchor_a_fix_ = output.status == hal::Status::kFix;
   if (std::exchange(guessing_, false) || !next_) next_ = std::min(next_.value_or(output.epoch), output.epoch);
   if (output.epoch < *next_) return;
 
   next_ = std::max(*next_, output.epoch - kMaxGapEpochs);
   while (*next_ < output.epoch) miss(hal::Reason::kSkipped);
-  if (output.status != hal::Status::kMissed && now_ns() > due_ns) {
+  if (output.status != hal::Status::kMissed && now_ns() > due.earliest_ns) {
     miss(hal::Reason::kLate);
   } else {
     ++*next_;
     handler_(output);
   }
-}
-
-// True deadlines are a second apart, and none is before the stated one. A device that has restarted states
-// early ones until it knows the time, and `missed` lines by those would take the place of its next fixes.
-bool Sequencer::is_vaguer_than_anchor(Epoch epoch, std::int64_t stated_ns) const {
-  // A fix comes further ahead of its deadline than this, so a smaller step costs none.
-  constexpr std::int64_t kLeastStepNs = 30 * kNsPerMs;
-  // The deadlines of a recording can move for good, and clocks drift.
-  constexpr Epoch kMostEpochs = 60;
-  return epoch > anchor_epoch_ && epoch - anchor_epoch_ <= kMostEpochs &&
-         stated_ns < due_ns(epoch) - kLeastStepNs && stated_ns > due_ns(epoch) - kNsPerSecond;
 }
 
 void Sequencer::advance(std::int64_t now_ns) {
@@ -88,9 +75,13 @@ hal::Reason Sequencer::why_silent(std::int64_t now_ns) const {
   return lately ? hal::Reason::kSamplesLate : hal::Reason::kSilent;
 }
 
+// A device that is unsure of the time states early deadlines, and `missed` lines by those would take the
+// place of its fixes once it is sure. So an epoch is awaited for as long as its output could be timely. Only
+// the epoch after a fix is not: a reader must not go on holding that fix, and the device keeps to its
+// deadline.
 std::int64_t Sequencer::due_ns(Epoch epoch) const {
-  return anchor_due_ns_ +
-         std::clamp(epoch - anchor_epoch_, -kMaxEpochsFromAnchor, kMaxEpochsFromAnchor) * kNsPerSecond;
+  const Epoch seconds = std::clamp(epoch - anchor_epoch_, -kMaxEpochsFromAnchor, kMaxEpochsFromAnchor);
+  return anchor_due_ns_ + seconds * kNsPerSecond + (is_anchor_a_fix_ && seconds == 1 ? 0 : wait_ns_);
 }
 
 }  // namespace canopy::client

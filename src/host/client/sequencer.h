@@ -15,6 +15,12 @@ using Clock = std::function<std::int64_t()>;
 // Stands for whichever device is heard first.
 inline constexpr DeviceId kAnyDevice = 0;
 
+// The true deadline is no earlier than `earliest_ns`, and at most `doubt_ns` later.
+struct Due {
+  std::int64_t earliest_ns = 0;
+  std::int64_t doubt_ns = 0;
+};
+
 class Sequencer {
  public:
   Sequencer(DeviceId device, Handler handler);
@@ -25,7 +31,7 @@ class Sequencer {
 
   // An output has arrived, with the deadline that the device gave it. The clock is read after the handler
   // has had any skipped epochs, which takes time.
-  void receive(const hal::Output& output, std::int64_t due_ns, const Clock& now_ns);
+  void receive(const hal::Output& output, Due due, const Clock& now_ns);
   // Writes `missed` for each epoch whose deadline has passed.
   void advance(std::int64_t now_ns);
   // The first instant at which advance() has something to do.
@@ -39,7 +45,6 @@ class Sequencer {
 
  private:
   void miss(hal::Reason reason);
-  bool is_vaguer_than_anchor(Epoch epoch, std::int64_t stated_ns) const;
   hal::Reason why_silent(std::int64_t now_ns) const;
   std::int64_t due_ns(Epoch epoch) const;
 
@@ -52,7 +57,8 @@ class Sequencer {
   bool guessing_ = false;  // next_ is from expect(), and no line has been written
   Epoch anchor_epoch_ = 0;
   std::int64_t anchor_due_ns_ = 0;
-  bool is_anchor_bounded_ = false;  // it is from a device that knew the delay of its samples
+  std::int64_t wait_ns_ = 0;  // by which its true deadline may be later
+  bool is_anchor_a_fix_ = false;
 };
 
 }  // namespace canopy::client

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "frontend/feeder.h"
-#include "frontend/host_clock.h"
 #include "frontend/shared.h"
+#include "frontend/time_keeper.h"
 
 namespace canopy::frontend {
 

@@ -33,13 +33,15 @@ int checked_samples_per_frame(const os::Descriptor& file, const std::string& pat
 
 }  // namespace
 
-Receiver::Receiver(const std::string& path, HostNow host_now)
+Receiver::Receiver(const std::string& path, HostNow host_now, HostNow suspended, HostNow slewed)
     : path_(path),
       file_(open_block(path)),
       samples_per_frame_(checked_samples_per_frame(file_, path)),
       mapping_(file_, Layout::total_bytes(samples_per_frame_)),
       layout_(*static_cast<Layout*>(mapping_.data())),
-      host_now_(std::move(host_now)) {
+      host_now_(std::move(host_now)),
+      suspended_(std::move(suspended)),
+      slewed_(std::move(slewed)) {
   if (closed()) throw InputError("the front end " + path + " has closed");
   // The feeder may have been descheduled in the middle of setting the clock.
   for (int waited_ms = 0; waited_ms < 2000; ++waited_ms) {
@@ -60,16 +62,21 @@ bool Receiver::is_replaced() const {
 LocalNs Receiver::now() {
   ClockReading fresh{};
   if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; }))
-    clock_.follow(fresh, host_now_());
-  return clock_seen_ == 0 ? 0 : clock_.local(host_now_());
+    keeper_.follow(fresh, host_now_());
+  return clock_seen_ == 0 ? 0 : keeper_.local(host_now_());
 }
 
-std::int64_t Receiver::host_deadline_ns(const hal::Output& output, LocalNs due) {
-  return clock_.deadline_ns(output, due);
+// The present is read last, so that a suspend which is seen lies before it.
+void Receiver::watch_host() {
+  now();
+  keeper_.note_overdue(layout_.overdue_frames * kNsPerMs);
+  const std::int64_t suspended_ns = suspended_();
+  keeper_.watch({host_now_(), suspended_ns, slewed_()});
 }
 
-bool Receiver::has_passed(const hal::Output& output, LocalNs due) {
-  return now() > due || host_now_() > host_deadline_ns(output, due);
+Deadline Receiver::deadline(const hal::Output& output, LocalNs due) {
+  watch_host();
+  return keeper_.deadline(output, due);
 }
 
 template <typename T, std::uint64_t N>
@@ -91,8 +98,10 @@ hal::Readings Receiver::poll() {
   poll_navigation(readings);
   poll_neighbours(readings);
   hal::Assistance fresh;
-  if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& block) { fresh = block; }))
+  if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& block) { fresh = block; })) {
     readings.assistance = fresh;
+    keeper_.set_dated_by_arrival(fresh.sample_delay_s != 0.0 || fresh.time_covers_present);
+  }
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);
   for (const ArrivingRanging& ranging : take_due(layout_.ranging, ranging_, time)) {
@@ -106,10 +115,10 @@ void Receiver::poll_breaks(hal::Readings& readings) {
   readings.overdue_s = static_cast<double>(layout_.overdue_frames) * 1e-3;
   const std::int64_t skipped = layout_.skipped_frames;
   readings.skipped_s = static_cast<double>(skipped - std::exchange(skipped_seen_, skipped)) * 1e-3;
-  const std::int64_t slept_ns = os::suspended_ns() - suspended_seen_ns_;
-  if (slept_ns <= os::kSuspendedSlackNs) return;
-  suspended_seen_ns_ += slept_ns;
-  readings.slept_s = static_cast<double>(slept_ns) * 1e-9;
+  watch_host();
+  const std::int64_t suspended_ns = keeper_.suspended_ns();
+  readings.slept_s =
+      static_cast<double>(suspended_ns - std::exchange(suspended_told_ns_, suspended_ns)) * 1e-9;
 }
 
 void Receiver::poll_navigation(hal::Readings& readings) {

@@ -13,7 +13,8 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   using HostNow = std::function<std::int64_t()>;
 
   // Throws InputError unless `path` is an open feeder's, with its clock set.
-  explicit Receiver(const std::string& path, HostNow host_now = os::monotonic_ns);
+  explicit Receiver(const std::string& path, HostNow host_now = os::monotonic_ns,
+                    HostNow suspended = os::suspended_ns, HostNow slewed = os::slewed_ns);
 
   LocalNs now() override;
   hal::Readings poll() override;
@@ -30,10 +31,9 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   // process in the middle of reading, and whatever it computed from those frames must be thrown away.
   bool take_overrun();
 
-  // As HostClock gives them.
-  std::int64_t host_time_ns(LocalNs local) const { return clock_.host_time_ns(local); }
-  std::int64_t host_deadline_ns(const hal::Output& output, LocalNs due);
-  bool has_passed(const hal::Output& output, LocalNs due);
+  // As TimeKeeper gives them.
+  std::int64_t host_time_ns(LocalNs local) const { return keeper_.monotonic_ns_at(local); }
+  Deadline deadline(const hal::Output& output, LocalNs due);
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
@@ -54,6 +54,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   template <typename T, std::uint64_t N>
   std::vector<T> take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time);
+  void watch_host();
   void poll_breaks(hal::Readings& readings);
   void poll_navigation(hal::Readings& readings);
   void poll_neighbours(hal::Readings& readings);
@@ -64,11 +65,13 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   os::SharedMapping mapping_;
   Layout& layout_;
   HostNow host_now_;
+  HostNow suspended_;
+  HostNow slewed_;
 
-  HostClock clock_;
+  TimeKeeper keeper_{{host_now_(), suspended_(), slewed_()}};
   LocalNs started_ = 0;
   std::int64_t skipped_seen_ = layout_.skipped_frames;
-  std::int64_t suspended_seen_ns_ = os::suspended_ns();
+  std::int64_t suspended_told_ns_ = keeper_.suspended_ns();
   std::uint64_t clock_seen_ = 0;
   std::uint64_t assistance_seen_ = 0;
   std::uint64_t neighbours_seen_ = 0;

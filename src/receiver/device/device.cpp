@@ -55,7 +55,7 @@ class Device::Core {
   LocalNs step() {
     step_began_ = guard_.watch(now());
     take_readings();
-    if (!navigator_.assisted()) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
+    if (!navigator_.assisted() || lacks_delay_) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
     if (!settings_.solo) listen();
     if (!is_open_) open_epoch();
     if (now() >= work_from_) publisher_.step();
@@ -79,8 +79,8 @@ class Device::Core {
     publisher_.count_into(health);
     const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed;
     health.state = !is_open_ ? "waiting" : locked ? "locked" : "searching";
-    if (!is_open_) {
-      health.reason_code = hal::Reason::kNoAssistance;
+    if (!is_open_ || lacks_delay_) {
+      health.reason_code = lacks_delay_ ? hal::Reason::kSamplesLate : hal::Reason::kNoAssistance;
       health.reason = hal::reason_sentence(health.reason_code);
     }
     health.neighbours = static_cast<int>(navigator_.neighbours());
@@ -107,6 +107,8 @@ class Device::Core {
   void take_readings() {
     hal::Readings readings = ports_.hardware.poll();
     requests_.close(readings.ranging);
+    if (readings.assistance)
+      lacks_delay_ = !(readings.assistance->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     readings.neighbours = link_.take_neighbours();
     readings.foreign_timestamps |= navigator_.tracker().refutes_timestamps();
@@ -161,6 +163,14 @@ class Device::Core {
     return reads_subframe || navigator_.neighbours() == 0 || now() - heard_at_ > kAloneAfterNs;
   }
 
+  double lead_s() const {
+    const std::optional<LocalNs> awaited_by = outputs_.awaited_by(clock_.epoch);
+    const double promised_s = awaited_by ? kDeadlineS - kMiddleS - clock_.since_middle_s(*awaited_by) : 0;
+    // A greater lead comes from a clock that has moved, and no haste would keep it.
+    return awaited_by && promised_s <= hal::kMostSampleDelayS ? std::max(guard_.lead_s(), promised_s)
+                                                              : guard_.lead_s();
+  }
+
   void open_epoch() {
     const Tracker& tracker = navigator_.tracker();
     Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
@@ -173,9 +183,9 @@ class Device::Core {
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
     const bool has_clocks = neighbourhood_.ranging_state() != relative_nav::RangingState::kDistances;
     link_.set_needs({kLongestRoundS, has_clocks ? kSoundPeers : kSoundPeersWithoutClocks});
-    table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch),
-                             is_tracking, navigator_.needs_ranges(), link_.counters().multicast,
-                             navigator_.has_witnesses()});
+    table_ =
+        schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
+                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses()});
     table_.may_search = cpu_.allows_search();
     navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
@@ -250,6 +260,8 @@ class Device::Core {
   Schedule schedule_;
   CpuShare cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
+  bool lacks_delay_ =
+      false;  // the assistance states no delay of the samples behind which a deadline can be met
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come

@@ -28,15 +28,14 @@ class EpochGuard {
   // How much sooner than the clock says the timetable should take the deadline to come. It is zero where no
   // haste could make an output surely timely.
   double lead_s() const;
-  // The latest time for an epoch's output.
+  // The latest time for an epoch's output, and how much later the true deadline may be.
   LocalNs deadline(Epoch epoch) const;
+  LocalNs deadline_doubt_ns() const;
   // Whether that is not before the epoch's own start. A client would give up epochs that are yet to come.
   bool can_place_deadline() const;
   // The deadline, or nothing if the device cannot tell whether the window has ended or the deadline passed.
   // It then leaves the epoch to its client.
   std::optional<LocalNs> due(Epoch epoch, LocalNs now) const;
-  // Whether the samples may lag the antenna by too much for any output to be timely.
-  bool samples_may_be_late() const;
   // As in Health.
   std::optional<double> assisted_time_error_s() const;
   LocalNs time_shown_at() const { return tracker_.time_shown_at(); }
@@ -45,18 +44,14 @@ class EpochGuard {
   // A long pause and a leap of the oscillator look alike until newer assistance comes.
   bool may_have_leapt() const { return tracker_.assistance().at < leapt_at_; }
 
-  void measure_sample_delay();
-  // The most by which the samples lag the antenna, if anything bounds that.
-  std::optional<double> sample_delay_s() const;
-  // The most by which the present GPS time may be later than the clock says.
-  double most_ahead_s() const;
+  // Where the present GPS time lies from the clock. It is the one interval that every deadline comes from.
+  TimeRange present() const;
 
   const Tracker& tracker_;
   LocalNs started_;
   LocalNs expected_ = started_;
   LocalNs leapt_at_ = 0;
   std::optional<Epoch> oldest_unused_;
-  std::optional<double> measured_delay_s_;
 };
 
 }  // namespace canopy::device

@@ -12,22 +12,22 @@ constexpr Epoch kMostMissed = 64;
 
 bool OutputSequencer::emit(hal::Output output, LocalNs now, LocalNs due) {
   if (last_ && output.epoch <= *last_) return false;
-  const bool samples_late = guard_.samples_may_be_late();
-  const hal::Reason why_late = samples_late ? hal::Reason::kSamplesLate : hal::Reason::kLate;
   for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
        epoch < output.epoch; ++epoch) {
-    send(hal::missed(self_, epoch, why_late), due - (output.epoch - epoch) * kNsPerSecond);
+    send(hal::missed(self_, epoch, hal::Reason::kLate), due - (output.epoch - epoch) * kNsPerSecond);
   }
   output.device = self_;
-  const bool late = samples_late || now > due;
-  if (late) output = hal::missed(self_, output.epoch, why_late);
+  const bool late = now > due;
+  if (late) output = hal::missed(self_, output.epoch, hal::Reason::kLate);
   send(std::move(output), due);
   return !late;
 }
 
 void OutputSequencer::send(hal::Output output, LocalNs due) {
   output.time_shown_at = guard_.time_shown_at();
+  output.due_doubt_ns = guard_.deadline_doubt_ns();
   last_ = output.epoch;
+  fix_due_ = output.status == hal::Status::kFix ? std::optional(due) : std::nullopt;
   ++(output.status == hal::Status::kFix     ? counts_.fixes
      : output.status == hal::Status::kNoFix ? counts_.no_fixes
                                             : counts_.missed);
@@ -36,6 +36,10 @@ void OutputSequencer::send(hal::Output output, LocalNs due) {
   counts_.peers = output.fix.peers;
   counts_.satellites = static_cast<int>(output.fix.satellites.size());
   sink_.emit(output, due);
+}
+
+std::optional<LocalNs> OutputSequencer::awaited_by(Epoch epoch) const {
+  return fix_due_ && last_ == epoch - 1 ? std::optional(*fix_due_ + kNsPerSecond) : std::nullopt;
 }
 
 void OutputSequencer::count_into(Health& health) const {

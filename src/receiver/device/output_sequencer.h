@@ -16,6 +16,8 @@ class OutputSequencer {
   bool emit(hal::Output output, LocalNs now, LocalNs due);
 
   bool has_sent() const { return last_.has_value(); }
+  // After a fix, clients give the next epoch up a second after that fix's deadline.
+  std::optional<LocalNs> awaited_by(Epoch epoch) const;
   void count_into(Health& health) const;
 
  private:
@@ -25,6 +27,7 @@ class OutputSequencer {
   const EpochGuard& guard_;
   hal::OutputSink& sink_;
   std::optional<Epoch> last_;
+  std::optional<LocalNs> fix_due_;  // if the last output was a fix
   Health counts_;
 };
 

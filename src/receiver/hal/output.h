@@ -80,6 +80,8 @@ struct Output {
   LocalNs time_shown_at = 0;
   // Added by the host: the fix's instant is the last of those leap seconds, which UTC calls second 60.
   bool in_unlisted_leap_second = false;
+  // Without such a jump, the true deadline is at most this much later than the output's `due`.
+  LocalNs due_doubt_ns = 0;
 };
 
 // Outputs without a position, each with its reason's sentence.
@@ -91,9 +93,7 @@ inline Output missed(DeviceId device, Epoch epoch, Reason reason) {
 }
 
 inline Output missed_instead(const Output& output, Reason reason) {
-  Output result = missed(output.device, output.epoch, reason);
-  result.time_shown_at = output.time_shown_at;
-  return result;
+  return missed(output.device, output.epoch, reason);
 }
 
 class OutputSink {

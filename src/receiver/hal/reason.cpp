@@ -28,7 +28,7 @@ constexpr auto kReasons = std::to_array<ReasonText>({
     {kStarting, "starting", "the device has just started"},
     {kLate, "late", "the output was not ready by its deadline: the device was paused or short of CPU"},
     {kSamplesLate, "samples_late",
-     "the samples may come too late for the deadline: state their delay, or correct the wall clock"},
+     "the samples come too late for the deadline: they lag the antenna by more than was stated"},
     {kSkipped, "skipped", "the device skipped this epoch"},
     {kSilent, "silent", "no output by the deadline: the device is paused, overloaded or unsure of the time"},
     {kDown, "down", "the device is down"},

@@ -28,6 +28,8 @@ class Tracker {
     return (time_.rests_on_peers() || owes_proof) && requests.skips_turn();
   }
   const hal::Assistance& assistance() const { return assisted_.assistance(); }
+  // The device does not run while its assistance leaves that unknown.
+  double sample_delay_s() const { return assistance().sample_delay_s.value_or(hal::kMostSampleDelayS); }
   // The assistance's place, time and frequency, on a clock that runs on without its wander. It is named for
   // the epoch that the assistance takes `epoch` of the device's own clock to be.
   Reference assisted(Epoch epoch) const;

@@ -1,7 +1,7 @@
 // What a device's host is told of time. A runner's own clock is true time, so neither may give that away.
 #pragma once
 
-#include "frontend/host_clock.h"
+#include "frontend/time_keeper.h"
 #include "world/world.h"
 
 namespace canopy::run {

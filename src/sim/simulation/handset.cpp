@@ -63,6 +63,7 @@ double Handset::find_next_s() const {
 void Handset::read_oscillator() {
   reading_ = run::read_oscillator(world_, truth_, now_s_, to_ns(now_s_));
   clock_.follow(reading_, reading_.monotonic_ns);
+  clock_.watch({reading_.monotonic_ns});
 }
 
 hal::Readings Handset::poll() {
@@ -150,7 +151,7 @@ void Handset::act(const run::Action& action) {
 
 void Handset::start() {
   radio_.sensors().restart(now_s_);
-  clock_ = {};
+  clock_ = frontend::TimeKeeper();
   wall_clock_at_zero_ns_ =
       world_.scenario().start_unix_s * kNsPerSecond + to_ns(run::wall_clock_error_s(world_, truth_, now_s_));
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
@@ -198,7 +199,7 @@ void Handset::step(Process& process) {
   advance_log(process);
   const LocalNs wanted = process.core.step();
   advance_log(process);
-  process.step_s = std::max(now_s_ + kWakeUpS, just_after(clock_.host_time_ns(wanted)));
+  process.step_s = std::max(now_s_ + kWakeUpS, just_after(clock_.monotonic_ns_at(wanted)));
   if (const auto settled_ns = process.log.next_event_ns()) {
     process.step_s = std::min(process.step_s, just_after(*settled_ns));
   }
@@ -248,10 +249,10 @@ ByteView Handset::receive() {
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {
-  const std::int64_t deadline_ns = clock_.deadline_ns(output, due);
+  const frontend::Deadline deadline = clock_.deadline(output, due);
   if (options_.audit && output.status == hal::Status::kFix)
-    keeper_->keep_claims({output.epoch, deadline_ns, output.fix.claims});
-  client_.receive(output, deadline_ns, [this] { return to_ns(now_s_); });
+    keeper_->keep_claims({output.epoch, deadline.boottime_ns, output.fix.claims});
+  client_.receive(output, {deadline.boottime_ns, deadline.doubt_ns}, [this] { return to_ns(now_s_); });
 }
 
 }  // namespace canopy::simulation

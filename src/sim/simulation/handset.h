@@ -6,7 +6,7 @@
 
 #include "client/sequencer.h"
 #include "device/device.h"
-#include "frontend/host_clock.h"
+#include "frontend/time_keeper.h"
 #include "run/keys.h"
 #include "run/plan.h"
 #include "run/radio.h"
@@ -89,7 +89,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double next_s_ = 0;
   double audited_s_ = 0;  // audit records must not go back in time
   frontend::ClockReading reading_{};
-  frontend::HostClock clock_;               // of the process
+  frontend::TimeKeeper clock_;              // of the process
   std::int64_t wall_clock_at_zero_ns_ = 0;  // likewise
   run::Radio radio_;
   std::vector<run::Transmission> outbox_;

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "client/json.h"
-#include "support/expected_failure.h"
 #include "support/outputs.h"
 
 namespace canopy::client {
@@ -22,7 +21,7 @@ constexpr std::int64_t due_ns(Epoch epoch) { return (epoch + 1) * kNsPerSecond +
 class Order : public ::testing::Test {
  protected:
   void arrive(const hal::Output& output, std::int64_t late_ns = -kNsPerMs) {
-    sequencer_.receive(output, due_ns(output.epoch), [&] { return due_ns(output.epoch) + late_ns; });
+    sequencer_.receive(output, {due_ns(output.epoch)}, [&] { return due_ns(output.epoch) + late_ns; });
   }
 
   std::vector<std::string> lines_;
@@ -112,38 +111,20 @@ TEST_F(Order, SamplesThatAreSecondsLateFromTheStartDelayNoMissedLine) {
   }
 }
 
-// A wall clock that is as far ahead gives the same lines, and its correction must cost few fixes.
-TEST_F(Order, OpenSamplesThatAreLaterThanAnyBufferHoldsDelayNoMissedLine) {
+TEST_F(Order, SamplesThatAreLaterThanAnyBufferHoldsDelayNoMissedLine) {
   arrive(hal::missed(7, 1, hal::Reason::kSamplesLate), 10 * kNsPerSecond);
   sequencer_.advance(due_ns(11) + 1);
-  testing::expect_failure([&] { EXPECT_EQ(last_.epoch, 11); });
-}
-
-// As when the host's wall clock is an hour ahead for a while.
-TEST_F(Order, ADeadlineThatNothingBoundsCostsNoLaterFix) {
-  const auto unbounded = [&](Epoch epoch) {
-    const std::int64_t now_ns = due_ns(epoch) - 50 * kNsPerMs;
-    sequencer_.receive(hal::missed(7, epoch, hal::Reason::kSamplesLate), due_ns(epoch - 3600),
-                       [&] { return now_ns; });
-    sequencer_.advance(now_ns + 900 * kNsPerMs);
-  };
-  unbounded(1);
-  unbounded(2);
-  arrive(some_fix(3));
-  arrive(some_fix(4));
-  unbounded(5);
-  unbounded(6);
-  arrive(some_fix(7));
-  EXPECT_THAT(lines_,
-              ElementsAre("1 missed", "2 missed", "3 missed", "4 fix", "5 missed", "6 missed", "7 fix"));
+  EXPECT_EQ(last_.epoch, 11);
 }
 
 class VagueDeadline : public Order {
  protected:
+  static constexpr std::int64_t kDoubtNs = 200 * kNsPerMs;
+
   // From a device that has just started, and knows the time to 0.2 s.
-  void arrive_vague(Epoch epoch) {
-    const std::int64_t stated_ns = due_ns(epoch) - 200 * kNsPerMs;
-    sequencer_.receive(no_fix(epoch), stated_ns, [&] { return stated_ns - kNsPerMs; });
+  void arrive_vague(const hal::Output& output) {
+    const Due due{due_ns(output.epoch) - kDoubtNs, kDoubtNs};
+    sequencer_.receive(output, due, [&] { return due.earliest_ns - kNsPerMs; });
   }
   // Once it knows the time, it answers later again.
   bool hands_on_timely_fix(Epoch epoch) {
@@ -155,30 +136,40 @@ class VagueDeadline : public Order {
 
 TEST_F(VagueDeadline, AfterARestartCostsNoLaterFix) {
   arrive(some_fix(1));
-  for (const Epoch epoch : {8, 9}) arrive_vague(epoch);
+  for (const Epoch epoch : {8, 9}) arrive_vague(no_fix(epoch));
   EXPECT_TRUE(hands_on_timely_fix(11));
 }
 
 // A recording that lacks some samples has every later deadline earlier.
-TEST_F(VagueDeadline, ThatStaysIsTheDeadline) {
+TEST_F(VagueDeadline, ThatIsEarlierAndSureIsTheDeadlineAtOnce) {
   arrive(some_fix(1));
-  for (Epoch epoch = 2; epoch < 70; ++epoch) arrive_vague(epoch);
-  EXPECT_EQ(sequencer_.next_deadline_ns(), due_ns(70) - 200 * kNsPerMs + 1);
+  sequencer_.receive(no_fix(2), {due_ns(2) - kDoubtNs}, [] { return due_ns(1); });
+  EXPECT_EQ(sequencer_.next_deadline_ns(), due_ns(3) - kDoubtNs + 1);
 }
 
-// The same line from a device that knows the time must be followed by `missed` at that deadline.
-TEST_F(VagueDeadline, OpenAtTheFirstStartCostsNoLaterFix) {
-  arrive_vague(1);
-  testing::expect_failure([&] { EXPECT_TRUE(hands_on_timely_fix(2)); });
+TEST_F(VagueDeadline, AtTheFirstStartCostsNoLaterFix) {
+  arrive_vague(no_fix(1));
+  EXPECT_TRUE(hands_on_timely_fix(2));
 }
 
-// As when it is restarted with --sample-delay-s. Until its first line, it may have the deadlines of before.
-TEST_F(VagueDeadline, OpenThatARestartEndsCostsNoFix) {
-  arrive_vague(1);
+// As when it is restarted with a smaller --sample-delay-s. Its last line was a fix.
+TEST_F(VagueDeadline, ThatARestartEndsCostsNoFix) {
+  arrive_vague(some_fix(1));
   sequencer_.set_connected(false);
   sequencer_.advance(due_ns(2));
   sequencer_.set_connected(true);
-  testing::expect_failure([&] { EXPECT_TRUE(hands_on_timely_fix(3)); });
+  EXPECT_TRUE(hands_on_timely_fix(3));
+}
+
+TEST_F(VagueDeadline, KeepsNoFixStandingPastTheNextDeadline) {
+  arrive_vague(some_fix(1));
+  sequencer_.advance(due_ns(2) - kDoubtNs + 1);
+  EXPECT_THAT(lines_, ElementsAre("1 fix", "2 missed"));
+}
+
+TEST_F(VagueDeadline, HandsOnNoOutputPastItsEarliest) {
+  sequencer_.receive(some_fix(1), {due_ns(1), kDoubtNs}, [] { return due_ns(1) + 1; });
+  EXPECT_THAT(lines_, ElementsAre("1 missed"));
 }
 
 TEST(Sequencer, FixThatGoesStaleWhileAGapIsFilledIsMissed) {
@@ -189,7 +180,7 @@ TEST(Sequencer, FixThatGoesStaleWhileAGapIsFilledIsMissed) {
     now_ns += kNsPerMs;
   });
   sequencer.expect(1, now_ns + 3 * kNsPerSecond);
-  sequencer.receive(some_fix(1800), due_ns(1800), [&] { return now_ns; });
+  sequencer.receive(some_fix(1800), {due_ns(1800)}, [&] { return now_ns; });
   EXPECT_EQ(last.epoch, 1800);
   EXPECT_EQ(last.reason_code, hal::Reason::kLate);
 }
@@ -197,8 +188,8 @@ TEST(Sequencer, FixThatGoesStaleWhileAGapIsFilledIsMissed) {
 TEST(Sequencer, AnyDeviceKeepsToTheFirstThatItHears) {
   std::vector<DeviceId> devices;
   Sequencer sequencer(kAnyDevice, [&](const hal::Output& output) { devices.push_back(output.device); });
-  sequencer.receive(some_fix(1, 8), due_ns(1), [] { return 0; });
-  sequencer.receive(some_fix(2, 9), due_ns(2), [] { return 0; });
+  sequencer.receive(some_fix(1, 8), {due_ns(1)}, [] { return 0; });
+  sequencer.receive(some_fix(2, 9), {due_ns(2)}, [] { return 0; });
   sequencer.advance(due_ns(2) + 1);
   EXPECT_THAT(devices, ElementsAre(8, 8));
 }
@@ -214,11 +205,11 @@ TEST(Sequencer, GivesOneLineAnEpochAndNoLateFixWhateverArrives) {
     ++fixes;
     ASSERT_LE(now_ns, due_ns(output.epoch));
   });
-  sequencer.receive(some_fix(10), due_ns(10), [&] { return now_ns; });
+  sequencer.receive(some_fix(10), {due_ns(10)}, [&] { return now_ns; });
   for (int turn = 0; turn < 20000; ++turn) {
     now_ns += static_cast<std::int64_t>(random() % kNsPerSecond);
     const Epoch epoch = now_ns / kNsPerSecond - static_cast<Epoch>(random() % 4);
-    if (random() % 3 != 0) sequencer.receive(some_fix(epoch), due_ns(epoch), [&] { return now_ns; });
+    if (random() % 3 != 0) sequencer.receive(some_fix(epoch), {due_ns(epoch)}, [&] { return now_ns; });
     if (random() % 2 == 0) continue;
     sequencer.advance(now_ns);
     ASSERT_GE(due_ns(next), now_ns);

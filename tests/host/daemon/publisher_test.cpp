@@ -15,26 +15,6 @@ using ::testing::HasSubstr;
 using testing::kSomeEpoch;
 using testing::some_fix;
 
-TEST(SuspendGuard, CountsOnFromTheLastDeadlineUntilTheSignalBearsOutTheTime) {
-  constexpr std::int64_t kS = kNsPerSecond;
-  SuspendGuard guard(5 * kS);
-  guard.follow(5 * kS + os::kSuspendedSlackNs, 9 * kS);
-  EXPECT_FALSE(guard.deadline(some_fix(10), 10 * kS).slept_through);
-  guard.follow(605 * kS, 10 * kS);
-  EXPECT_TRUE(guard.deadline(some_fix(11), 11 * kS).slept_through);
-  const auto due_s = [&](const hal::Output& output, std::int64_t stated_s) {
-    const SuspendGuard::Deadline deadline = guard.deadline(output, stated_s * kS);
-    EXPECT_FALSE(deadline.slept_through);
-    EXPECT_EQ(deadline.boottime_ns - deadline.monotonic_ns, 605 * kS);
-    return deadline.boottime_ns / kS;
-  };
-  EXPECT_EQ(due_s(testing::no_fix(12), 12), 17);
-  EXPECT_EQ(due_s(testing::no_fix(613), 13), 618);
-  // A recording goes on from where it was.
-  EXPECT_EQ(due_s(some_fix(14), 14), 619);
-  EXPECT_EQ(due_s(testing::no_fix(15), 15), 620);
-}
-
 class Publishing : public ::testing::Test {
  protected:
   Publishing() {

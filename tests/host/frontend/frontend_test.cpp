@@ -120,43 +120,15 @@ TEST_F(FrontEnd, JumpBackDelaysNoDeadlineUntilTheSignalShowsTheTimeAgain) {
   host_ns_ = 5100 * kNsPerMs;
   feeder_.set_clock(host_ns_, host_ns_ - 600 * kNsPerMs);
   receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(output_of(4, 0), kDue), kDue);
+  EXPECT_EQ(receiver.deadline(output_of(4, 0), kDue).monotonic_ns, kDue);
   host_ns_ = kDue + 1;
-  EXPECT_TRUE(receiver.has_passed(output_of(4, 0), kDue));
+  EXPECT_EQ(receiver.deadline(output_of(4, 0), kDue).why_missed, hal::Reason::kClockJump);
 
   // The device has found the jump, so its next deadline is 600 ms earlier on its oscillator.
   const hal::Output next = output_of(6, 5200 * kNsPerMs);
-  EXPECT_EQ(receiver.host_deadline_ns(next, 6650 * kNsPerMs), 7250 * kNsPerMs);
-  EXPECT_FALSE(receiver.has_passed(next, 6650 * kNsPerMs));
-}
-
-TEST(HostClock, JumpsBackThatTheDeviceNeverSeesAddUpWithoutLimit) {
-  HostClock clock;
-  clock.follow({0, 0, 0}, 0);
-  for (int step = 1; step <= 1000; ++step) {
-    const std::int64_t host_ns = step * kNsPerSecond;
-    clock.follow({host_ns, host_ns - step * 900'000LL, 0}, host_ns);
-    ASSERT_EQ(clock.deadline_ns(output_of(step, 0), host_ns + 100 * kNsPerMs), host_ns + 100 * kNsPerMs);
-  }
-}
-
-TEST(HostClock, DeviceThatAllowsForAJumpBackKeepsItsDeadline) {
-  constexpr std::int64_t kJumpNs = 300 * kNsPerMs;
-  HostClock clock;
-  clock.follow({0, 0, 0}, 0);
-  EXPECT_EQ(clock.deadline_ns(output_of(0, 0), 1250 * kNsPerMs), 1250 * kNsPerMs);
-  clock.follow({2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0}, 2 * kNsPerSecond);
-  EXPECT_EQ(clock.deadline_ns(output_of(9, 0), 10250 * kNsPerMs), 10250 * kNsPerMs);
-  // Counted seconds allow for a host's clock that is 100 ppm slow.
-  EXPECT_EQ(clock.deadline_ns(output_of(19, 0), 20250 * kNsPerMs - kJumpNs), 20249 * kNsPerMs);
-}
-
-TEST(HostClock, JumpBeforeTheSignalShowedTheTimeCostsNothing) {
-  constexpr std::int64_t kJumpNs = 120 * kNsPerMs;
-  HostClock clock;
-  clock.follow({0, 0, 0}, 0);
-  clock.follow({2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0}, 2 * kNsPerSecond);
-  EXPECT_EQ(clock.deadline_ns(output_of(9, 3 * kNsPerSecond), 10250 * kNsPerMs - kJumpNs), 10250 * kNsPerMs);
+  const Deadline deadline = receiver.deadline(next, 6650 * kNsPerMs);
+  EXPECT_EQ(deadline.monotonic_ns, 7250 * kNsPerMs);
+  EXPECT_EQ(deadline.why_missed, hal::Reason::kNone);
 }
 
 TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
@@ -165,7 +137,7 @@ TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
     host_ns_ = second * kNsPerSecond;
     feeder_.set_clock(host_ns_, host_ns_ - second % 2 * 3 * kNsPerMs);
     receiver.poll();
-    ASSERT_EQ(receiver.host_deadline_ns(output_of(second, 0), host_ns_), host_ns_);
+    ASSERT_EQ(receiver.deadline(output_of(second, 0), host_ns_).monotonic_ns, host_ns_);
   }
 }
 

@@ -104,7 +104,7 @@ class Relay {
     try {
       const client::Line line = client::parse_json({message_.data(), static_cast<std::size_t>(size)});
       due_ns_ = line.due_boottime_ns.value_or(0);
-      sequencer_.receive(line.output, due_ns_, os::boottime_ns);
+      sequencer_.receive(line.output, {due_ns_, line.due_doubt_ns}, os::boottime_ns);
     } catch (const InputError&) {
       // As for any client, the epoch of a line that cannot be read is missed.
     }

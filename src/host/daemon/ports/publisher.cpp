@@ -32,7 +32,7 @@ std::string Publisher::json_line(hal::Output output, std::optional<Deadline> dea
   if (navigation_) client::set_leap_seconds(output, *navigation_);
   std::string line;
   if (deadline) {
-    client::append_json(line, output, {}, deadline->monotonic_ns, deadline->boottime_ns);
+    client::append_json(line, output, {}, deadline->monotonic_ns, deadline->boottime_ns, deadline->doubt_ns);
   } else {
     client::append_json(line, output);
   }
@@ -42,10 +42,11 @@ std::string Publisher::json_line(hal::Output output, std::optional<Deadline> dea
 // In an audit, a client must not get a fix that a SIGKILL could still leave without its alignment.
 void Publisher::emit(const hal::Output& output, LocalNs due) {
   release();
+  const Deadline deadline = clock_.deadline(output, due);
   if (output.status == hal::Status::kFix && !audit_.empty()) {
-    held_ = {output, due};
+    held_ = {output, deadline};
   } else {
-    publish_in_time(output, due);
+    publish_in_time(output, deadline);
   }
 }
 
@@ -53,39 +54,23 @@ void Publisher::keep_alignment(Epoch epoch, ByteView alignment) {
   const bool failed =
       !store::append_alignment(audit_, epoch, alignment) ||
       (held_ && !store::append_answer(audit_, epoch, {built_version(), json_line(held_->output)})) ||
-      (held_ && !claims::append(
-                    claims::path_beside(audit_),
-                    {epoch, clock_.host_deadline_ns(held_->output, held_->due), held_->output.fix.claims}));
+      (held_ && !claims::append(claims::path_beside(audit_),
+                                {epoch, held_->deadline.monotonic_ns, held_->output.fix.claims}));
   release();
   if (!std::exchange(audit_failing_, failed) && failed) note("cannot write alignments to " + audit_.string());
 }
 
 void Publisher::release() {
-  if (const auto held = std::exchange(held_, {})) publish_in_time(held->output, held->due);
-}
-
-void Publisher::watch_for_suspend() {
-  const std::int64_t suspended_ns = os::suspended_ns();
-  suspends_.follow(suspended_ns, os::monotonic_ns());
+  if (const auto held = std::exchange(held_, {})) publish_in_time(held->output, held->deadline);
 }
 
 // Not every reader is the client library, so an output that is late already stops here.
-void Publisher::publish_in_time(const hal::Output& output, LocalNs due) {
-  const bool has_passed = output.status != hal::Status::kMissed && clock_.has_passed(output, due);
-  const std::int64_t stated_ns = clock_.host_deadline_ns(output, due);
-  watch_for_suspend();
-  const Deadline deadline = suspends_.deadline(output, stated_ns);
+void Publisher::publish_in_time(const hal::Output& output, const Deadline& deadline) {
   fill_gap_before(output, deadline);
-  if (has_passed) {
-    // Only a step back of the oscillator brings the stated deadline forward.
-    publish(hal::missed_instead(output, clock_.now() > due ? hal::Reason::kLate : clock_went_back_),
-            deadline);
-  } else if (output.status != hal::Status::kMissed &&
-             (deadline.slept_through || os::boottime_ns() > deadline.boottime_ns)) {
-    publish(hal::missed_instead(output, hal::Reason::kLate), deadline);
-  } else {
-    publish(output, deadline);
-  }
+  hal::Reason why = deadline.why_missed == hal::Reason::kClockJump ? clock_went_back_ : deadline.why_missed;
+  if (why == hal::Reason::kNone && os::boottime_ns() > deadline.boottime_ns) why = hal::Reason::kLate;
+  const bool goes_out = output.status == hal::Status::kMissed || why == hal::Reason::kNone;
+  publish(goes_out ? output : hal::missed_instead(output, why), deadline);
 }
 
 // After a long pause, the device itself reports only the latest epochs.
@@ -94,9 +79,9 @@ void Publisher::fill_gap_before(const hal::Output& output, const Deadline& deadl
   missed_ += gap;
   for (Epoch back = std::min(gap, kMostGapEpochs); back > 0; --back) {
     const std::int64_t earlier_ns = back * kNsPerSecond;
-    missed_lines_ +=
-        json_line(hal::missed(output.device, output.epoch - back, hal::Reason::kLate),
-                  Deadline{deadline.monotonic_ns - earlier_ns, deadline.boottime_ns - earlier_ns});
+    missed_lines_ += json_line(
+        hal::missed(output.device, output.epoch - back, hal::Reason::kLate),
+        Deadline{deadline.monotonic_ns - earlier_ns, deadline.boottime_ns - earlier_ns, deadline.doubt_ns});
   }
 }
 
@@ -122,7 +107,6 @@ void Publisher::publish(const hal::Output& output, const Deadline& deadline) {
 }
 
 void Publisher::flush() {
-  watch_for_suspend();
   if (!missed_lines_.empty()) json_port_.send(std::exchange(missed_lines_, {}));
   json_port_.flush();
 }

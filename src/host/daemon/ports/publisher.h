@@ -5,7 +5,6 @@
 #include "daemon/ports/broadcaster.h"
 #include "daemon/ports/nmea_port.h"
 #include "daemon/ports/poller.h"
-#include "daemon/ports/suspend_guard.h"
 #include "daemon/status.h"
 #include "frontend/receiver.h"
 #include "hal/output.h"
@@ -30,17 +29,16 @@ class Publisher final : public hal::OutputSink {
   void describe(Status& status) const;
 
  private:
-  using Deadline = SuspendGuard::Deadline;
+  using Deadline = frontend::Deadline;
 
   struct HeldFix {
     hal::Output output;
-    LocalNs due = 0;
+    Deadline deadline;
   };
 
   std::string json_line(hal::Output output, std::optional<Deadline> deadline = {}) const;
   void release();
-  void publish_in_time(const hal::Output& output, LocalNs due);
-  void watch_for_suspend();
+  void publish_in_time(const hal::Output& output, const Deadline& deadline);
   void fill_gap_before(const hal::Output& output, const Deadline& deadline);
   void publish(const hal::Output& output, const Deadline& deadline);
 
@@ -49,7 +47,6 @@ class Publisher final : public hal::OutputSink {
   Broadcaster json_port_;
   std::string missed_lines_;
   NmeaPort* nmea_;
-  SuspendGuard suspends_{os::suspended_ns()};
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::optional<LastOutput> last_;
   std::int64_t last_at_ns_ = 0;   // on os::boottime_ns

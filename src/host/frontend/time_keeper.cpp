@@ -1,0 +1,131 @@
+#include "frontend/time_keeper.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "os/descriptor.h"
+
+namespace canopy::frontend {
+namespace {
+
+// Older seconds are merged, which can only widen an interval.
+constexpr std::size_t kMostSeconds = 128;
+// In each second. A host's clock is taken to be at most 100 ppm slow. One that seemed too fast would cost
+// fixes, so it may be as fast as NTP tolerates.
+constexpr std::int64_t kMostSlowNs = 100'000;
+constexpr std::int64_t kMostFastNs = 500'000;
+// A driver that dates samples by their arrival takes a smaller loss for jitter, for some seconds.
+constexpr std::int64_t kUnseenLossNs = 20 * kNsPerMs;
+constexpr std::int64_t kFarNs = std::int64_t{1} << 61;
+constexpr std::int64_t kWindowToDeadlineNs = 1250 * kNsPerMs;
+
+}  // namespace
+
+TimeKeeper::Interval TimeKeeper::Interval::hull(const Interval& other) const {
+  return {std::min(least_ns, other.least_ns), std::max(most_ns, other.most_ns)};
+}
+
+void TimeKeeper::follow(const ClockReading& reading, std::int64_t monotonic_ns) {
+  if (reading_) {
+    remember_origin(monotonic_ns);
+    origin_ns_ += reading.monotonic_ns - reading_->monotonic_ns_at(reading.local);
+  }
+  reading_ = reading;
+}
+
+void TimeKeeper::watch(const HostTime& host) {
+  const bool has_slept = host.suspended_ns > host_.suspended_ns + os::kSuspendedSlackNs;
+  host_ = {host.monotonic_ns, has_slept ? host.suspended_ns : host_.suspended_ns, host.slewed_ns};
+  if (has_slept) wake_ = {host.monotonic_ns, local(host.monotonic_ns)};
+  if (overdue_ns_ > 0) remember_origin(host.monotonic_ns);
+}
+
+LocalNs TimeKeeper::local(std::int64_t monotonic_ns) {
+  return latest_ = std::max(latest_, extrapolated(monotonic_ns));
+}
+
+LocalNs TimeKeeper::extrapolated(std::int64_t monotonic_ns) const {
+  const ClockReading reading = reading_.value_or(ClockReading{});
+  const std::int64_t elapsed_ns = monotonic_ns - reading.monotonic_ns;
+  return reading.local + elapsed_ns + std::llround(static_cast<double>(elapsed_ns) * reading.rate_ppm * 1e-6);
+}
+
+void TimeKeeper::remember_origin(std::int64_t monotonic_ns) {
+  Second second{std::max(latest_, extrapolated(monotonic_ns)), {origin_ns_, origin_ns_ + overdue_ns_}};
+  if (!seconds_.empty() && second.until / kNsPerSecond <= seconds_.back().until / kNsPerSecond) {
+    second = {std::max(second.until, seconds_.back().until), second.origins.hull(seconds_.back().origins)};
+    seconds_.pop_back();
+  }
+  CANOPY_INVARIANT(seconds_.empty() || seconds_.back().until < second.until);
+  seconds_.push_back(second);
+  if (seconds_.size() <= kMostSeconds) return;
+  seconds_[1].origins = seconds_[1].origins.hull(seconds_[0].origins);
+  seconds_.pop_front();
+}
+
+TimeKeeper::Interval TimeKeeper::origins_since(LocalNs since) const {
+  Interval origins{origin_ns_, origin_ns_ + overdue_ns_};
+  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second)
+    origins = origins.hull(second->origins);
+  return origins;
+}
+
+// A time service may have slewed the host's clock towards the truth or away from it.
+TimeKeeper::Interval TimeKeeper::counted_on(const Held& held, Epoch epoch) const {
+  const Epoch seconds = epoch - held.epoch;
+  const std::int64_t slewed_ns = host_.slewed_ns - held.host.slewed_ns;
+  return {held.due.least_ns + seconds * kNsPerSecond - std::abs(seconds) * kMostSlowNs +
+              std::min<std::int64_t>(slewed_ns, 0),
+          held.due.most_ns + seconds * kNsPerSecond + std::abs(seconds) * kMostFastNs +
+              std::max<std::int64_t>(slewed_ns, 0)};
+}
+
+TimeKeeper::Interval TimeKeeper::narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,
+                                        const hal::Output& output) {
+  // The old interval may rest on a recording that has since lacked samples, so the count has the last word.
+  const std::int64_t least_ns = std::clamp(old.least_ns, shown.least_ns, by_count_ns);
+  const std::int64_t most_ns = old.most_ns < least_ns ? kFarNs : old.most_ns;
+  // Only a fix has had its time tested well enough to be held against later samples.
+  const bool is_fix = output.status == hal::Status::kFix;
+  held_ = {
+      output.epoch, {least_ns, is_fix ? std::min(most_ns, shown.most_ns + kUnseenLossNs) : most_ns}, host_};
+  return {least_ns, std::min(most_ns, shown.most_ns)};
+}
+
+Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
+  const std::int64_t by_count_ns = monotonic_ns_at(due) + host_.suspended_ns;
+  const Interval origins = origins_since(output.time_shown_at);
+  const Interval shown{by_count_ns + origins.least_ns - origin_ns_,
+                       by_count_ns + origins.most_ns - origin_ns_ + output.due_doubt_ns};
+
+  const bool slept_through = wake_ && monotonic_ns_at(due) - kWindowToDeadlineNs < wake_->monotonic_ns;
+  const auto is_of_older_generation = [&] { return held_ && held_->host.suspended_ns != host_.suspended_ns; };
+  // A device that has been told of the suspend gives no fix until it has allowed for it.
+  if (wake_ && is_of_older_generation() && !slept_through &&
+      (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local))
+    held_.reset();
+  const Interval old = held_ ? counted_on(*held_, output.epoch) : Interval{-kFarNs, kFarNs};
+
+  Interval stated = shown;
+  hal::Reason why = hal::Reason::kLate;
+  if (is_of_older_generation() || slept_through) {
+    if (held_ && old.least_ns < shown.least_ns) stated = {old.least_ns, old.least_ns};
+  } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
+    stated = old;
+    why = hal::Reason::kSamplesLate;
+  } else {
+    stated = narrow(old, shown, by_count_ns, output);
+    why = hal::Reason::kClockJump;
+  }
+  CANOPY_INVARIANT(stated.least_ns <= by_count_ns && stated.least_ns <= stated.most_ns);
+
+  const std::int64_t monotonic_ns = stated.least_ns - host_.suspended_ns;
+  if (slept_through || local(host_.monotonic_ns) > due) {
+    why = hal::Reason::kLate;
+  } else if (host_.monotonic_ns <= monotonic_ns) {
+    why = hal::Reason::kNone;
+  }
+  return {monotonic_ns, stated.least_ns, stated.most_ns - stated.least_ns, why};
+}
+
+}  // namespace canopy::frontend

@@ -1,0 +1,129 @@
+// The keeper of time: it turns what a device knows of GPS time into a deadline on the host's clock.
+//
+// Three clocks take part: GPS time, the count of the samples, and the host's CLOCK_BOOTTIME, on which clients
+// read deadlines. Each is tied to the next by an interval, which drift widens and evidence narrows.
+//
+//  1. GPS time against the count. The device holds this one, from the signal. With each output it says that
+//     the deadline lies at a count from `due` to `due + due_doubt_ns`, which includes the stated delay of the
+//     samples, provided that the count has not stepped since `time_shown_at`.
+//  2. The count against the host. The driver's readings say when the count read zero: its origin. A loss of
+//     samples moves the origin later, and the device may be unaware of that. So the interval is the range of
+//     all origins since `time_shown_at`.
+//
+// Their sum is an interval for the deadline on the host's clock. True deadlines are a second apart, so the
+// last output's interval, counted on and widened by the host's drift, is a second one. The keeper states the
+// intersection. A device that has already allowed for a loss therefore does not pay for it twice.
+//
+// Two true intervals overlap. If the new one lies earlier, as when a recording lacks samples, it is taken. If
+// it lies later and the samples are dated by their arrival, they are later than was stated, and the old one
+// stands. Of two answers, the earlier deadline is thus always the one that is given.
+//
+// A suspend stops the count, and the host measures it only roughly, so it begins a new generation. Nothing
+// is intersected across generations: the old interval stands until the signal has shown the time in the new
+// generation, and is then dropped.
+//
+// The class is pure, so the daemon and the simulations run the same code.
+#pragma once
+
+#include <cmath>
+#include <deque>
+#include <optional>
+
+#include "hal/output.h"
+
+namespace canopy::frontend {
+
+// The count reads `local` at `monotonic_ns`, and runs `rate_ppm` fast.
+struct ClockReading {
+  std::int64_t monotonic_ns;
+  LocalNs local;
+  double rate_ppm;
+
+  std::int64_t monotonic_ns_at(LocalNs time) const {
+    return monotonic_ns + std::llround(static_cast<double>(time - local) / (1 + rate_ppm * 1e-6));
+  }
+};
+
+// The host's clocks at one instant, as the functions of these names in os/descriptor.h give them.
+struct HostTime {
+  std::int64_t monotonic_ns = 0;
+  std::int64_t suspended_ns = 0;
+  std::int64_t slewed_ns = 0;
+};
+
+struct Deadline {
+  std::int64_t monotonic_ns = 0;  // the true deadline is no earlier than this
+  std::int64_t boottime_ns = 0;   // the same instant
+  std::int64_t doubt_ns = 0;      // and it is at most this much later
+  hal::Reason why_missed{};       // kNone if an output may still go out
+};
+
+class TimeKeeper {
+ public:
+  explicit TimeKeeper(const HostTime& start = {}) : host_(start) {}
+
+  // Takes in a driver's reading, at `monotonic_ns`.
+  void follow(const ClockReading& reading, std::int64_t monotonic_ns);
+  // Takes in the host's clocks. Call it at each step of the device, and before deadline().
+  void watch(const HostTime& host);
+  // The driver suspects that it has lost so many samples, which its readings do not show yet.
+  void note_overdue(std::int64_t overdue_ns) { overdue_ns_ = overdue_ns; }
+  void set_dated_by_arrival(bool is_so) { is_dated_by_arrival_ = is_so; }
+
+  // The count. After a step back it stands still until it has caught up.
+  LocalNs local(std::int64_t monotonic_ns);
+  // When the count will read `local`.
+  std::int64_t monotonic_ns_at(LocalNs local) const {
+    return reading_.value_or(ClockReading{}).monotonic_ns_at(local);
+  }
+  // By how much the count has fallen behind the host's clock since the first reading.
+  std::int64_t origin_ns() const { return origin_ns_; }
+  // For how long the host had been suspended at the last watch(). It grows with each generation.
+  std::int64_t suspended_ns() const { return host_.suspended_ns; }
+
+  // Call once for each output, in their order.
+  Deadline deadline(const hal::Output& output, LocalNs due);
+
+ private:
+  struct Interval {
+    std::int64_t least_ns;
+    std::int64_t most_ns;
+
+    Interval hull(const Interval& other) const;
+  };
+  // The origins of one second, which ended when the count read `until`.
+  struct Second {
+    LocalNs until;
+    Interval origins;
+  };
+  // The deadline of an epoch on CLOCK_BOOTTIME, and the host's clocks when that was worked out.
+  struct Held {
+    Epoch epoch;
+    Interval due;
+    HostTime host;
+  };
+  struct Wake {
+    std::int64_t monotonic_ns;
+    LocalNs local;
+  };
+
+  LocalNs extrapolated(std::int64_t monotonic_ns) const;
+  void remember_origin(std::int64_t monotonic_ns);
+  Interval origins_since(LocalNs since) const;
+  Interval counted_on(const Held& held, Epoch epoch) const;
+  // The intersection, which it then holds.
+  Interval narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,
+                  const hal::Output& output);
+
+  HostTime host_;
+  std::optional<Wake> wake_;  // the start of this generation, unless it is the first
+  std::optional<ClockReading> reading_;
+  LocalNs latest_ = 0;
+  std::int64_t origin_ns_ = 0;
+  std::int64_t overdue_ns_ = 0;
+  bool is_dated_by_arrival_ = false;
+  std::deque<Second> seconds_;
+  std::optional<Held> held_;
+};
+
+}  // namespace canopy::frontend

@@ -1,0 +1,131 @@
+#include "frontend/time_keeper.h"
+
+#include <gtest/gtest.h>
+
+#include "os/descriptor.h"
+
+namespace canopy::frontend {
+namespace {
+
+constexpr std::int64_t kS = kNsPerSecond;
+constexpr std::int64_t kMs = kNsPerMs;
+
+// At first the count reads the same as the host's clock, and epoch n is due at n + 1.25 s.
+class Keeping : public ::testing::Test {
+ protected:
+  Keeping() { keeper_.follow({0, 0, 0}, 0); }
+
+  void fall_behind(std::int64_t at_ns, std::int64_t behind_ns) {
+    keeper_.follow({at_ns, at_ns - behind_ns, 0}, at_ns);
+  }
+  Deadline state(hal::Status status, Epoch epoch, LocalNs due, LocalNs shown_at = 0) {
+    hal::Output output;
+    output.status = status;
+    output.epoch = epoch;
+    output.time_shown_at = shown_at;
+    output.due_doubt_ns = doubt_ns_;
+    return keeper_.deadline(output, due);
+  }
+  Deadline fix(Epoch epoch, LocalNs due, LocalNs shown_at = 0) {
+    return state(hal::Status::kFix, epoch, due, shown_at);
+  }
+  Deadline no_fix(Epoch epoch, LocalNs due, LocalNs shown_at = 0) {
+    return state(hal::Status::kNoFix, epoch, due, shown_at);
+  }
+
+  TimeKeeper keeper_;
+  LocalNs doubt_ns_ = 0;
+};
+
+TEST_F(Keeping, JumpsBackThatTheDeviceNeverSeesAddUpWithoutLimit) {
+  for (int step = 1; step <= 1000; ++step) {
+    const std::int64_t host_ns = step * kS;
+    fall_behind(host_ns, step * 900'000LL);
+    ASSERT_EQ(no_fix(step, host_ns + 100 * kMs).monotonic_ns, host_ns + 100 * kMs);
+  }
+}
+
+TEST_F(Keeping, DeviceThatAllowsForAJumpBackKeepsItsDeadline) {
+  EXPECT_EQ(no_fix(0, 1250 * kMs).monotonic_ns, 1250 * kMs);
+  fall_behind(2 * kS, 300 * kMs);
+  EXPECT_EQ(no_fix(9, 10250 * kMs).monotonic_ns, 10250 * kMs);
+  // Counted seconds allow for a host's clock that is 100 ppm slow.
+  EXPECT_EQ(no_fix(19, 19950 * kMs).monotonic_ns, 20249 * kMs);
+}
+
+TEST_F(Keeping, CountsOnNoFurtherThanASlewedClockAllows) {
+  no_fix(0, 1250 * kMs);
+  fall_behind(2 * kS, 300 * kMs);
+  keeper_.watch({10 * kS, 0, -40 * kMs});
+  EXPECT_EQ(no_fix(10, 10950 * kMs).monotonic_ns, 11209 * kMs);
+}
+
+TEST_F(Keeping, JumpBeforeTheSignalShowedTheTimeCostsNothing) {
+  fall_behind(2 * kS, 120 * kMs);
+  const Deadline deadline = no_fix(9, 10130 * kMs, 3 * kS);
+  EXPECT_EQ(deadline.monotonic_ns, 10250 * kMs);
+  EXPECT_EQ(deadline.doubt_ns, 0);
+}
+
+TEST_F(Keeping, TheDoubtCoversAJumpEitherWayAndAnEarlierFixNarrowsIt) {
+  doubt_ns_ = 2 * kMs;
+  fall_behind(kS, -100 * kMs);
+  const Deadline first = no_fix(1, 2250 * kMs);
+  EXPECT_EQ(first.monotonic_ns, 2150 * kMs);
+  EXPECT_EQ(first.doubt_ns, 102 * kMs);
+  EXPECT_EQ(fix(3, 4350 * kMs, 3 * kS).doubt_ns, 2 * kMs);
+  doubt_ns_ = 5 * kS;
+  EXPECT_LT(no_fix(4, 5350 * kMs, 3 * kS).doubt_ns, 30 * kMs);
+}
+
+// The signal then shows a time that is 300 ms earlier at each count.
+TEST_F(Keeping, SamplesThatGrowLaterThanStatedMoveNoDeadlineUntilTheyCatchUp) {
+  keeper_.set_dated_by_arrival(true);
+  doubt_ns_ = 50 * kMs;
+  fix(0, 1200 * kMs);
+  for (Epoch epoch = 5; epoch < 100; ++epoch) {
+    keeper_.watch({epoch * kS + 1450 * kMs});
+    const Deadline deadline = fix(epoch, epoch * kS + 1500 * kMs);
+    EXPECT_LE(deadline.monotonic_ns, epoch * kS + 1200 * kMs);
+    EXPECT_EQ(deadline.why_missed, hal::Reason::kSamplesLate);
+  }
+  const Deadline deadline = fix(101, 102'200 * kMs);
+  EXPECT_EQ(deadline.monotonic_ns, 102'200 * kMs);
+  EXPECT_EQ(deadline.why_missed, hal::Reason::kNone);
+}
+
+// The device finds the time 200 ms ahead of the count, before the driver has moved the count past the loss.
+TEST_F(Keeping, AFixBetweenALossAndItsRepairMakesNoLaterSamplesSeemLate) {
+  keeper_.set_dated_by_arrival(true);
+  keeper_.note_overdue(200 * kMs);
+  keeper_.watch({kS});
+  fix(0, 1050 * kMs);
+  keeper_.note_overdue(0);
+  EXPECT_EQ(fix(9, 10250 * kMs, 4 * kS).monotonic_ns, 10250 * kMs);
+}
+
+TEST_F(Keeping, TheDeadlinesOfARecordingMoveEitherWay) {
+  fix(0, 1250 * kMs);
+  EXPECT_EQ(fix(1, 2050 * kMs).monotonic_ns, 2050 * kMs);
+  EXPECT_EQ(fix(2, 3550 * kMs).monotonic_ns, 3550 * kMs);
+}
+
+TEST_F(Keeping, AfterASuspendCountsOnFromTheLastDeadlineUntilTheSignalBearsOutTheTime) {
+  keeper_.set_dated_by_arrival(true);
+  keeper_.watch({9 * kS, os::kSuspendedSlackNs});
+  EXPECT_EQ(fix(10, 10 * kS).why_missed, hal::Reason::kNone);
+  keeper_.watch({10 * kS, 600 * kS});
+  EXPECT_EQ(fix(11, 11 * kS).why_missed, hal::Reason::kLate);
+  const auto seconds = [](const Deadline& deadline) {
+    EXPECT_EQ(deadline.boottime_ns - deadline.monotonic_ns, 600 * kS);
+    return static_cast<double>(deadline.boottime_ns + deadline.doubt_ns) * 1e-9;
+  };
+  EXPECT_NEAR(seconds(no_fix(12, 12 * kS)), 12, 0.001);
+  EXPECT_NEAR(seconds(no_fix(613, 13 * kS)), 612.95, 0.05);
+  // A recording goes on from where it was.
+  EXPECT_EQ(seconds(fix(14, 14 * kS)), 614);
+  EXPECT_EQ(seconds(no_fix(15, 15 * kS)), 615);
+}
+
+}  // namespace
+}  // namespace canopy::frontend
