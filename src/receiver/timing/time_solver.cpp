@@ -38,7 +38,7 @@ constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-
 double TimeSolver::limit_s() const {
   const double limit_s = range().value_or(TimeRange{}).limit_s();
   const bool is_steady = !belief_.has_open_step() && steady_epochs_ >= kSteadyEpochs;
-  const double shown_s = is_steady ? pooled_edge_.narrowed(limit_s) : limit_s;
+  const double shown_s = is_steady ? tallies_.edge.narrowed(limit_s) : limit_s;
   // Without pilots, a step that the assistance hides lasts unseen until the next subframe, so it is not rare
   // beside a reflection. A solution allows for over twice its limit, so the larger of the two covers their
   // sum.
@@ -67,7 +67,7 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
   const bool repeats =
       epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < std::abs(step_s) / 4;
   if (!repeats) {
-    forget_for_step();
+    begin_generation();
     add_step(step_s, epoch, assisted_.most_s - assisted_.least_s);
     return 0;
   }
@@ -80,26 +80,27 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
 
 // The subframe under way is kept, or jittery assistance would never let one finish. The range covers its
 // step.
-void TimeSolver::forget_for_step() {
-  bits_.forget_edge();
-  pooled_edge_ = {};
-  subframe_tally_.clear();
-  count_ = {};
-  sky_ = {};
+void TimeSolver::begin_generation() {
+  tallies_ = {};
+  seen_.bits.forget_edge();
   pilots_.forget_search();
-  proposed_.reset();
+}
+
+// A verdict that was about to be reached must rest on later signal.
+void TimeSolver::question() {
+  pilots_.question();
+  seen_.awaits_motion.reset();
 }
 
 void TimeSolver::note_break(double step_s, Epoch epoch) {
-  forget_for_step();
+  begin_generation();
   add_step(step_s, epoch, 0);
   broken_at_ = epoch;
 }
 
 void TimeSolver::add_step(double step_s, Epoch epoch, double jitter_s) {
-  pilots_.question();
-  awaits_motion_.reset();
-  if (motion_) motion_->range.reset();
+  question();
+  if (seen_.motion) seen_.motion->range.reset();
   belief_.add_step(step_s, epoch, jitter_s);
   own_time_.add_step(step_s, epoch, jitter_s);
 }
@@ -111,22 +112,14 @@ void TimeSolver::widen(double seconds) {
 
 void TimeSolver::doubt(Epoch epoch) {
   if (range() && !belief_.is_doubted()) forget_evidence();
-  pilots_.question();
-  awaits_motion_.reset();
+  question();
   belief_.doubt(epoch);
 }
 
 void TimeSolver::forget_evidence() {
-  bits_ = {};
-  subframe_tally_.clear();
-  count_ = {};
-  sky_ = {};
-  awaits_motion_.reset();
-  pooled_edge_ = {};
-  pilots_.forget_search();
+  begin_generation();
+  seen_ = {};
   own_.proposal_is_certain = false;
-  motion_.reset();
-  reads_alone_ = false;
 }
 
 void TimeSolver::shift(double seconds) {
@@ -134,23 +127,23 @@ void TimeSolver::shift(double seconds) {
   own_time_.shift(seconds);
   last_step_.first = renamed(last_step_.first, seconds);
   if (broken_at_) broken_at_ = renamed(*broken_at_, seconds);
-  if (proposed_) proposed_ = proposed_->shifted(seconds);
+  if (tallies_.proposed) tallies_.proposed = tallies_.proposed->shifted(seconds);
   assisted_ = assisted_.shifted(seconds);
   const std::int64_t ms = std::llround(seconds * 1e3);
   if (ms == 0) return;
   if (std::abs(ms) > 1) steady_epochs_ = 0;
-  bits_.shift(ms);
-  subframe_tally_.shift(ms);
+  seen_.bits.shift(ms);
+  tallies_.subframes.shift(ms);
   pilots_.shift(ms);
-  pooled_edge_.shift(ms);
+  tallies_.edge.shift(ms);
   own_ = {};
   if (!TimeScores::reaches(ms)) {
-    count_ = {};
-    sky_ = {};
+    tallies_.count = {};
+    tallies_.sky = {};
   }
-  awaits_motion_.reset();
-  if (motion_) motion_->error_s -= seconds;
-  if (motion_ && motion_->range) motion_->range = motion_->range->shifted(seconds);
+  seen_.awaits_motion.reset();
+  if (seen_.motion) seen_.motion->error_s -= seconds;
+  if (seen_.motion && seen_.motion->range) seen_.motion->range = seen_.motion->range->shifted(seconds);
   motion_baseline_s_.reset();
 }
 
@@ -182,7 +175,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
-  reads_alone_ = prompt_sigmas(grid) > kAloneSigmas;
+  seen_.reads_alone = prompt_sigmas(grid) > kAloneSigmas;
   if (is_settled() && !checks_stamps()) return vote;
   const TimeVote settled = vote;
 
@@ -191,20 +184,21 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   steady_epochs_ = is_tuned ? std::min(steady_epochs_ + 1, kSteadyEpochs) : 0;
   const PilotLock::Proposal found = pilots_.propose(
       is_tuned ? search : PilotEvidence{},
-      is_known() && !checks_stamps() ? range().value_or(assisted_) : assisted_, pooled_edge_.evidence());
+      is_known() && !checks_stamps() ? range().value_or(assisted_) : assisted_, tallies_.edge.evidence());
   vote.proposal = found.proposal;
   own_.proposal_is_certain = found.is_certain;
   own_.pilot_sigmas = found.sigmas;
-  sky_.observe(grid);
-  bits_.observe(tracks, grid);
-  vote.bit_edge = bits_.bit_edge();
+  tallies_.sky.observe(grid);
+  seen_.bits.observe(tracks, grid);
+  vote.bit_edge = seen_.bits.bit_edge();
   own_.words = find_words(tracks, own_.epoch, std::arg(vote.bit_edge) / kEdgeRadPerMs);
   own_.count = std::move(count);
   if (!own_.count.empty() && !is_alone_within(kSubframeMs, 0)) vote.count = own_.count.at(0);
   // A clear proposal of the pilots is the better one, until the clock has moved there.
   const bool pilots_lead = found.is_certain || (found.proposal.error_ms != 0 && !is_exact() &&
                                                 found.proposal.weight >= kCertainEvidence);
-  if (const auto subframe = bits_.subframe(own_.epoch, pooled_edge_.evidence()); subframe && !pilots_lead) {
+  if (const auto subframe = seen_.bits.subframe(own_.epoch, tallies_.edge.evidence());
+      subframe && !pilots_lead) {
     vote.proposal = *subframe;
     vote.from_subframe = true;
   }
@@ -250,20 +244,20 @@ std::optional<std::int64_t> TimeSolver::refute_stamps(const OwnTime::Finding& ow
   if (std::abs(seconds(own.error_ms)) <= own.within_s) return std::nullopt;
   // The clock is on the peers' time.
   pilots_.unlock();
-  subframe_tally_.clear();
+  tallies_.subframes.clear();
   belief_.include(std::abs(seconds(own.error_ms)) + own.within_s);
   belief_.doubt(epoch);
   // Pilots and words show again at once, but a faint device has spent many subframes on its finding. As for a
   // lone device, those are enough if the assistance allows their answer.
   if (!own.is_whole || own_.proposal_is_certain) return std::nullopt;
-  pooled_edge_ = BitEdge(own_.vote.bit_edge);
+  tallies_.edge = BitEdge(own_.vote.bit_edge);
   return assisted_.holds(seconds(own.error_ms), kSubframeDoubtS) ? accept_bits(own.error_ms, false, epoch)
                                                                  : move(sharpened(own.error_ms));
 }
 
 std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   if (const auto ms = check_pilots(peers, epoch)) return *ms;
-  pooled_edge_ = BitEdge(pool_bit_edge(own_.vote, peers));
+  tallies_.edge = BitEdge(pool_bit_edge(own_.vote, peers));
   if (const auto ms = check_words(epoch)) return *ms;
   if (const auto ms = check_subframe(peers, epoch)) return *ms;
   if (const auto ms = heed_peers(peers, epoch)) return *ms;
@@ -274,8 +268,9 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
   if (event == PilotLock::Event::kLost) doubt(epoch);
   // The satellites' motion can rule out Galileo's other periods, if the assistance agrees.
-  const bool period_is_clear = motion_ && motion_->is_sound && assisted_.holds(0, 0) && motion_->range &&
-                               motion_->range->limit_s() < seconds(kGalileoPeriodMs);
+  const bool period_is_clear = seen_.motion && seen_.motion->is_sound && assisted_.holds(0, 0) &&
+                               seen_.motion->range &&
+                               seen_.motion->range->limit_s() < seconds(kGalileoPeriodMs);
   if (event == PilotLock::Event::kShown ||
       (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
     accept_pilots({PilotLock::shows(own_.vote) ? kPilotDoubtS : kPeersPilotDoubtS, epoch,
@@ -304,23 +299,23 @@ void TimeSolver::accept_pilots(const Evidence& evidence, PeerVotes peers) {
       return true;
     return TimeScores::reaches(confirmed_peers_ahead_ms(peers).value_or(kSubframeMs));
   };
-  if (is_alone_within(kBeidouPeriodMs, 0) || sky_.rules_out_other_periods() || peers_agree()) {
+  if (is_alone_within(kBeidouPeriodMs, 0) || tallies_.sky.rules_out_other_periods() || peers_agree()) {
     establish(evidence.within_s, evidence.from, evidence.by_signal);
   } else {
-    awaits_motion_ = evidence;
+    seen_.awaits_motion = evidence;
   }
 }
 
 std::optional<std::int64_t> TimeSolver::check_subframe(PeerVotes peers, Epoch epoch) {
   if (!BitSync::ends_subframe_start(epoch)) return std::nullopt;
-  add_subframes(own_.vote, peers, subframe_tally_);
-  const std::optional<int> error_ms = certain_error_ms(subframe_tally_);
+  add_subframes(own_.vote, peers, tallies_.subframes);
+  const std::optional<int> error_ms = certain_error_ms(tallies_.subframes);
   if (!error_ms) return std::nullopt;
 
   // The scores mean nothing if the true time is out of their reach.
-  if (motion_ && std::abs(motion_->error_s - seconds(*error_ms)) >
-                     kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2)) {
-    subframe_tally_.clear();
+  if (seen_.motion && std::abs(seen_.motion->error_s - seconds(*error_ms)) >
+                          kMotionDoubtSigmas * seen_.motion->sigma_s + seconds(kTimeReachMs / 2)) {
+    tallies_.subframes.clear();
     return std::nullopt;
   }
   return accept_subframe(*error_ms, peers, epoch);
@@ -330,7 +325,7 @@ bool TimeSolver::is_alone_within(std::int64_t period_ms, int error_ms) const {
   const auto excludes_others = [&](const std::optional<TimeRange>& range) {
     return range && range->shifted(seconds(error_ms)).limit_s() < seconds(period_ms) - kSubframeDoubtS;
   };
-  return excludes_others(range()) || (motion_ && excludes_others(motion_->range));
+  return excludes_others(range()) || (seen_.motion && excludes_others(seen_.motion->range));
 }
 
 // Nearly all the known bits are the same in the next subframe, so something else must say which one this is.
@@ -339,17 +334,17 @@ std::int64_t TimeSolver::accept_subframe(int error_ms, PeerVotes peers, Epoch ep
   if (needs_count()) {
     CountEvidence evidence = pool_count(peers, error_ms);
     std::ranges::transform(evidence, own_.count.at(error_ms), evidence.begin(), std::plus{});
-    count_.add(epoch - 1, evidence);
-    count = count_.best();
+    tallies_.count.add(epoch - 1, evidence);
+    count = tallies_.count.best();
   }
   const bool is_counted = count.lead > kCertainEvidence;
   if (is_counted ? count.error == 0
                  : is_alone_within(kSubframeMs, error_ms) && count.over_clock < kCertainEvidence / 2) {
-    subframe_tally_.clear();
+    tallies_.subframes.clear();
     return accept_bits(error_ms, false, epoch);
   }
   // The next subframe is read from the right bit, and need not find that bit all by itself.
-  subframe_tally_.scale(0.5F);
+  tallies_.subframes.scale(0.5F);
   const bool is_near = is_counted && std::abs(count.error) <= kMostMovedSubframes;
   return move(sharpened(error_ms) + (is_near ? count.error * kSubframeMs : 0));
 }
@@ -359,9 +354,9 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
   if (words.refutes) doubt(epoch);
   if (!words.error_ms) return std::nullopt;
   // The satellites' motion must agree with the words, and rule out their being a whole word off.
-  const double apart_s = motion_ ? std::abs(motion_->error_s - seconds(*words.error_ms)) : 1;
-  const bool is_alone = motion_ && motion_->is_sound && apart_s < seconds(kWordMs / 4) &&
-                        seconds(kWordMs) - apart_s > kMotionDoubtSigmas * motion_->sigma_s;
+  const double apart_s = seen_.motion ? std::abs(seen_.motion->error_s - seconds(*words.error_ms)) : 1;
+  const bool is_alone = seen_.motion && seen_.motion->is_sound && apart_s < seconds(kWordMs / 4) &&
+                        seconds(kWordMs) - apart_s > kMotionDoubtSigmas * seen_.motion->sigma_s;
   if (!is_alone || !is_alone_within(kWordMs, *words.error_ms)) return std::nullopt;
   // If the assistance names another word, a subframe decides.
   const TimeRange assisted = assisted_.shifted(seconds(*words.error_ms));
@@ -380,13 +375,13 @@ std::int64_t TimeSolver::accept_bits(int error_ms, bool are_words, Epoch epoch) 
   };
   // Bits that fit a whole bit off lie just outside a range that earlier bits gave, so that range gets no
   // slack.
-  if (range() ? range()->holds(0, 0) : are_words || allows(assisted_) || allows(proposed_)) {
+  if (range() ? range()->holds(0, 0) : are_words || allows(assisted_) || allows(tallies_.proposed)) {
     establish(kSubframeDoubtS, are_words ? epoch : BitSync::subframe_evidence_from(epoch), true);
   } else if (range()) {
     belief_.include(kSubframeDoubtS);
     doubt(epoch);
   } else {
-    proposed_ = TimeRange{};
+    tallies_.proposed = TimeRange{};
   }
   return ms;
 }
@@ -394,7 +389,7 @@ std::int64_t TimeSolver::accept_bits(int error_ms, bool are_words, Epoch epoch) 
 // The error nearest to `error_ms` that the pilots or the bit edge allow.
 std::int64_t TimeSolver::sharpened(int error_ms) const {
   if (is_exact() && std::abs(error_ms) < kSubframeResolutionMs) return 0;
-  return pooled_edge_.sharpened(error_ms);
+  return tallies_.edge.sharpened(error_ms);
 }
 
 std::optional<std::int64_t> TimeSolver::heed_peers(PeerVotes peers, Epoch epoch) {
@@ -422,22 +417,22 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
   const TimeScores::Best best = tally.best(1);
   const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) + kPilotLead;
   // Off their frequency, strong pilots propose wrong times. A solution has first set that.
-  if (leads && motion_ && !(is_known() && is_exact())) return move(best.error_ms);
+  if (leads && seen_.motion && !(is_known() && is_exact())) return move(best.error_ms);
   if (is_exact() || pilots_.is_promising()) return 0;
   if (const std::int64_t ms = median_ahead_ms(peers); !is_known() && std::abs(ms) > kMostApartMs)
     return move(ms);
   // Peers whom their pilots pin give no bit edge.
-  if (!pooled_edge_.is_read()) return is_known() ? move(confirmed_peers_ahead_ms(peers).value_or(0)) : 0;
-  if (pooled_edge_.move_ms() == 0) return 0;
+  if (!tallies_.edge.is_read()) return is_known() ? move(confirmed_peers_ahead_ms(peers).value_or(0)) : 0;
+  if (tallies_.edge.move_ms() == 0) return 0;
   // Noise moves the edge to and fro by a millisecond, within the range.
-  const std::int64_t ms = move(pooled_edge_.move_ms());
+  const std::int64_t ms = move(tallies_.edge.move_ms());
   if (std::abs(ms) == 1 && is_known()) belief_.shift(-seconds(ms));
   return ms;
 }
 
 std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
-  motion_ = coarse;
-  if (const auto pilots = std::exchange(awaits_motion_, {}); pilots && pilots->from == epoch)
+  seen_.motion = coarse;
+  if (const auto pilots = std::exchange(seen_.awaits_motion, {}); pilots && pilots->from == epoch)
     accept_pilots(*pilots, {});
   if (pilots_.is_pinned()) return 0;
   const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;

@@ -39,7 +39,7 @@ class TimeSolver {
   // Whether to pass over a peer whose timestamps put the time this far ahead. They may be offset, and the own
   // signal is strong enough to give the time by itself.
   bool ignores_peer(double ahead_s) const {
-    return questions_stamps_ && reads_alone_ && std::abs(ahead_s) > kConfirmedDoubtS;
+    return questions_stamps_ && seen_.reads_alone && std::abs(ahead_s) > kConfirmedDoubtS;
   }
   // Whether the last decision found the own signal at another time than the timestamps give.
   bool refutes_stamps() const { return refutes_stamps_; }
@@ -94,6 +94,23 @@ class TimeSolver {
     Epoch from = 0;
     bool by_signal = false;
   };
+  // Evidence is grouped by what ends it, and a group is dropped whole. These sums hold for one generation of
+  // the count of the samples, which ends at a step, a loss or a suspend.
+  struct Tallies {
+    TimeScores subframes;
+    SubframeCount count;
+    SkyTally sky;
+    BitEdge edge;                       // pooled
+    std::optional<TimeRange> proposed;  // by one subframe, against the assistance
+  };
+  // This outlasts a generation, and ends when the reference proves false or the time is put in doubt.
+  struct Seen {
+    BitSync bits;
+    std::optional<CoarseTime> motion;  // the latest
+    std::optional<Evidence>
+        awaits_motion;  // by pilots, if this epoch's solution rules out their other periods
+    bool reads_alone = false;
+  };
 
   // Whether the pilots make all other evidence needless.
   bool is_settled() const { return pilots_.is_pinned() && is_known(); }
@@ -117,27 +134,21 @@ class TimeSolver {
   std::int64_t sharpened(int error_ms) const;
   void establish(double within_s, Epoch evidence_from, bool by_signal);
   std::int64_t move(std::int64_t ms);
-  void forget_for_step();
+  void begin_generation();
+  void question();
   void add_step(double step_s, Epoch epoch, double jitter_s);
 
   TimeBelief belief_;
   Epoch shown_in_ = 0;
-  bool by_signal_ = false;             // and not by peers' word
-  std::optional<TimeRange> proposed_;  // by one subframe, against the assistance
+  bool by_signal_ = false;  // and not by peers' word
   TimeRange assisted_;
   double hidden_step_s_ = 0;
   std::pair<Epoch, double> last_step_{};
-  std::optional<Epoch> broken_at_;    // the last break in the count of the samples
-  std::optional<CoarseTime> motion_;  // the latest
+  std::optional<Epoch> broken_at_;  // the last break in the count of the samples
   std::optional<double> motion_baseline_s_;
 
-  BitSync bits_;
-  TimeScores subframe_tally_;
-  SubframeCount count_;
-  SkyTally sky_;
-  std::optional<Evidence>
-      awaits_motion_;  // by pilots, if this epoch's solution rules out their other periods
-  BitEdge pooled_edge_;
+  Tallies tallies_;
+  Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
   Observation own_;
@@ -146,7 +157,6 @@ class TimeSolver {
   bool rests_on_peers_ = false;
   bool questions_stamps_ = false;
   bool refutes_stamps_ = false;
-  bool reads_alone_ = false;
   Epoch decided_at_ = 0;
 };
 
