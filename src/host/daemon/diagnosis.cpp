@@ -36,8 +36,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kTimeWrong, "time_wrong",
      "the wall clock or the given time is wrong: it is further from the signal's than its limit"},
     {kDeadlineEarly, "deadline_early",
-     "outputs must leave early, which loses peers' signal: state the samples' delay, or narrow the limit on "
-     "the time"},
+     "outputs must leave early, which loses peers' signal: state no more --sample-delay-s than the radio "
+     "needs"},
     {kNothingFound, "nothing_found",
      "no satellite has been found: the signal is too weak, or the wall clock, the rough position or the "
      "sample format is wrong"},

@@ -116,6 +116,7 @@ void Receiver::poll_breaks(hal::Readings& readings) {
   const std::int64_t skipped = layout_.skipped_frames;
   readings.skipped_s = static_cast<double>(skipped - std::exchange(skipped_seen_, skipped)) * 1e-3;
   watch_host();
+  readings.fell_behind_s = keeper_.take_fell_behind_s();
   const std::int64_t suspended_ns = keeper_.suspended_ns();
   readings.slept_s =
       static_cast<double>(suspended_ns - std::exchange(suspended_told_ns_, suspended_ns)) * 1e-9;

@@ -1,6 +1,7 @@
 #include "frontend/time_keeper.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/invariant.h"
 #include "os/descriptor.h"
@@ -44,6 +45,11 @@ LocalNs TimeKeeper::local(std::int64_t monotonic_ns) {
   return latest_ = std::max(latest_, extrapolated(monotonic_ns));
 }
 
+double TimeKeeper::take_fell_behind_s() {
+  const std::int64_t origin_ns = origin_ns_ - host_.slewed_ns;
+  return static_cast<double>(origin_ns - std::exchange(told_origin_ns_, origin_ns)) * 1e-9;
+}
+
 LocalNs TimeKeeper::extrapolated(std::int64_t monotonic_ns) const {
   const ClockReading reading = reading_.value_or(ClockReading{});
   const std::int64_t elapsed_ns = monotonic_ns - reading.monotonic_ns;
@@ -51,9 +57,11 @@ LocalNs TimeKeeper::extrapolated(std::int64_t monotonic_ns) const {
 }
 
 void TimeKeeper::remember_origin(std::int64_t monotonic_ns) {
-  Second second{std::max(latest_, extrapolated(monotonic_ns)), {origin_ns_, origin_ns_ + overdue_ns_}};
+  Second second{
+      std::max(latest_, extrapolated(monotonic_ns)), {origin_ns_, origin_ns_ + overdue_ns_}, host_.slewed_ns};
   if (!seconds_.empty() && second.until / kNsPerSecond <= seconds_.back().until / kNsPerSecond) {
-    second = {std::max(second.until, seconds_.back().until), second.origins.hull(seconds_.back().origins)};
+    second = {std::max(second.until, seconds_.back().until), second.origins.hull(seconds_.back().origins),
+              seconds_.back().slewed_ns};
     seconds_.pop_back();
   }
   CANOPY_INVARIANT(seconds_.empty() || seconds_.back().until < second.until);
@@ -63,11 +71,16 @@ void TimeKeeper::remember_origin(std::int64_t monotonic_ns) {
   seconds_.pop_front();
 }
 
+// While a time service runs the host's clock fast, a driver that goes by arrivals moves the origin on only
+// some seconds later.
 TimeKeeper::Interval TimeKeeper::origins_since(LocalNs since) const {
   Interval origins{origin_ns_, origin_ns_ + overdue_ns_};
-  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second)
+  std::int64_t slewed_ns = host_.slewed_ns;
+  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second) {
     origins = origins.hull(second->origins);
-  return origins;
+    slewed_ns = std::min(slewed_ns, second->slewed_ns);
+  }
+  return {origins.least_ns, origins.most_ns + host_.slewed_ns - slewed_ns};
 }
 
 // A time service may have slewed the host's clock towards the truth or away from it.

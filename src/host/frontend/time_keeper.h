@@ -76,8 +76,9 @@ class TimeKeeper {
   std::int64_t monotonic_ns_at(LocalNs local) const {
     return reading_.value_or(ClockReading{}).monotonic_ns_at(local);
   }
-  // By how much the count has fallen behind the host's clock since the first reading.
-  std::int64_t origin_ns() const { return origin_ns_; }
+  // As hal::Readings::fell_behind_s, since the last call. What a slew of the host's clock explains is left
+  // out.
+  double take_fell_behind_s();
   // For how long the host had been suspended at the last watch(). It grows with each generation.
   std::int64_t suspended_ns() const { return host_.suspended_ns; }
 
@@ -95,6 +96,7 @@ class TimeKeeper {
   struct Second {
     LocalNs until;
     Interval origins;
+    std::int64_t slewed_ns;  // at its start
   };
   // The deadline of an epoch on CLOCK_BOOTTIME, and the host's clocks when that was worked out.
   struct Held {
@@ -119,7 +121,8 @@ class TimeKeeper {
   std::optional<Wake> wake_;  // the start of this generation, unless it is the first
   std::optional<ClockReading> reading_;
   LocalNs latest_ = 0;
-  std::int64_t origin_ns_ = 0;
+  std::int64_t origin_ns_ = 0;  // from that of the first reading
+  std::int64_t told_origin_ns_ = -host_.slewed_ns;
   std::int64_t overdue_ns_ = 0;
   bool is_dated_by_arrival_ = false;
   std::deque<Second> seconds_;

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "recording/reader.h"
-#include "standalone/arrival_clock.h"
 #include "standalone/worker.h"
 
 namespace canopy::standalone {
@@ -18,12 +17,15 @@ constexpr std::int64_t kLastDeadlineFrames = 300;
 using Frame = std::vector<hal::Sample>;
 
 // A silent front end's frames count as lost, which is how the device's status comes to say so.
-void deliver(frontend::Feeder& feeder, const recording::Reader& reader, const Frame& frame,
-             std::int64_t index) {
-  if (reader.is_silent()) return;
+void deliver(frontend::Feeder& feeder, std::span<const hal::Sample> frame, std::int64_t index) {
+  if (frame.empty()) return;
   // std::ranges::copy would go sample by sample.
-  std::memcpy(feeder.begin_frame(index).data(), frame.data(), std::span(frame).size_bytes());
+  std::memcpy(feeder.begin_frame(index).data(), frame.data(), frame.size_bytes());
   feeder.commit_frame(index);
+}
+
+std::span<const hal::Sample> unless_silent(const recording::Reader& reader, const Frame& frame) {
+  return std::span(frame).first(reader.is_silent() ? 0 : frame.size());
 }
 
 }  // namespace
@@ -41,7 +43,7 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
     if (reader.next_frame() < present() - kMostFramesBehind) reader.skip_to(present());
     const std::int64_t index = reader.next_frame();
     if (!reader.read_frame(frame)) break;
-    deliver(feeder, reader, frame, index);
+    deliver(feeder, unless_silent(reader, frame), index);
     any = true;
   }
   if (!any) {
@@ -52,23 +54,25 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
   while (!stop.stop_requested() && present() < reader.next_frame() + kLastDeadlineFrames) nap(20 * kNsPerMs);
 }
 
+void SampleFeed::take(std::span<const hal::Sample> frame, std::int64_t monotonic_ns, std::int64_t slewed_ns) {
+  const std::int64_t index = arrivals.arrive(monotonic_ns, slewed_ns);
+  oscillator.set_origin(arrivals.origin_ns());
+  slipped_ms = arrivals.slipped_ms();
+  if (index != next_frame) {
+    feeder.note_skip(index - next_frame);
+    warn(fmt::format("{} ms of samples never arrived: the radio overflowed, or --rate or --format is wrong",
+                     index - next_frame));
+  }
+  feeder.set_overdue(arrivals.overdue_ms());
+  deliver(feeder, frame, index);
+  next_frame = index + 1;
+}
+
 void SampleFeed::follow(const std::stop_token& stop) {
   recording::Reader reader(settings.samples, warn, settings.samples.format.band());
-  ArrivalClock clock;
   Frame frame(reader.samples_per_frame());
-  for (std::int64_t expected = 0; !stop.stop_requested() && reader.read_frame(frame);) {
-    const std::int64_t index = clock.arrive(os::monotonic_ns(), os::slewed_ns());
-    oscillator.set_origin(clock.origin_ns());
-    slipped_ms = clock.slipped_ms();
-    if (index != expected) {
-      feeder.note_skip(index - expected);
-      warn(fmt::format("{} ms of samples never arrived: the radio overflowed, or --rate or --format is wrong",
-                       index - expected));
-    }
-    feeder.set_overdue(clock.overdue_ms());
-    deliver(feeder, reader, frame, index);
-    expected = index + 1;
-  }
+  while (!stop.stop_requested() && reader.read_frame(frame))
+    take(unless_silent(reader, frame), os::monotonic_ns(), os::slewed_ns());
   throw InputError(fmt::format("the live samples from {} ended after {} ms. A recording needs --time",
                                settings.samples.data.string(), reader.next_frame()));
 }

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "standalone/arrival_clock.h"
 #include "standalone/oscillator.h"
 #include "standalone/settings.h"
 
@@ -14,12 +15,16 @@ struct SampleFeed {
   void play(std::int64_t origin_ns, const std::stop_token& stop);
   // Takes samples as they come. Their end is an error.
   void follow(const std::stop_token& stop);
+  // Takes the next live frame, which has arrived whole at this time. It is empty if the front end is silent.
+  void take(std::span<const hal::Sample> frame, std::int64_t monotonic_ns, std::int64_t slewed_ns);
 
   const Settings& settings;
   const Warn& warn;
   frontend::Feeder& feeder;
   Oscillator& oscillator;
   std::atomic<std::uint64_t>& slipped_ms;  // as ArrivalClock counts them
+  ArrivalClock arrivals{};
+  std::int64_t next_frame = 0;
 };
 
 }  // namespace canopy::standalone

@@ -1,5 +1,7 @@
 #include "correlation/time_vote.h"
 
+#include <utility>
+
 #include "gnss/signal.h"
 
 namespace canopy::device {
@@ -19,8 +21,11 @@ constexpr Field kPilotSigmas{7, -4, 0.25};
 constexpr Field kErrorMs{10, -512, 1};
 constexpr Field kRootWeight{7, 0, 0.0625};
 constexpr Field kCountChange{5, -3.75, 0.25};
-constexpr Field kBehindS{kEdgePhase.bits, 0, 0.005};
-constexpr Field kLateS{kEdgePhase.bits - 1, 0, 0.01};
+// An end of TimeVote::stamps, counted outwards. Its highest code stands for none.
+constexpr Field kStampsEndS{10, -2.56, 0.005};
+// In place of a bit edge's phase, if that edge has no length.
+constexpr unsigned kStampsFollow = 0;
+constexpr unsigned kStampsUnknown = (1U << kEdgePhase.bits) - 1;
 // In place of a status: the evidence of the count comes first, and then the status.
 constexpr double kCountFollows = 3;
 static_assert(-kErrorMs.least > kTimeReachMs);
@@ -34,12 +39,53 @@ double get(BitReader& in, const Field& field) {
   return field.least + static_cast<double>(in.get(field.bits)) * field.step;
 }
 
-// A limit is rounded up, and the highest code stands for none.
-unsigned limit_code(const Field& field, double value) {
-  return code_of(field, std::ceil(std::min(value, 1.0) / field.step) * field.step);
+// A finite end beyond the field's reach is cut to that. No device could use either.
+void put_end(BitWriter& out, double end_s) {
+  constexpr double kRoundingSteps = 1e-6;  // so that an end which is passed on does not grow
+  constexpr double kNone = (1U << kStampsEndS.bits) - 1;
+  const double steps = std::ceil((end_s - kStampsEndS.least) / kStampsEndS.step - kRoundingSteps);
+  out.put(static_cast<unsigned>(std::isfinite(steps) ? std::clamp(steps, 0.0, kNone - 1) : kNone),
+          kStampsEndS.bits);
 }
-double limit_of(const Field& field, std::uint64_t code) {
-  return code < (1U << field.bits) - 1 ? static_cast<double>(code) * field.step : INFINITY;
+double get_end(BitReader& in) {
+  constexpr double kZero = 512;
+  const std::uint64_t code = in.get(kStampsEndS.bits);
+  return code == (1U << kStampsEndS.bits) - 1 ? INFINITY
+                                              : (static_cast<double>(code) - kZero) * kStampsEndS.step;
+}
+
+// The interval takes the place of a bit edge of no length, and the true edge follows.
+void put_stamps(BitWriter& out, const TimeRange& stamps) {
+  if (stamps == TimeRange{}) return;
+  out.put_flag(true);
+  out.put(stamps == kAnyTime ? kStampsUnknown : kStampsFollow, kEdgePhase.bits);
+  put(out, kEdgeOctaves, kEdgeOctaves.least);
+  if (stamps == kAnyTime) return;
+  out.put_flag(false);
+  put_end(out, -stamps.least_s);
+  put_end(out, stamps.most_s);
+}
+
+// Older logs have up to two edges of no length with other codes, which are read as an unknown interval.
+void get_stamps_and_edge(BitReader& in, TimeVote& vote) {
+  constexpr int kMostEdges = 3;
+  bool stamps_follow = false;
+  for (int edge = 0; edge < kMostEdges; ++edge) {
+    if (!in.get_flag()) {
+      if (!std::exchange(stamps_follow, false)) return;
+      vote.stamps = {-get_end(in), get_end(in)};
+      if (vote.stamps.least_s > vote.stamps.most_s) vote.stamps = kAnyTime;
+      continue;
+    }
+    const std::uint64_t code = in.get(kEdgePhase.bits);
+    if (const double octaves = get(in, kEdgeOctaves); octaves > kEdgeOctaves.least) {
+      vote.bit_edge =
+          std::polar(std::exp2(octaves), kEdgePhase.least + static_cast<double>(code) * kEdgePhase.step);
+      return;
+    }
+    vote.stamps = kAnyTime;
+    stamps_follow = edge == 0 && code == kStampsFollow;
+  }
 }
 
 }  // namespace
@@ -55,18 +101,7 @@ void write_time_vote(BitWriter& out, const TimeVote& vote) {
     if (gnss::signal_of(system).has_pilot())
       put(out, kPilotSigmas, vote.pilot_sigmas[gnss::index_of(system)]);
   }
-  // Each takes the place of a bit edge of no length, and the true edge follows.
-  if (vote.stamps_behind_s > 0 || vote.stamp_signs.any()) {
-    out.put_flag(true);
-    out.put(limit_code(kBehindS, vote.stamps_behind_s), kBehindS.bits);
-    put(out, kEdgeOctaves, kEdgeOctaves.least);
-  }
-  if (vote.stamp_signs.any()) {
-    out.put_flag(true);
-    out.put(2 * limit_code(kLateS, vote.stamp_signs.late_s) + (vote.stamp_signs.may_lead ? 1 : 0),
-            kEdgePhase.bits);
-    put(out, kEdgeOctaves, kEdgeOctaves.least);
-  }
+  put_stamps(out, vote.stamps);
   const double octaves = std::log2(std::abs(vote.bit_edge));
   const bool has_edge = code_of(kEdgeOctaves, octaves) > 0;
   out.put_flag(has_edge);
@@ -95,17 +130,7 @@ TimeVote read_time_vote(BitReader& in) {
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = get(in, kPilotSigmas);
   }
-  for (int field = 0; field < 3 && vote.bit_edge == 0.0 && in.get_flag(); ++field) {
-    const std::uint64_t code = in.get(kEdgePhase.bits);
-    if (const double octaves = get(in, kEdgeOctaves); octaves > kEdgeOctaves.least) {
-      vote.bit_edge =
-          std::polar(std::exp2(octaves), kEdgePhase.least + static_cast<double>(code) * kEdgePhase.step);
-    } else if (field == 0) {
-      vote.stamps_behind_s = limit_of(kBehindS, code);
-    } else {
-      vote.stamp_signs = {limit_of(kLateS, code / 2), code % 2 == 1};
-    }
-  }
+  get_stamps_and_edge(in, vote);
   if (in.get_flag()) {
     vote.proposal.error_ms = static_cast<int>(get(in, kErrorMs));
     vote.proposal.weight = square(get(in, kRootWeight));

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bits.h"
+#include "correlation/time_range.h"
 #include "gnss/satellite.h"
 
 namespace canopy::device {
@@ -30,18 +31,6 @@ struct TimeProposal {
 // among those bits, the last first, this is half the log-likelihood ratio by which the bit stays the same.
 using CountEvidence = std::array<double, 19>;
 
-// Signs that a device's ranging timestamps lie off its samples. A wrong assistance could hide such an offset,
-// or pass for it.
-struct StampSigns {
-  // Even the quickest result came so long after its stamp, as it would if the stamps were behind. It is zero
-  // for an ordinary wait.
-  double late_s = 0;
-  // The results have not been shown to answer requests, so nothing limits how far the stamps are ahead.
-  bool may_lead = false;
-
-  bool any() const { return late_s > 0 || may_lead; }
-};
-
 // A vote holds the sender's own evidence only, so pooling votes counts nothing twice.
 struct TimeVote {
   TimeStatus status = TimeStatus::kUnknown;
@@ -54,11 +43,10 @@ struct TimeVote {
   bool from_subframe = false;
   // At the sender's own time. It is sent only if nothing else says which subframe has just begun.
   std::optional<CountEvidence> count{};
-  // The most by which the sender's timestamps are behind the instant at which its samples were taken. A time
-  // that comes through them is slow by as much. If the sender's own time came from peers, it covers theirs
-  // too. It is infinite if nothing bounds their offset.
-  double stamps_behind_s = 0;
-  StampSigns stamp_signs{};  // likewise with those of its peers
+  // Where GPS time lies from a time that comes through the sender's ranging timestamps. It is positive if
+  // they are behind the instant at which its samples were taken. An end that nothing bounds is infinite. If
+  // the sender's own time came from peers, this covers theirs too.
+  TimeRange stamps{};
 };
 
 void write_time_vote(BitWriter& out, const TimeVote& vote);

@@ -144,10 +144,8 @@ class Device::Core {
         table_.ranging_s ? std::optional(clock_.local_at(*table_.ranging_s)) : std::nullopt;
     const LocalNs present = now();
     for (; (range_at_ = pace_.next(present, rate, burst_end)) == present; pace_.note_request(present)) {
-      if (navigator_.skips_ranging_turn()) continue;
       if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers())) {
         const hal::RangingToken token = requests_.open(peer, now());
-        navigator_.note_ranging_request(peer, token);
         ports_.hardware.request_ranging(peer, token);
       }
     }
@@ -260,8 +258,7 @@ class Device::Core {
   Schedule schedule_;
   CpuShare cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
-  bool lacks_delay_ =
-      false;  // the assistance states no delay of the samples behind which a deadline can be met
+  bool lacks_delay_ = false;  // no delay of the samples is stated, or one that leaves no time for a fix
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come

@@ -37,10 +37,10 @@ TimeRange EpochGuard::present() const {
 
 double EpochGuard::lead_s() const {
   const TimeRange range = tracker_.time().range().value_or(TimeRange{});
+  const double offset_s = tracker_.sample_range().value_or(range).most_s - range.most_s;
   const bool is_hopeless =
-      range.most_s - std::min(range.least_s, 0.0) >= kMostHurriedDoubtS ||
-      tracker_.sample_range().value_or(range).most_s > range.most_s + hal::kMostSampleDelayS;
-  return is_hopeless ? 0 : std::max(present().most_s, 0.0);
+      range.most_s - std::min(range.least_s, 0.0) >= kMostHurriedDoubtS || offset_s > hal::kMostSampleDelayS;
+  return is_hopeless ? 0 : std::max(present().most_s, std::clamp(offset_s, -StampOffset::kMostWaitS, 0.0));
 }
 
 LocalNs EpochGuard::deadline(Epoch epoch) const {

@@ -26,7 +26,8 @@ class EpochGuard {
   // Why an epoch's fix may not go out, if it may not.
   hal::Reason objection(Epoch epoch) const;
   // How much sooner than the clock says the timetable should take the deadline to come. It is zero where no
-  // haste could make an output surely timely.
+  // haste could make an output surely timely, and negative if peers' timestamps are known to put the clock
+  // ahead.
   double lead_s() const;
   // The latest time for an epoch's output, and how much later the true deadline may be.
   LocalNs deadline(Epoch epoch) const;

@@ -95,9 +95,8 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
       steering_.annotate(tracks, grid, part == Part::kLastSent);
       using relative_nav::RangingState;
       const RangingState ranging = neighbourhood_.ranging_state();
-      grid.time.stamps_behind_s =
-          tracker().stamps_behind_s(ranging != RangingState::kAlone && ranging != RangingState::kDistances);
-      grid.time.stamp_signs = tracker().stamp_signs();
+      grid.time.stamps =
+          tracker().stamps(ranging != RangingState::kAlone && ranging != RangingState::kDistances);
     }
     grid.band = capabilities_.band;
     grid.has_gap = sleeps_;

@@ -15,8 +15,6 @@ class Navigator {
   Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood);
 
   void add_readings(const hal::Readings& readings, LocalNs now);
-  void note_ranging_request(DeviceId peer, LocalNs now) { steering_.note_ranging_request(peer, now); }
-  bool skips_ranging_turn() { return steering_.skips_ranging_turn(); }
   bool assisted() const { return assisted_; }
   const Tracker& tracker() const { return steering_.tracker(); }
   RecordBook& records() { return steering_.records(); }

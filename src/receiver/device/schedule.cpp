@@ -133,8 +133,8 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
 }
 
 double Schedule::fuse_s(double lead_s) const {
-  return kDeadlineS -
-         std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, kMostMarginS) + lead_s, kLeastMarginS);
+  return kDeadlineS - std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, kMostMarginS) + lead_s,
+                               kLeastMarginS + std::min(lead_s, 0.0));
 }
 
 double Schedule::common_head_start_s(bool multicasts) const {

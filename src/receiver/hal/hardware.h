@@ -132,6 +132,9 @@ struct Readings {
   // The samples lag their count by this much more than they did, so as much may have been lost. It holds only
   // until the next poll.
   double overdue_s = 0;
+  // From a host with a second clock: by how much the count has fallen behind that, as when samples are lost.
+  // It is negative if the count has gained.
+  double fell_behind_s = 0;
 };
 
 class Hardware {

@@ -27,8 +27,6 @@ class Steering {
   // As in LikelyCarrier.
   void append_to(Bytes& state) const { searches_.likely_carrier().append_to(state); }
   ByteView restore(ByteView state) { return searches_.likely_carrier().restore(state); }
-  void note_ranging_request(DeviceId peer, LocalNs now) { tracker_.note_ranging_request(peer, now); }
-  bool skips_ranging_turn() { return tracker_.skips_ranging_turn(); }
   void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.

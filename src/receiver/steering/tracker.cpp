@@ -21,6 +21,9 @@ constexpr double kDriftMS = 15;
 // 5.5 s, and a test of weak pilots takes some epochs to turn.
 constexpr double kEvidenceSpanS = 6;
 
+// Of a host's clock against the count of the samples.
+constexpr double kHostDriftSPerS = 2e-4;
+
 // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
 constexpr double kWanderM2 = 40 * 40;
 
@@ -70,8 +73,7 @@ void Tracker::assist(const hal::Assistance& assistance) {
 }
 
 void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
-  for (const hal::RangingResult& result : readings.ranging)
-    stamp_offset_.requests().note_result(result, assistance().sample_delay_s.value_or(0), now);
+  for (const hal::RangingResult& result : readings.ranging) stamp_offset_.add(result, now, sample_delay_s());
   time_.question_stamps(stamp_offset_.may_be_offset() && !refutes_timestamps());
   slept_s_ += readings.slept_s;
   overdue_s_ = readings.overdue_s;
@@ -83,10 +85,23 @@ void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
     stamp_offset_.forgive();
     stamp_offset_.note_move();
   }
+  add_up_hidden_steps(readings, now);
+}
+
+// Every device allows for one step that its assistance hides. The host's clock shows when several add up to
+// more, and the range must then cover them, or peers would take a stale time as confirmed.
+void Tracker::add_up_hidden_steps(const hal::Readings& readings, LocalNs now) {
+  if (readings.fell_behind_s * 1e9 > hal::kReadingErrorNs) time_.note_slip(epoch_at(now));
+  hidden_loss_s_ += readings.fell_behind_s;
+  if (!readings.assistance) return;
+  hidden_loss_s_ = std::max(hidden_loss_s_, 0.0);
+  if (hidden_loss_s_ > assisted_.hidden_step_s())
+    time_.note_hidden_loss(std::exchange(hidden_loss_s_, 0), epoch_at(now));
 }
 
 void Tracker::follow_oscillator(const Renewal& renewal) {
-  if (renewal.step_s.value_or(0) > 0) stamp_offset_.requests().note_step(assisted_.stepped_at());
+  // The solver is told of a step that the assistance shows, and a host's clock that runs fast loses nothing.
+  hidden_loss_s_ -= std::max(renewal.step_s.value_or(0), 0.0) + kHostDriftSPerS * std::abs(renewal.elapsed_s);
   if (renewal.step_s) stamp_offset_.note_move();
   if (!reference_ && !held_) {
     if (renewal.jump_s != 0) time_.shift(renewal.jump_s);
@@ -217,7 +232,7 @@ void Tracker::settle_time(PeerVotes peers) {
   if (stamp_offset_.is_refuted()) peers.votes = {};
   const std::int64_t ms = time_.decide(peers, reference_->epoch);
   retime(ms);
-  stamp_offset_.hear(peers, ms, assisted_for_stamps());
+  stamp_offset_.hear(peers, ms);
   if (time_.refutes_stamps()) stamp_offset_.refute();
   date_time_evidence(shown_in);
 }

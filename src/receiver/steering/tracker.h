@@ -20,13 +20,6 @@ class Tracker {
   void assist(const hal::Assistance& assistance);
   // The ranging results and the breaks in the count of the samples.
   void add_readings(const hal::Readings& readings, LocalNs now);
-  void note_ranging_request(DeviceId peer, LocalNs now) { stamp_offset_.requests().note_request(peer, now); }
-  // A time from peers rests on the requests, and a live device's votes on one proof of them.
-  bool skips_ranging_turn() {
-    RequestBracket& requests = stamp_offset_.requests();
-    const bool owes_proof = assistance().sample_delay_s != 0.0 && !requests.was_proven();
-    return (time_.rests_on_peers() || owes_proof) && requests.skips_turn();
-  }
   const hal::Assistance& assistance() const { return assisted_.assistance(); }
   // The device does not run while its assistance leaves that unknown.
   double sample_delay_s() const { return assistance().sample_delay_s.value_or(hal::kMostSampleDelayS); }
@@ -76,10 +69,9 @@ class Tracker {
   // Whether the ranging's timestamps are to be used only as distances.
   bool refutes_timestamps() const { return timestamps_.is_refuted() || stamp_offset_.is_refuted(); }
   // As in StampOffset.
-  double stamps_behind_s(bool gives_clocks) const {
-    return stamp_offset_.most_behind_s(time_, assisted_for_stamps(), gives_clocks);
+  TimeRange stamps(bool gives_clocks) const {
+    return stamp_offset_.vote(time_, assisted_for_stamps(), gives_clocks);
   }
-  StampSigns stamp_signs() const { return stamp_offset_.signs(time_, assisted_for_stamps()); }
   // As in StampOffset.
   bool is_clock_unchecked() const { return stamp_offset_.is_unchecked(time_); }
   // The peers' clock, in the epoch in which it is given up for its time. An offset leaves its rate right.
@@ -127,11 +119,12 @@ class Tracker {
     return reference_ ? *reference_ : held_ ? *held_ : assisted_.reference();
   }
   StampOffset::Assisted assisted_for_stamps() const {
-    return {assisted_range(), assistance().sample_delay_s, assistance().time_covers_present};
+    return {assisted_range(), sample_delay_s(), assistance().time_covers_present};
   }
   // The own pilots would show a loss.
   double unseen_loss_s() const { return time_.own().is_pinned() ? 0 : overdue_s_; }
   void follow_oscillator(const Renewal& renewal);
+  void add_up_hidden_steps(const hal::Readings& readings, LocalNs now);
   void brief_time_solver();
   void set_reference(const std::optional<Reference>& reference);
   void replace(Reference reference);
@@ -154,6 +147,8 @@ class Tracker {
   LocalNs time_shown_at_ = 0;
   double slept_s_ = 0;
   double overdue_s_ = 0;  // as in hal::Readings
+  double hidden_loss_s_ =
+      0;  // by which the count has fallen behind the host's clock, unseen by the assistance
   TimestampCheck timestamps_;
   StampOffset stamp_offset_;
   bool has_peers_clock_ = false;  // the reference began as theirs

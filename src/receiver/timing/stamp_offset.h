@@ -1,10 +1,12 @@
 // Peers give the time on the clock that stamps the ranging, and the deadline is counted on the samples'
 // oscillator. The two may be any whole number of milliseconds apart, which no code phase shows: a radio's
 // count may start elsewhere, and lost samples set the oscillator's back. The peers' own timestamps may lie
-// off their samples too. This says where the time lies from the samples.
+// off their samples too. This says where the time lies from the samples: it is the sum of the solver's range,
+// the peers' interval from their votes, and this device's own from its requests. Without one of those, the
+// own signal or the assistance must place it.
 #pragma once
 
-#include "timing/request_bracket.h"
+#include "relative_nav/measurements/stamp_bracket.h"
 #include "timing/slice_time.h"
 #include "timing/time_solver.h"
 
@@ -19,30 +21,26 @@ class StampOffset {
     std::optional<LocalNs> asked_at{};
   };
 
-  // As in hal::Assistance. Without a stated delay, the range is of the host's present and not of the samples.
+  // As in hal::Assistance.
   struct Assisted {
     TimeRange range;
-    std::optional<double> sample_delay_s;
+    double sample_delay_s = 0;
     bool covers_present = false;
   };
+  // A device waits for its window's end by up to this much, if its clock is known to be ahead.
+  static constexpr double kMostWaitS = 0.1;
 
-  RequestBracket& requests() { return requests_; }
-  const RequestBracket& requests() const { return requests_; }
-
+  void add(const hal::RangingResult& result, LocalNs now, double delay_s) { own_.add(result, now, delay_s); }
   // The clock has been advanced by this much, or else may have to be by any time.
   void note_move(std::optional<double> seconds = std::nullopt);
   // Takes in an own grid that was centred on the clock and the place.
   void observe(const Grid& own, const Sky& sky, const TimeSolver& time, const Assisted& assisted);
   // Takes in the votes of an epoch, after which the clock was advanced by `moved_ms`.
-  void hear(PeerVotes peers, std::int64_t moved_ms, const Assisted& assisted);
-  // As TimeVote::stamps_behind_s. The ranging `gives_clocks` if an exchange with this device may have them.
-  double most_behind_s(const TimeSolver& time, const Assisted& assisted, bool gives_clocks) const;
-  // As TimeVote::stamp_signs.
-  StampSigns signs(const TimeSolver& time, const Assisted& assisted) const;
+  void hear(PeerVotes peers, std::int64_t moved_ms);
+  // As TimeVote::stamps. The ranging `gives_clocks` if an exchange with this device may have timestamps.
+  TimeRange vote(const TimeSolver& time, const Assisted& assisted, bool gives_clocks) const;
   // Whether the time that the timestamps give may not be that of the samples.
-  bool may_be_offset() const {
-    return requests_.may_be_offset() || peers_behind_s_ > 0 || peers_signs_.any();
-  }
+  bool may_be_offset() const { return (own_.offset() && !own_.is_exact()) || peers_ != TimeRange{}; }
 
   // Nothing if no epoch can be named.
   std::optional<Placement> place(const TimeSolver& time, const Assisted& assisted) const;
@@ -66,13 +64,14 @@ class StampOffset {
   bool is_refuted() const { return has_slipped_ || ((is_shown_ || banned_epochs_ > 0) && may_be_offset()); }
 
  private:
-  // Without the assistance.
+  std::optional<Placement> place_by_requests(const TimeRange& range, const Assisted& assisted) const;
+  // By the requests or the own signal.
   std::optional<Placement> place_by_evidence(const TimeSolver& time, const Assisted& assisted) const;
+  bool allows_time(const TimeRange& range, const Assisted& assisted) const;
 
-  RequestBracket requests_;
+  relative_nav::StampBracket own_;
+  TimeRange peers_;  // as in the votes of those who gave the time
   SliceTime slices_;
-  double peers_behind_s_ = 0;  // their timestamps, at most, by those who gave the time
-  StampSigns peers_signs_;
   bool is_shown_ = false;
   bool has_slipped_ = false;
   int waited_epochs_ = 0;  // for the own signal, with the time from peers

@@ -41,7 +41,7 @@ void TimeBelief::doubt(Epoch epoch) {
 }
 
 void TimeBelief::include(double within_s) {
-  if (range_) range_ = {std::min(range_->least_s, -within_s), std::max(range_->most_s, within_s)};
+  if (range_) range_ = range_->hull({-within_s, within_s});
 }
 
 void TimeBelief::widen(double seconds) {

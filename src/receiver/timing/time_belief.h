@@ -7,25 +7,13 @@
 #include <vector>
 
 #include "base/types.h"
+#include "correlation/time_range.h"
 
 namespace canopy::device {
 
 // Evidence is in natural logarithms of likelihood ratios. This is odds of 2e-9, and a wrong time must also
 // escape the protection level's own test of the time before it can do harm.
 inline constexpr double kCertainEvidence = 20;
-
-// GPS time is the clock's time plus something from `least_s` to `most_s`.
-struct TimeRange {
-  double least_s = 0;
-  double most_s = 0;
-
-  double limit_s() const { return std::max(std::abs(least_s), std::abs(most_s)); }
-  bool holds(double error_s, double slack_s) const {
-    return error_s >= least_s - slack_s && error_s <= most_s + slack_s;
-  }
-  // After the clock has been advanced by this much.
-  TimeRange shifted(double seconds) const { return {least_s - seconds, most_s - seconds}; }
-};
 
 // What an epoch is called once the clock has been advanced. Where two names could be meant, it is the later.
 inline Epoch renamed(Epoch epoch, double seconds) {

@@ -126,6 +126,7 @@ void TimeSolver::shift(double seconds) {
   belief_.shift(seconds);
   own_time_.shift(seconds);
   last_step_.first = renamed(last_step_.first, seconds);
+  if (slipped_at_) slipped_at_ = renamed(*slipped_at_, seconds);
   if (broken_at_) broken_at_ = renamed(*broken_at_, seconds);
   if (tallies_.proposed) tallies_.proposed = tallies_.proposed->shifted(seconds);
   assisted_ = assisted_.shifted(seconds);
@@ -202,7 +203,14 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     vote.proposal = *subframe;
     vote.from_subframe = true;
   }
-  return is_settled() ? settled : vote;
+  if (is_settled()) return settled;
+  // Peers would read a subframe from before a step through timestamps from after it, and know of no step.
+  TimeVote sent = vote;
+  if (vote.from_subframe && slipped_at_ >= BitSync::subframe_evidence_from(own_.epoch)) {
+    sent.proposal = {};
+    sent.from_subframe = false;
+  }
+  return sent;
 }
 
 std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {

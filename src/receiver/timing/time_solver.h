@@ -58,6 +58,10 @@ class TimeSolver {
   [[nodiscard]] std::int64_t note_step(double step_s, Epoch epoch);
   // The count of the samples has broken during `epoch`, and the time may be this much later than before.
   void note_break(double step_s, Epoch epoch);
+  // The host's clock shows that the count has stepped during `epoch`, by however little.
+  void note_slip(Epoch epoch) { slipped_at_ = epoch; }
+  // Steps that were each too small for the assistance have added up to this by `epoch`.
+  void note_hidden_loss(double lost_s, Epoch epoch) { add_step(lost_s, epoch, 0); }
   // Whether the ranging's timestamps may lie off the samples. The own signal is then held against them.
   void question_stamps(bool may_be_offset) { questions_stamps_ = may_be_offset; }
   // The signal has moved as only a step of the oscillator, or lost samples, would move it.
@@ -144,6 +148,7 @@ class TimeSolver {
   TimeRange assisted_;
   double hidden_step_s_ = 0;
   std::pair<Epoch, double> last_step_{};
+  std::optional<Epoch> slipped_at_;
   std::optional<Epoch> broken_at_;  // the last break in the count of the samples
   std::optional<double> motion_baseline_s_;
 

@@ -68,6 +68,7 @@ void Handset::read_oscillator() {
 
 hal::Readings Handset::poll() {
   hal::Readings readings = radio_.sensors().poll(now_s_);
+  readings.fell_behind_s = clock_.take_fell_behind_s();
   if (readings.assistance) readings.assistance->sample_delay_s = options_.sample_delay_s;
   for (hal::RangingResult& result : readings.ranging) {
     if (options_.stamps_wrap_ns == 0) break;

@@ -104,6 +104,16 @@ TEST_F(Keeping, AFixBetweenALossAndItsRepairMakesNoLaterSamplesSeemLate) {
   EXPECT_EQ(fix(9, 10250 * kMs, 4 * kS).monotonic_ns, 10250 * kMs);
 }
 
+// The host's clock gains 200 ms, and the driver moves the origin on only after the fix.
+TEST_F(Keeping, AFixDuringAFastSlewMakesNoLaterSamplesSeemLate) {
+  keeper_.set_dated_by_arrival(true);
+  fall_behind(kS, 0);
+  keeper_.watch({4 * kS, 0, 200 * kMs});
+  fix(3, 4250 * kMs);
+  fall_behind(5 * kS, 200 * kMs);
+  EXPECT_EQ(fix(19, 20250 * kMs, 14 * kS).monotonic_ns, 20450 * kMs);
+}
+
 TEST_F(Keeping, TheDeadlinesOfARecordingMoveEitherWay) {
   fix(0, 1250 * kMs);
   EXPECT_EQ(fix(1, 2050 * kMs).monotonic_ns, 2050 * kMs);

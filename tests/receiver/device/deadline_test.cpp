@@ -7,7 +7,7 @@
 
 #include "device/epoch_guard.h"
 #include "device/ranging_pace.h"
-#include "support/expected_failure.h"
+#include "device/schedule.h"
 
 namespace canopy::device {
 namespace {
@@ -55,15 +55,14 @@ class DeafDevice : public ::testing::Test {
       readings.overdue_s = overdue_s_;
       for (DeviceId peer = 2; peer < 10 && !has_own_radio_; ++peer) {
         const LocalNs at = local_at(second_ - 1 + 0.1 * peer);
-        if (asks_) tracker_.note_ranging_request(peer, at);
-        readings.ranging.push_back({peer, at + stamps_ahead_ns_});
+        readings.ranging.push_back(
+            {.peer = peer, .sent = at + stamps_ahead_ns_, .token = asks_ ? std::optional(at) : std::nullopt});
       }
       tracker_.add_readings(readings, local_at(second_ + (skipped_s_ > 0 ? 0.5 : 0)));
       tracker_.roll(epoch(), Vec2::Zero());
       std::vector<PeerTime> peers(10, {vote, std::exchange(peers_ahead_ms_, 0)});
       for (PeerTime& peer : peers) peer.vote.status = peers_status_;
-      peers.front().vote.stamps_behind_s = strongest_peer_behind_s_;
-      peers.front().vote.stamp_signs = strongest_peer_signs_;
+      peers.front().vote.stamps = strongest_peers_stamps_;
       peers.front().signal_sigmas = 100;
       tracker_.settle_time({peers, peers.size()});
       guard_.watch(guard_.plan(local_at(second_)));
@@ -83,7 +82,7 @@ class DeafDevice : public ::testing::Test {
   LocalNs stamps_ahead_ns_ = 0;
   double limit_s_ = 0.2;
   double assistance_error_s_ = 0;
-  std::optional<double> delay_s_ = 0;
+  double delay_s_ = 0;
   bool is_host_time_ = false;
   double skipped_s_ = 0;             // in each second
   std::int64_t peers_ahead_ms_ = 0;  // in the next
@@ -91,8 +90,7 @@ class DeafDevice : public ::testing::Test {
   bool has_own_radio_ = false;       // the test gives the results
   double overdue_s_ = 0;
   TimeStatus peers_status_ = TimeStatus::kConfirmed;
-  double strongest_peer_behind_s_ = 0;  // its timestamps, as it says
-  StampSigns strongest_peer_signs_;
+  TimeRange strongest_peers_stamps_;  // as it says
 };
 
 TEST_F(DeafDevice, AllowsForTimestampsThatAreAheadAndStillAnswers) {
@@ -127,8 +125,8 @@ TEST_F(DeafDevice, AnswersThoughItMustDoSoBeforeItsClockEndsTheWindow) {
 // As the daemon states it: the samples are 250 ms late of 260, and the host's clock is 80 ms ahead of 200.
 TEST_F(DeafDevice, AllowsOnlyOnceForADelayThatTheHostsTimeIncludes) {
   delay_s_ = 0.26;
-  assistance_error_s_ = 0.25 + 0.08 - *delay_s_ / 2;
-  limit_s_ = 0.2 + *delay_s_ / 2;
+  assistance_error_s_ = 0.25 + 0.08 - delay_s_ / 2;
+  limit_s_ = 0.2 + delay_s_ / 2;
   is_host_time_ = true;
   join(0);
   run(kWaited);
@@ -147,24 +145,6 @@ TEST_F(DeafDevice, LeavesTheEpochToItsClientIfItsDeadlineCouldBeSecondsEarly) {
   EXPECT_FALSE(due_s());
 }
 
-// The host's time is right, and the radio's queue grows by 250 ms while it overflows in every second.
-TEST_F(DeafDevice, AllowsForADelayThatGrowsWhileItsTimeIsInDoubt) {
-  delay_s_.reset();
-  asks_ = true;
-  join(0);
-  run(4);
-  ASSERT_TRUE(tracker_.knows_time());
-  skipped_s_ = 0.25;
-  peers_ahead_ms_ = -250;
-  run(1);
-  skipped_s_ = 0.06;
-  for (int second = 0; second < 5; ++second) {
-    run(1);
-    ASSERT_FALSE(tracker_.knows_time());
-    EXPECT_LE(guard_.deadline(epoch()), local_at(second_ + 1.25)) << second;
-  }
-}
-
 TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
   asks_ = true;
   assistance_error_s_ = 500;
@@ -173,39 +153,18 @@ TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
   EXPECT_NEAR(due_s().value_or(1), 0.248, 0.001);
 }
 
-// No delay is stated, so only the wall clock shows that the samples lag the antenna.
-class DeviceBehindARadio : public DeafDevice {
- protected:
-  double true_due_s(double wall_clock_error_s, double delay_s = 0.15) {
-    delay_s_.reset();
-    is_host_time_ = true;
-    asks_ = true;
-    assistance_error_s_ = delay_s + wall_clock_error_s;
-    join(0);
-    for (int second = 0; second < kWaited; ++second) {
-      run(1);
-      guard_.watch(local_at(second_));
+// The samples lag the antenna by 10 ms less than was stated.
+TEST_F(DeafDevice, BehindARadioStatesATrueDeadlineUnderAnyWallClock) {
+  is_host_time_ = asks_ = true;
+  join(0);
+  for (const double delay_s : {0.15, 0.3}) {
+    for (const double wall_clock_error_s : {-0.19, -0.3, -10.0, 3600.0}) {
+      delay_s_ = delay_s + 0.01;
+      assistance_error_s_ = delay_s + wall_clock_error_s;
+      run(kWaited);
+      EXPECT_NEAR(due_s().value_or(1) + delay_s, 0.238, 0.002) << delay_s << ' ' << wall_clock_error_s;
     }
-    return due_s().value_or(-1) + delay_s;
   }
-};
-
-TEST_F(DeviceBehindARadio, StatesATrueDeadlineWhileTheWallClockIsWithinItsLimit) {
-  const double due_s = true_due_s(-0.19);
-  EXPECT_GT(due_s, 0);
-  EXPECT_LE(due_s, 0.25);
-}
-
-TEST_F(DeviceBehindARadio, StatesATrueDeadlineWhenTheWallClockIsJustSlowerThanItsLimit) {
-  const double due_s = true_due_s(-0.3);
-  EXPECT_GT(due_s, 0);
-  EXPECT_LE(due_s, 0.25);
-}
-
-// Prompt samples and a right wall clock give the same inputs.
-TEST_F(DeviceBehindARadio, OpenStatesATrueDeadlineWhenTheDelayTooIsOverTheWallClocksLimit) {
-  const double due_s = true_due_s(-0.3, 0.3);
-  testing::expect_failure([&] { EXPECT_LE(due_s, 0.25); });
 }
 
 TEST_F(DeafDevice, TakesTheOffsetThatItsRequestsShowOffTheDeadline) {
@@ -228,11 +187,11 @@ class DeviceAmongFewPeers : public DeafDevice, public ::testing::WithParamInterf
         readings.ranging.push_back(coming_.begin()->second);
       tracker_.add_readings(readings, now);
       for (; pace_.next(now, 8, burst_end) == now; pace_.note_request(now)) {
-        if (tracker_.skips_ranging_turn()) continue;
         const DeviceId peer = 2 + asked_++ % peers;
-        tracker_.note_ranging_request(peer, now);
         const LocalNs sent = now + draw_ms(3, 12);
-        if (random_() % 30 != 0) coming_.insert({sent + draw_ms(5, 200), {peer, sent + stamps_ahead_ns_}});
+        if (random_() % 30 != 0)
+          coming_.insert(
+              {sent + draw_ms(5, 200), {.peer = peer, .sent = sent + stamps_ahead_ns_, .token = now}});
       }
     }
     has_own_radio_ = true;
@@ -291,7 +250,7 @@ TEST_F(DeafDevice, AllowsForThePeersTimestampsBeingBehind) {
   join(0.128);
   stamps_ahead_ns_ = 0;
   for (const double stated_s : {0.17, std::numeric_limits<double>::infinity()}) {
-    strongest_peer_behind_s_ = stated_s;
+    strongest_peers_stamps_.most_s = stated_s;
     run(kWaited);
     EXPECT_LE(due_s().value_or(1), 0.25) << stated_s;
     EXPECT_GE(due_s().value_or(0), 0.04) << stated_s;
@@ -302,112 +261,120 @@ TEST_F(DeafDevice, KeepsThatAllowanceAndPassesItOnAmongPeersThatHaveNotConfirmed
   asks_ = true;
   join(0.128);
   stamps_ahead_ns_ = 0;
-  strongest_peer_behind_s_ = 0.17;
+  strongest_peers_stamps_.most_s = 0.17;
   run(4);
-  strongest_peer_behind_s_ = 0;
+  strongest_peers_stamps_ = {};
   peers_status_ = TimeStatus::kUnknown;
   run(kWaited);
   EXPECT_LE(due_s().value_or(1), 0.25);
-  EXPECT_GE(tracker_.stamps_behind_s(true), 0.17);
+  EXPECT_GE(tracker_.stamps(true).most_s, 0.17);
 }
 
 TEST_F(DeafDevice, DoesNotVouchForTimestampsThatOnlyItsPeersSee) {
   has_own_radio_ = true;
   join(0);
   run(4);
-  EXPECT_FALSE(std::isfinite(tracker_.stamps_behind_s(true)));
-  EXPECT_EQ(tracker_.stamps_behind_s(false), 0);
+  EXPECT_EQ(tracker_.stamps(true), kAnyTime);
+  EXPECT_EQ(tracker_.stamps(false), TimeRange{});
   is_host_time_ = true;
   run(1);
-  EXPECT_FALSE(std::isfinite(tracker_.stamps_behind_s(false)));
+  EXPECT_EQ(tracker_.stamps(false), kAnyTime);
 }
 
-TEST_F(DeafDevice, AllowsNoMoreForItsPeersTimestampsThanItsAssistanceDoes) {
-  asks_ = true;
-  join(0);
-  strongest_peer_behind_s_ = 0.44;
-  run(2);
-  EXPECT_NEAR(due_s().value_or(1), 0.049, 0.002);
-}
-
-// The peer's timestamps are 300 ms behind, and the wall clock is as slow. The parameters are whether the
-// device states a delay, and whether its own radio answers requests.
+// The peer's timestamps are behind, and the wall clock is as slow. The parameters are by how much, whether
+// the peer's radio echoes requests, and whether the device's own does.
 class DeviceWithASlowWallClock : public DeafDevice,
-                                 public ::testing::WithParamInterface<std::tuple<bool, bool>> {
+                                 public ::testing::WithParamInterface<std::tuple<double, bool, bool>> {
  protected:
   DeviceWithASlowWallClock() {
-    if (!std::get<0>(GetParam())) delay_s_.reset();
-    asks_ = std::get<1>(GetParam());
+    const auto [behind_s, peer_asks, asks] = GetParam();
+    asks_ = asks;
     is_host_time_ = true;
-    assistance_error_s_ = -0.3;
-    join(0.3);
+    limit_s_ = behind_s * 2 / 3;
+    assistance_error_s_ = -behind_s;
+    join(behind_s);
     stamps_ahead_ns_ = 0;
-    strongest_peer_behind_s_ = 0.52;
+    strongest_peers_stamps_ = {peer_asks ? behind_s - 0.02 : -INFINITY, behind_s + 0.02};
   }
 };
 
-TEST_P(DeviceWithASlowWallClock, AllowsForPeersTimestampsThatSeemBehindAndPassesThatOn) {
-  strongest_peer_signs_.late_s = 0.32;
+TEST_P(DeviceWithASlowWallClock, AllowsForPeersTimestampsThatAreBehindAndPassesThatOn) {
   run(kWaited);
   EXPECT_LE(due_s().value_or(1), 0.25);
   EXPECT_GE(due_s().value_or(0), 0.2);
-  EXPECT_EQ(tracker_.stamp_signs().late_s, 0.32);
+  EXPECT_GE(tracker_.stamps(true).most_s, strongest_peers_stamps_.most_s);
 }
 
-TEST_P(DeviceWithASlowWallClock, GivesNoLineIfTheySeemBehindByAnyTime) {
-  strongest_peer_behind_s_ = strongest_peer_signs_.late_s = INFINITY;
+TEST_P(DeviceWithASlowWallClock, GivesNoLineIfTheyMayBeSecondsBehind) {
+  strongest_peers_stamps_.most_s = 2.55;
   run(kWaited);
   EXPECT_FALSE(due_s());
 }
 
-INSTANTIATE_TEST_SUITE_P(DelayAndRadio, DeviceWithASlowWallClock,
-                         ::testing::Combine(::testing::Bool(), ::testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(OffsetAndRadios, DeviceWithASlowWallClock,
+                         ::testing::Values(std::tuple(0.3, false, false), std::tuple(0.3, false, true),
+                                           std::tuple(0.3, true, false), std::tuple(0.3, true, true),
+                                           std::tuple(0.1, true, false), std::tuple(0.1, true, true)));
 
 // Its own timestamps are exact, and its assistance is right.
 class DeviceBesideAPeerThatMayLead : public DeafDevice {
  protected:
-  void join_ahead_by(double seconds) {
+  void join_ahead_by(double seconds, const TimeRange& stated) {
     asks_ = true;
     join(-seconds);
     stamps_ahead_ns_ = 0;
-    strongest_peer_behind_s_ = 0.02;
-    strongest_peer_signs_.may_lead = true;
+    strongest_peers_stamps_ = stated;
+  }
+  void expect_gives_up() {
+    for (int second = 0; second < 16; ++second) {
+      run(1);
+      EXPECT_FALSE(due_s()) << second;
+      EXPECT_FALSE(guard_.can_log(tracker_.clock(epoch()))) << second;
+    }
+    EXPECT_TRUE(tracker_.refutes_timestamps());
   }
 };
 
 TEST_F(DeviceBesideAPeerThatMayLead, NamesNoEpochAheadOfItsAssistanceAndGivesThatClockUp) {
-  join_ahead_by(0.7);
-  for (int second = 0; second < 16; ++second) {
-    run(1);
-    EXPECT_FALSE(due_s()) << second;
-    EXPECT_FALSE(guard_.can_log(tracker_.clock(epoch()))) << second;
-  }
-  EXPECT_TRUE(tracker_.refutes_timestamps());
+  join_ahead_by(0.7, {-INFINITY, 0.02});
+  expect_gives_up();
+}
+
+TEST_F(DeviceBesideAPeerThatMayLead, GivesUpAClockThatIsTooFarAheadToWaitForThoughItsAssistanceAllowsIt) {
+  limit_s_ = 0.5;
+  join_ahead_by(0.35, {-0.35, -0.31});
+  expect_gives_up();
 }
 
 TEST_F(DeviceBesideAPeerThatMayLead, LosesNothingIfTheAssistanceAllowsItsTime) {
-  join_ahead_by(0);
+  join_ahead_by(0, {-INFINITY, 0.02});
   run(2);
   EXPECT_NEAR(due_s().value_or(1), 0.228, 0.002);
-  EXPECT_TRUE(tracker_.stamp_signs().may_lead);
+  EXPECT_EQ(tracker_.stamps(true).least_s, -INFINITY);
 }
 
-// A sound peer, and an assistance that is 200 ms slow within its limit, give the same inputs.
-TEST_F(DeviceBesideAPeerThatMayLead, OpenAnswersAfterItsWindowThoughTheLeadIsWithinThatLimit) {
-  join_ahead_by(0.2);
+// The peer's quickest result came 100 ms after its exchange.
+TEST_F(DeviceBesideAPeerThatMayLead, AnswersAfterItsWindowThoughTheLeadIsWithinItsAssistancesLimit) {
+  join_ahead_by(0.2, {-0.2, -0.1});
   run(2);
-  const LocalNs answered_at = tracker_.clock(epoch()).local_at(1.18);
-  ASSERT_TRUE(guard_.due(epoch(), answered_at));
-  testing::expect_failure([&] { EXPECT_GE(answered_at, local_at(second_ + 1)); });
+  const double fuse_s = Schedule().plan({.lead_s = guard_.lead_s()}).fuse_s;
+  const LocalNs answered_at = tracker_.clock(epoch()).local_at(fuse_s);
+  EXPECT_GE(answered_at, local_at(second_ + 1));
+  const LocalNs due = guard_.due(epoch(), answered_at).value_or(0);
+  EXPECT_GT(due, answered_at);
+  EXPECT_LE(due, local_at(second_ + 1.25));
+  EXPECT_FALSE(guard_.due(epoch(), local_at(second_ + 0.85)));
 }
 
-TEST_F(DeviceBehindARadio, LimitsItsTimestampsByTheWallClockWhetherOrNotItsRadioIsAsked) {
-  true_due_s(0);
+TEST_F(DeafDevice, LimitsItsTimestampsByTheStatedDelayWhetherOrNotItsRadioIsAsked) {
+  delay_s_ = 0.35;
+  is_host_time_ = true;
+  join(0);
   for (const bool asks : {true, false}) {
     asks_ = asks;
     run(30);
-    EXPECT_GE(tracker_.stamps_behind_s(true), 0.35) << asks;
-    EXPECT_LE(tracker_.stamps_behind_s(true), 0.5) << asks;
+    EXPECT_GE(tracker_.stamps(true).most_s, 0.35) << asks;
+    EXPECT_LE(tracker_.stamps(true).most_s, 0.5) << asks;
   }
 }
 
@@ -427,7 +394,7 @@ TEST_F(DeafDevice, AllowsForSamplesThatMayJustHaveBeenLostOnlyUntilTheyHaveCome)
 
 // Requests cannot show an offset of under a millisecond, and no peer is asked for its own.
 TEST_F(DeafDevice, SetsTimestampsAsideThatItsSignalHasSlippedFromThoughTheyFollowItsRequests) {
-  delay_s_.reset();
+  delay_s_ = 0.05;
   asks_ = true;
   join(0);
   run(4);

@@ -72,38 +72,56 @@ TEST(SubframeCount, SurvivesTheWire) {
   EXPECT_EQ(read.count, vote.count);
 }
 
-TEST(TimeVote, CarriesALimitOnTheTimestampsRoundedUpBesideAnyBitEdge) {
-  constexpr double kNone = std::numeric_limits<double>::infinity();
-  for (const auto& [sent_s, read_s] : {std::pair{0.0, 0.0}, {0.081, 0.085}, {0.7, kNone}, {kNone, kNone}}) {
+TimeVote sent(const TimeVote& vote) {
+  Bytes bytes;
+  BitWriter out(bytes);
+  write_time_vote(out, vote);
+  BitReader in(bytes);
+  return read_time_vote(in);
+}
+
+TEST(TimeVote, CarriesTheIntervalOfItsTimestampsRoundedOutwardsBesideAnyBitEdge) {
+  for (const auto& [stamps, expected] : {std::pair{TimeRange{}, TimeRange{}},
+                                         {{-0.002, 0.081}, {-0.005, 0.085}},
+                                         {{-0.201, -0.162}, {-0.205, -0.16}},
+                                         {{0.311, 0.7}, {0.31, 0.7}},
+                                         {{-9, 9}, {-2.55, 2.55}},
+                                         {{-INFINITY, 0.32}, {-INFINITY, 0.32}},
+                                         {kAnyTime, kAnyTime}}) {
     for (const std::complex<double> edge : {0.0, 2.0}) {
-      Bytes bytes;
-      BitWriter out(bytes);
-      write_time_vote(out, {.bit_edge = edge, .proposal = {7, 4}, .stamps_behind_s = sent_s});
-      BitReader in(bytes);
-      const TimeVote read = read_time_vote(in);
-      EXPECT_DOUBLE_EQ(read.stamps_behind_s, read_s);
+      const TimeVote read = sent({.bit_edge = edge, .proposal = {7, 4}, .stamps = stamps});
+      EXPECT_DOUBLE_EQ(read.stamps.least_s, expected.least_s);
+      EXPECT_DOUBLE_EQ(read.stamps.most_s, expected.most_s);
+      EXPECT_EQ(sent(read).stamps, read.stamps);
       EXPECT_LT(std::abs(read.bit_edge - edge), 0.1);
       EXPECT_EQ(read.proposal.error_ms, 7);
     }
   }
 }
 
-TEST(TimeVote, CarriesTheSignsOfAnOffsetBesideAnyLimitAndBitEdge) {
-  constexpr double kNone = std::numeric_limits<double>::infinity();
-  for (const auto& [signs, read_s] :
-       {std::pair{StampSigns{0, true}, 0.0}, {{0.311, false}, 0.32}, {{0.7, true}, kNone}}) {
-    for (const auto& [behind_s, edge] : {std::pair{0.0, 0.0}, {0.0, 2.0}, {0.5, 0.0}, {0.5, 2.0}}) {
+// They had a limit, and perhaps signs of an offset, each as an edge of no length.
+TEST(TimeVote, OfAnOlderLogIsReadToItsEnd) {
+  for (const std::vector<unsigned>& codes : {std::vector{17U}, {127U}, {0U, 1U}, {0U, 64U}, {100U, 127U}}) {
+    for (const bool has_edge : {false, true}) {
       Bytes bytes;
       BitWriter out(bytes);
-      write_time_vote(
-          out, {.bit_edge = edge, .proposal = {7, 4}, .stamps_behind_s = behind_s, .stamp_signs = signs});
+      const auto put_edge = [&](unsigned phase, unsigned octaves) {
+        out.put_flag(true);
+        out.put(phase, 7);
+        out.put(octaves, 7);
+      };
+      out.put(2, 2);
+      out.put(0, 14);
+      for (const unsigned code : codes) put_edge(code, 0);
+      has_edge ? put_edge(64, 64) : out.put_flag(false);
+      out.put_flag(false);
+      out.put(0xABC, 12);
       BitReader in(bytes);
       const TimeVote read = read_time_vote(in);
-      EXPECT_DOUBLE_EQ(read.stamp_signs.late_s, read_s);
-      EXPECT_EQ(read.stamp_signs.may_lead, signs.may_lead);
-      EXPECT_DOUBLE_EQ(read.stamps_behind_s, behind_s);
-      EXPECT_LT(std::abs(read.bit_edge - edge), 0.1);
-      EXPECT_EQ(read.proposal.error_ms, 7);
+      EXPECT_EQ(read.status, TimeStatus::kConfirmed);
+      EXPECT_EQ(read.stamps, kAnyTime);
+      EXPECT_NEAR(std::abs(read.bit_edge), has_edge ? 2 : 0, 1e-9);
+      EXPECT_EQ(in.get(12), 0xABC);
     }
   }
 }

@@ -1,2 +1,2 @@
-canopy_test(simulation canopy_sweep nlohmann_json::nlohmann_json)
+canopy_test(simulation canopy_standalone canopy_sweep nlohmann_json::nlohmann_json)
 add_dependencies(simulation_test canopy)
