@@ -23,6 +23,9 @@ class Publishing : public ::testing::Test {
     options_.listen = dir_ / "socket";
   }
 
+  // Later tests in this process share their clock with real daemons.
+  ~Publishing() override { testing::slept_s() = 0; }
+
   void start(NmeaPort* nmea = nullptr) {
     publisher_ = std::make_unique<Publisher>(options_, *clock_, poller_, nmea);
     json_ = os::connect_stream(os::Endpoint(options_.listen));
