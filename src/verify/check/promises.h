@@ -14,6 +14,7 @@ inline constexpr std::string_view kRightEpoch = "right_epoch";
 inline constexpr std::string_view kWholeFix = "whole_fix";
 inline constexpr std::string_view kNoPosition = "no_position_without_fix";
 inline constexpr std::string_view kBounds = "bounds";
+inline constexpr std::string_view kSoundBounds = "sound_bounds";
 inline constexpr std::string_view kNoCoasting = "no_coasting";
 inline constexpr std::string_view kConfidence = "confidence_falls";
 inline constexpr std::string_view kLinkBudget = "link_budget";

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "check/sound_bounds.h"
+
 namespace canopy::report {
 namespace {
 
@@ -31,7 +33,7 @@ double Outcome::error_over_bound() const {
   return std::isnan(ratio) ? kLargest : std::clamp(ratio, is_wrong() ? 1.0 : 0.0, kLargest);
 }
 
-std::vector<Outcome> outcomes_of(const check::DeviceRecords& records) {
+std::vector<Outcome> outcomes_of(const check::DeviceRecords& records, const check::RunInfo& run) {
   std::map<Epoch, const check::OutputLine*> lines;
   // Under a wrong time, a device may answer an epoch that was called `missed` before its first fix.
   bool has_fixed = false;
@@ -57,6 +59,10 @@ std::vector<Outcome> outcomes_of(const check::DeviceRecords& records) {
     Outcome& outcome = outcomes.emplace_back(outcome_at(truth.epoch, truth.place, truth.covered));
     if (outcome.line != nullptr) outcome.covered = truth.covers(outcome.line->senders());
     add_edge(truth.epoch + 1, truth.after, truth.covers_edges());
+  }
+  for (Outcome& outcome : outcomes) {
+    outcome.breaks_sound_bounds = outcome.covered && outcome.error && outcome.error->inside_bounds &&
+                                  check::breaks_sound_bounds(*outcome.line, *outcome.error, run);
   }
   return outcomes;
 }

@@ -16,9 +16,10 @@ struct Outcome {
   bool covered = false;
   const check::OutputLine* line = nullptr;
   std::optional<check::FixError> error;  // of a fix
+  bool breaks_sound_bounds = false;      // of a covered fix
 
   Grade grade() const;
-  bool is_wrong() const { return error && !error->inside_bounds; }
+  bool is_wrong() const { return error && (!error->inside_bounds || breaks_sound_bounds); }
   // Each is of a fix.
   bool breaks_horizontal() const { return !(error.value().horizontal_m <= line->bound_h_m); }
   bool breaks_vertical() const { return !(error.value().vertical_m <= line->bound_v_m); }
@@ -27,7 +28,7 @@ struct Outcome {
 };
 
 // In order: each epoch with a truth line, and the fixes of the windows in which the device enters and leaves.
-std::vector<Outcome> outcomes_of(const check::DeviceRecords& records);
+std::vector<Outcome> outcomes_of(const check::DeviceRecords& records, const check::RunInfo& run);
 
 // The fix with the largest error over its bound or, in a run without truth, the widest bound. Null if none.
 const Outcome* worst_fix(std::span<const Outcome> outcomes, const check::RunInfo& run);

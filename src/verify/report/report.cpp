@@ -84,7 +84,7 @@ json page_data(std::span<const check::RunFolder> machines, std::optional<DeviceI
     const auto add_records = [&](const check::DeviceRecords& records) {
       if (records.truth.empty()) return;
       const check::TruthLine& first = records.truth.front();
-      const std::vector<Outcome> outcomes = outcomes_of(records);
+      const std::vector<Outcome> outcomes = outcomes_of(records, run);
       tracks.add(first.device, first.venue, outcomes);
       venues.add(records, outcomes);
       plot.add(outcomes);
@@ -101,7 +101,7 @@ json page_data(std::span<const check::RunFolder> machines, std::optional<DeviceI
 
   if (const check::RunFolder* home = featured.home) {
     const check::DeviceRecords records{{}, home->truth(featured.device), home->outputs(featured.device), {}};
-    images.request(*home, featured.device, thin(outcomes_of(records), run, map_stride_s),
+    images.request(*home, featured.device, thin(outcomes_of(records, run), run, map_stride_s),
                    stride_s(run.duration_s, kMaxFeaturedImages, map_stride_s), true);
   } else if (device) {
     throw InputError(fmt::format("the run has no device {}", *device));

@@ -31,7 +31,7 @@ std::string peer_mask(const check::OutputLine& fix, Numbering<DeviceId>& peers) 
 int limits_passed(const Outcome& fix) {
   return (fix.breaks_horizontal() ? 1 : 0) + (fix.breaks_vertical() ? 2 : 0) +
          (fix.line->bound_h_m > check::kGoodBoundM ? 4 : 0) +
-         (fix.error.value().horizontal_m > check::kGoodErrorM ? 8 : 0);
+         (fix.error.value().horizontal_m > check::kGoodErrorM ? 8 : 0) + (fix.breaks_sound_bounds ? 16 : 0);
 }
 
 }  // namespace

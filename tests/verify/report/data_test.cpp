@@ -138,7 +138,7 @@ TEST(ReportData, ThinningKeepsOutagesWrongFixesAndTheWorstFix) {
   check::DeviceRecords records{{}, device.truth, {}, {}};
   for (const hal::Output& output : device.outputs) records.outputs.push_back(check::output_line(output, 230));
   std::vector<Epoch> seconds;
-  for (const Outcome& outcome : thin(outcomes_of(records), run.info, 10))
+  for (const Outcome& outcome : thin(outcomes_of(records, run.info), run.info, 10))
     seconds.push_back(outcome.epoch - testing::kStart);
   EXPECT_THAT(seconds, ::testing::ElementsAre(0, 3, 4, 10, 20, 23, 25, 27, 30, 39));
 }

@@ -64,6 +64,13 @@ class OtherRuns(PageTest):
             self.click(control)
             self.wait(lambda: self.selected() == selection)
 
+    def test_a_broken_sound_bound_is_shown_as_a_violation(self) -> None:
+        low = {(2, 4): {"height_m": 40, "sound_bound_v_m": 10}}
+        self.open(self.report(self.make_up("sound", 3, 10, lambda *line: low.get(line, {}))))
+        self.assertIn("1 of 30 fixes broke a bound inside", self.find("#verdict.failed").text)
+        self.assertEqual(self.selected(), (2, 4))
+        self.assertIn("violation of a sound bound", self.find("#detail").text)
+
     def test_a_long_verdict_leaves_the_numbers_in_view(self) -> None:
         broken = {"height_m": 80, "latency_ms": 400, "grids": ["1/0/a", "1/0/a"]}
         self.open(self.report(self.make_up("broken", 2, 5, lambda *_: broken)), size=PHONE)

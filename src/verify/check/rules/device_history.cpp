@@ -8,12 +8,14 @@
 #include "check/promises.h"
 #include "check/rules/line_rules.h"
 #include "check/rules/sequence_rules.h"
+#include "check/sound_bounds.h"
 
 namespace canopy::check {
 namespace {
 
 // Over the whole run, warm-up included.
-void check_bounds(bool covered, const OutputLine& fix, const FixError& error, Tally& tally) {
+void check_bounds(bool covered, const OutputLine& fix, const FixError& error, const RunInfo& run,
+                  Tally& tally) {
   ++tally.fixes;
   if (!covered) {
     ++tally.uncovered_fixes;
@@ -28,6 +30,11 @@ void check_bounds(bool covered, const OutputLine& fix, const FixError& error, Ta
     breach_at(tally, promise::kBounds, fix.device, fix.epoch,
               fmt::format("error {:.1f} m horizontal, {:.1f} m vertical; bounds {:.1f} m, {:.1f} m",
                           error.horizontal_m, error.vertical_m, fix.bound_h_m, fix.bound_v_m));
+  } else if (breaks_sound_bounds(fix, error, run)) {
+    ++tally.violations;
+    breach_at(tally, promise::kSoundBounds, fix.device, fix.epoch,
+              fmt::format("error {:.1f} m horizontal, {:.1f} m vertical; sound bounds {:.1f} m, {:.1f} m",
+                          error.horizontal_m, error.vertical_m, fix.sound_bound_h_m, fix.sound_bound_v_m));
   }
 }
 
@@ -127,7 +134,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   }
 
   std::vector<DeviceId> senders = output.senders();
-  check_bounds(truth.covers(senders), output, *error, tally_);
+  check_bounds(truth.covers(senders), output, *error, run_, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
     tunnel_fixes_[truth.epoch] = std::move(senders);
@@ -202,7 +209,7 @@ void DeviceHistory::check_fixes_without_truth() {
     if (output.status != hal::Status::kFix) continue;
     if (const auto edge = edges_.find(epoch); edge != edges_.end()) {
       const std::optional<FixError> error = fix_error(edge->second.place, output);
-      if (error) check_bounds(edge->second.covered, output, *error, tally_);
+      if (error) check_bounds(edge->second.covered, output, *error, run_, tally_);
       continue;
     }
     // Folders of version 0.1 do not say where a device was in those windows.

@@ -32,8 +32,9 @@ function writeDetail({ device, second }) {
     byId("detail-horizontal").textContent = sentence;
     return;
   }
+  const grade = GRADES[state.grade].name + (state.breaksSoundBounds ? " of a sound bound" : "");
   summary.append(
-    `${GRADES[state.grade].name}, ${plural(peersOf(state).length, "peer")}, confidence ${state.confidence}%`,
+    `${grade}, ${plural(peersOf(state).length, "peer")}, confidence ${state.confidence}%`,
   );
   writeAxis("detail-horizontal", "Horizontal", state.horizontal);
   writeAxis("detail-vertical", `Height ${state.fix[2].toFixed(1)} m`, state.vertical);

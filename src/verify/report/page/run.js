@@ -34,6 +34,7 @@ function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
   const [hypothesisH, hypothesisV, passed, confidence, mask] = rest.slice(5);
   return {
     ...{ device, second, truth, grade, confidence, mask },
+    breaksSoundBounds: passed & 16,
     fix: [truth[0] + offEast, truth[1] + offNorth, truth[2] + offUp],
     horizontal: {
       error: Math.hypot(offEast, offNorth),
