@@ -45,8 +45,8 @@ void find_dropouts(world::Key key, std::int64_t second, std::vector<world::Inter
 
 double shared_excess_m(const world::World& world, const world::Device& device, gnss::SatelliteId satellite,
                        double time_s) {
-  const world::Key key = world.key("shared excess").with(device.site().index).with(satellite);
-  return device.venue().shared_excess_m *
+  const world::Key key = world.key("shared excess").with(device.site_at(time_s).index).with(satellite);
+  return device.venue_at(time_s).shared_excess_m *
          std::min(5.0, wander_exponential(key, time_s, kSharedExcessPeriodS));
 }
 
@@ -54,10 +54,7 @@ WorldChannel::WorldChannel(const world::World& world, DeviceId device)
     : world_(world),
       device_(world.device(device)),
       entry_position_(device_.walk(device_.member().enter_s).position) {
-  const double echo_power = 1 / (1 + std::pow(10, device_.venue().rician_k_db / 10));
-  direct_share_ = std::sqrt(1 - echo_power);
-  echo_share_ = std::sqrt(echo_power / (kRays - 1));
-  for (const gnss::SatelliteId id : device_.sky().satellites()) {
+  for (const gnss::SatelliteId id : device_.satellites()) {
     Satellite& satellite = satellites_.emplace_back();
     satellite.id = id;
     satellite.data_key = world.key("data symbols").with(id);
@@ -91,6 +88,9 @@ void WorldChannel::place_edge(std::int64_t index, Edge& edge) const {
 
 void WorldChannel::enter_conditions(double time_s) {
   conditions_ = device_.signal_conditions(time_s);
+  const double echo_power = 1 / (1 + std::pow(10, device_.venue_at(time_s).rician_k_db / 10));
+  direct_share_ = std::sqrt(1 - echo_power);
+  echo_share_ = std::sqrt(echo_power / (kRays - 1));
   for (Satellite& satellite : satellites_) {
     satellite.amplitude = amplitude_of_db(conditions_.cn0_dbhz.at(satellite.id.index()));
   }
@@ -103,7 +103,7 @@ WorldChannel::Slow WorldChannel::slow_at(const Satellite& satellite, double time
   slow.delay_chips.fill(shared_excess_m(world_, device_, satellite.id, time_s) / gnss::kChipM);
   for (int ray = 1; ray < kRays; ++ray) {
     slow.delay_chips[ray] +=
-        device_.venue().echo_delay_m / gnss::kChipM *
+        device_.venue_at(time_s).echo_delay_m / gnss::kChipM *
         wander_exponential(satellite.key.with("delay").with(ray), time_s, kEchoDelayPeriodS);
   }
   return slow;
@@ -112,7 +112,7 @@ WorldChannel::Slow WorldChannel::slow_at(const Satellite& satellite, double time
 void WorldChannel::enter_second(std::int64_t second) {
   const auto time_s = static_cast<double>(second);
   for (Satellite& satellite : satellites_) {
-    satellite.visible = device_.sky().visible(satellite.id, time_s + 0.5);
+    satellite.visible = device_.sees(satellite.id, time_s + 0.5);
     satellite.slow[0] = second - 1 == second_ ? satellite.slow[1] : slow_at(satellite, time_s);
     satellite.slow[1] = slow_at(satellite, time_s + 1);
     find_dropouts(satellite.key.with("dropout"), second, satellite.dropouts_s);

@@ -26,7 +26,7 @@ class WorldChannel final : public Channel {
   WorldChannel(const world::World& world, DeviceId device);
 
   int sample_rate_hz() const override { return world_.scenario().sample_rate_hz; }
-  std::vector<gnss::SatelliteId> satellites() const override { return device_.sky().satellites(); }
+  std::vector<gnss::SatelliteId> satellites() const override { return device_.satellites(); }
   const gnss::CodeBook& codes() const override { return world_.codes(); }
   void describe(std::int64_t index, Slot& slot) override;
 

@@ -9,6 +9,7 @@
 #include "realtime/network/rejoin.h"
 #include "realtime/placement.h"
 #include "records/formats.h"
+#include "simulation/used_disks.h"
 
 namespace canopy::realtime {
 namespace {
@@ -146,6 +147,13 @@ int run_share(const world::World& world, const run::Options& options, const Shar
     Machine::require_room_alone(world, options);
     folder.clear();
   }
+  // Before the clock is read, since this takes seconds. A machine that rejoins has its folders already.
+  const std::optional<json>& held = folder.earlier_run();
+  const bool rejoins = share.start_unix_s && !share.hosts.empty() && held &&
+                       agreed_terms(*held)["--start-at"] == *share.start_unix_s;
+  const simulation::Disks used =
+      rejoins ? simulation::Disks()
+              : simulation::used_disks(world, placement.devices_on(share.host_index), threads);
   const double ready_unix_s = unix_now_s() + Machine::kLeadS;
   const double start_unix_s = share.start_unix_s.value_or(ready_unix_s);
   manifest.machine["start_unix_s"] = start_unix_s;
@@ -176,6 +184,8 @@ int run_share(const world::World& world, const run::Options& options, const Shar
     repair_records(folder);
   } else {
     folder.clear();
+    for (const auto& [id, disk] : used) disk.dump(folder.device(id));
+    if (!used.empty() && !share.hosts.empty()) folder.sync();
   }
   if (settings.from_s > 0) {
     note_downtime(info, read_checkpoint(folder).value_or(info.start_epoch), settings.from_s);

@@ -6,7 +6,7 @@ namespace canopy::run {
 
 link::NetworkKey network_key(const world::World& world) {
   link::NetworkKey key{};
-  world::Random random(world.key("network key"));
+  world::Random random(world::Key(world.scenario().hardware_seed()).with("network key"));
   for (std::uint8_t& byte : key) byte = static_cast<std::uint8_t>(random.next().bits());
   return key;
 }

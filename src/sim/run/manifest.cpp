@@ -15,12 +15,16 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
       machine({{"inputs", world::input_hashes(world.scenario())}}) {
   info.name = std::move(name);
   info.complete = false;
+  for (const world::Member& member : world.population().members) {
+    if (member.used) used_devices.push_back(std::to_string(member.id));
+  }
 }
 
 nlohmann::json Manifest::to_json() const {
   nlohmann::json json = records::run_to_json(info);
   json["scenario"] = scenario;
   json["scenario_toml"] = scenario_toml;
+  json["used_devices"] = used_devices;
   json["commit"] = commit;
   json["options"]["coherent"] = coherent;
   json["machine"] = machine;

@@ -14,6 +14,7 @@ struct Manifest {
   records::RunInfo info;
   nlohmann::json scenario;
   std::string scenario_toml;  // from which the checker builds the world again
+  std::vector<std::string> used_devices;
   bool coherent;
   std::string commit;
   nlohmann::json machine;  // the files that it read, and in real time how it fared

@@ -12,7 +12,7 @@ bool later(const Arrival& a, const Arrival& b) { return a.at_s > b.at_s; }
 }  // namespace
 
 Radio::Radio(const world::World& world, DeviceId id, bool solo)
-    : id_(id), forger_(world, id), link_(world, id), sensors_(world, id, link_, solo) {}
+    : id_(id), forger_(world, id), link_(world, id), sensors_(world, id, link_, solo), sessions_(world, id) {}
 
 Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
   Bytes datagram = forger_.alter(to, honest, time_s);
@@ -51,7 +51,8 @@ void Radio::set_groups(std::span<const hal::GroupId> groups) {
 }
 
 std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s, hal::RangingToken token) {
-  if (!sensors_.request_ranging(peer, time_s, token)) return std::nullopt;
+  if (!sessions_.admits(peer, time_s) || !sensors_.request_ranging(peer, time_s, token)) return std::nullopt;
+  if (!sessions_.use(peer, time_s)) sensors_.cancel_ranging(peer, time_s);
   return Transmission{
       .from = id_, .to = peer, .ranging = true, .sent_s = time_s, .transit = {}, .datagram = {}};
 }
@@ -62,7 +63,11 @@ std::optional<Transmission> Radio::accept(Transmission transmission) {
     expect_copies(transmission.from, transmission.transit, std::move(transmission.datagram));
   } else if (transmission.refused) {
     sensors_.cancel_ranging(transmission.from, transmission.sent_s);
-  } else if (!link_.charge_ranging(transmission.sent_s)) {
+    sessions_.refused(transmission.from, transmission.sent_s);
+  } else if (link_.charge_ranging(transmission.sent_s) &&
+             sessions_.admits(transmission.from, transmission.sent_s)) {
+    sessions_.use(transmission.from, transmission.sent_s);
+  } else {
     std::swap(transmission.from, transmission.to);
     transmission.refused = true;
     return transmission;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "run/forger.h"
+#include "run/ranging_sessions.h"
 #include "world/hardware/sensor_feed.h"
 
 namespace canopy::run {
@@ -11,7 +12,8 @@ struct Transmission {
   DeviceId from = 0;
   DeviceId to = 0;  // or the group
   bool ranging = false;
-  bool refused = false;  // with `ranging`: the responder had no budget for the request of `sent_s`
+  bool refused =
+      false;  // with `ranging`: the responder had no budget or no session for the request of `sent_s`
   // Each member draws its own fate. `transit` has one copy, which arrives when it leaves the sender, or none.
   bool multicast = false;
   double sent_s = 0;
@@ -58,6 +60,7 @@ class Radio {
   Forger forger_;
   world::LinkEnd link_;
   world::SensorFeed sensors_;
+  RangingSessions sessions_;
   std::vector<hal::GroupId> groups_;  // sorted
   std::vector<Arrival> in_flight_;    // a heap, earliest first
 };

@@ -33,7 +33,8 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
                            .venue = event.venue,
                            .devices = world.population().drawn[index],
                            .kbit_s = event.link.kbit_s.value_or(0),
-                           .time_s = event.time_s});
+                           .time_s = event.time_s,
+                           .group = event.group});
   }
   return info;
 }

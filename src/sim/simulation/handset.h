@@ -28,6 +28,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double next_s() const { return next_s_; }
   // Does all that falls before `until_s`. It must have been handed every datagram that arrives before then.
   void advance(double until_s);
+  // Before it enters: its disk holds what this one does.
+  void start_from(const store::SimulatedDisk& disk) { disk_.restore(disk); }
   // For a run that stops early.
   void close() { keeper_->close(disk_); }
 

@@ -5,6 +5,7 @@
 
 #include "simulation/handset.h"
 #include "simulation/memory.h"
+#include "simulation/used_disks.h"
 #include "simulation/workers.h"
 
 namespace canopy::simulation {
@@ -31,6 +32,7 @@ class Simulation {
         round_s_(std::clamp(run::least_delay_s(world.scenario()), kShortestRoundS, kLongestRoundS)),
         waiting_(all_devices(world)),
         members_(run::member_list_for(world, waiting_)),
+        used_disks_(used_disks(world, waiting_, threads)),
         handsets_(world.device_count()),
         workers_(threads) {
     std::ranges::stable_sort(waiting_, std::greater(), [&](DeviceId id) { return world.member(id).enter_s; });
@@ -71,6 +73,7 @@ class Simulation {
     for (; !waiting_.empty() && world_.member(waiting_.back()).enter_s < now_s_; waiting_.pop_back()) {
       const DeviceId id = waiting_.back();
       handset_of(id) = std::make_unique<Handset>(world_, id, options_, members_, make_keeper_(id));
+      if (const auto used = used_disks_.extract(id)) handset_of(id)->start_from(used.mapped());
       present_.push_back(handset_of(id).get());
     }
   }
@@ -104,6 +107,7 @@ class Simulation {
   double now_s_ = 0;
   std::vector<DeviceId> waiting_;  // the next to enter is last
   const link::MemberList members_;
+  Disks used_disks_;                                // of those who have yet to enter
   std::vector<std::unique_ptr<Handset>> handsets_;  // as the members
   std::vector<Handset*> present_;
   std::vector<Handset*> busy_;

@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "world/transfer.h"
 #include "world/world.h"
 
 namespace canopy::world {
@@ -64,31 +65,46 @@ void apply_signal_event(const World& world, int index, int site, SignalCondition
 
 }  // namespace
 
-// The speed is a ramp up from the start, less the same ramp from the end.
-Motion carried(const Event& event, double time_s) {
-  const double rise_s = event.accel_m_s2 ? std::abs(event.speed_m_s) / *event.accel_m_s2 : 0;
-  const double ramp_s = std::min(rise_s, event.for_s);
-  const double top_m_s = rise_s > ramp_s ? event.speed_m_s * ramp_s / rise_s : event.speed_m_s;
-  const auto ramp = [&](double since_s) -> Vec2 {
-    if (since_s < 0) return Vec2::Zero();
-    if (since_s >= ramp_s) return {since_s - ramp_s / 2, 1};
-    return {square(since_s) / (2 * ramp_s), since_s / ramp_s};
-  };
-  const Vec2 ride = top_m_s * (ramp(time_s - event.at_s) - ramp(time_s - event.end_s()));
-  return {ride[0] * Vec3::UnitX(), ride[1] * Vec3::UnitX()};
-}
-
 Device::Device(const World& world, const Member& member)
     : world_(world),
       member_(member),
       site_(world.population().sites[member.site]),
       venue_(world.scenario().venues[site_.venue]),
       key_(world.key("device").with(member.id)),
-      trajectory_(key_.with("trajectory"), venue_, member.enter_s, last_s(world, member)),
-      oscillator_(key_.with("oscillator"), world.scenario().clock, member.enter_s, last_s(world, member),
-                  clock_jumps(world, member)) {}
+      hardware_key_(Key(world.scenario().hardware_seed()).with("device").with(member.id)),
+      trajectory_(walk_of(world.scenario(), world.population().sites, member, last_s(world, member))),
+      oscillator_(hardware_key_.with("oscillator"), world.scenario().clock, member.enter_s,
+                  last_s(world, member), clock_jumps(world, member)) {
+  if (member.moves.empty()) return;
+  gnss::SatelliteSet seen;
+  for (const gnss::SatelliteId satellite : sky().satellites()) seen.insert(satellite);
+  for (const Move& move : member.moves) {
+    for (const gnss::SatelliteId satellite : world.sky(move.site).satellites()) {
+      if (sky().has_path(satellite)) seen.insert(satellite);
+    }
+  }
+  for (const gnss::SatelliteId satellite : seen.ids()) satellites_.push_back(satellite);
+}
 
 const Sky& Device::sky() const { return world_.sky(member_.site); }
+
+const Site& Device::site_at(double time_s) const {
+  return world_.population().sites[member_.site_at(time_s)];
+}
+
+const Venue& Device::venue_at(double time_s) const { return world_.scenario().venues[site_at(time_s).venue]; }
+
+int Device::site_of(int event) const { return member_.site_at(world_.scenario().events[event].at_s); }
+
+bool Device::sees(gnss::SatelliteId satellite, double time_s) const {
+  return world_.sky(member_.site_at(time_s)).visible(satellite, time_s) && sky().has_path(satellite);
+}
+
+std::vector<gnss::SatelliteId> Device::blocked(double time_s) const {
+  std::vector<gnss::SatelliteId> ids = world_.sky(member_.site_at(time_s)).blocked(time_s);
+  std::erase_if(ids, [&](gnss::SatelliteId id) { return !sky().has_path(id); });
+  return ids;
+}
 
 Motion Device::motion(double time_s) const {
   Motion motion = trajectory_.at(time_s);
@@ -109,31 +125,35 @@ Antenna Device::antenna(double time_s) const {
   const Event& event = world_.scenario().events[*index];
   const Vec3 offset = event.offset_m * world_.event_direction(*index);
   if (event.kind == EventKind::kLiar) return {{own.position + offset, own.velocity}};
-  return {{offset, Vec3::Zero()}, own.position.norm()};
+  const Vec3 centre = site_.centre_of(world_.population().sites[site_of(*index)]);
+  return {{centre + offset, Vec3::Zero()}, (own.position - centre).norm()};
 }
 
-double Device::drawn_cn0_dbhz(gnss::SatelliteId satellite) const {
-  return key_.with("cn0").with(satellite).uniform(venue_.cn0_dbhz) -
+double Device::drawn_cn0_dbhz(gnss::SatelliteId satellite, double time_s) const {
+  return key_.with("cn0").with(satellite).uniform(venue_at(time_s).cn0_dbhz) -
          (satellite.system == gnss::System::kBeidou ? kBeidouWeakerDb : 0);
 }
 
 double Device::signal_delay_m(gnss::System system) const {
-  return kSignalDelaySigmaM * key_.with("signal delay").with(gnss::index_of(system)).normal();
+  return kSignalDelaySigmaM * hardware_key_.with("signal delay").with(gnss::index_of(system)).normal();
 }
 
 SignalConditions Device::signal_conditions(double time_s) const {
   SignalConditions conditions;
   conditions.until_s = std::numeric_limits<double>::infinity();
   conditions.from_s = -conditions.until_s;
-  for (const gnss::SatelliteId satellite : sky().satellites())
-    conditions.cn0_dbhz[satellite.index()] = drawn_cn0_dbhz(satellite);
+  for (const gnss::SatelliteId satellite : satellites())
+    conditions.cn0_dbhz[satellite.index()] = drawn_cn0_dbhz(satellite, time_s);
+  const auto add_edge = [&](double edge_s) {
+    if (edge_s <= time_s) conditions.from_s = std::max(conditions.from_s, edge_s);
+    if (edge_s > time_s) conditions.until_s = std::min(conditions.until_s, edge_s);
+  };
+  for (const Move& move : member_.moves) add_edge(move.arrival_s);
   for (const int index : member_.events) {
     const Event& event = world_.scenario().events[index];
-    for (const double edge_s : {event.at_s, event.end_s()}) {
-      if (edge_s <= time_s) conditions.from_s = std::max(conditions.from_s, edge_s);
-      if (edge_s > time_s) conditions.until_s = std::min(conditions.until_s, edge_s);
-    }
-    if (event.active(time_s)) apply_signal_event(world_, index, member_.site, conditions);
+    add_edge(event.at_s);
+    add_edge(event.end_s());
+    if (event.active(time_s)) apply_signal_event(world_, index, site_of(index), conditions);
   }
   for (double& cn0_dbhz : conditions.cn0_dbhz) cn0_dbhz += conditions.gain_db - conditions.fade_db;
   return conditions;
@@ -142,8 +162,8 @@ SignalConditions Device::signal_conditions(double time_s) const {
 double Device::median_cn0_dbhz(double time_s) const {
   const SignalConditions conditions = signal_conditions(time_s);
   std::vector<double> levels_dbhz;
-  for (const gnss::SatelliteId satellite : sky().satellites()) {
-    if (sky().visible(satellite, time_s)) levels_dbhz.push_back(conditions.cn0_dbhz[satellite.index()]);
+  for (const gnss::SatelliteId satellite : satellites()) {
+    if (sees(satellite, time_s)) levels_dbhz.push_back(conditions.cn0_dbhz[satellite.index()]);
   }
   if (levels_dbhz.empty()) return -std::numeric_limits<double>::infinity();
   std::ranges::sort(levels_dbhz);

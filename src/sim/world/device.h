@@ -4,6 +4,7 @@
 #include "world/conditions.h"
 #include "world/hardware/oscillator.h"
 #include "world/population.h"
+#include "world/rides.h"
 #include "world/sky.h"
 #include "world/trajectory.h"
 
@@ -29,9 +30,6 @@ inline bool corrupts(const Event& event) {
 // Whether it puts its devices' assistance in the wrong place.
 inline bool moves_assistance(const Event& event) { return event.position_m != 0; }
 
-// How far east a `carry` event has taken its devices, and how fast they go.
-Motion carried(const Event& event, double time_s);
-
 // Immutable, so any thread may ask anything.
 class Device {
  public:
@@ -39,9 +37,21 @@ class Device {
 
   DeviceId id() const { return member_.id; }
   const Member& member() const { return member_; }
+  // Where it entered. Its places and its satellites' paths are given in that site for the whole run.
   const Site& site() const { return site_; }
   const Venue& venue() const { return venue_; }
   const Sky& sky() const;
+  // Whose conditions it has. A `transfer` changes them.
+  const Site& site_at(double time_s) const;
+  const Venue& venue_at(double time_s) const;
+  // The site in which an event drew it, which has that event's antenna and satellites.
+  int site_of(int event) const;
+  // As those of Sky, under the blocked sector of each venue that it is in.
+  const std::vector<gnss::SatelliteId>& satellites() const {
+    return member_.moves.empty() ? sky().satellites() : satellites_;
+  }
+  bool sees(gnss::SatelliteId satellite, double time_s) const;
+  std::vector<gnss::SatelliteId> blocked(double time_s) const;
   const Oscillator& oscillator() const { return oscillator_; }
 
   // On foot alone: what motion sensors feel.
@@ -53,7 +63,7 @@ class Device {
   Antenna antenna(double time_s) const;
 
   // The draw from the venue's cn0_dbhz, before any event.
-  double drawn_cn0_dbhz(gnss::SatelliteId satellite) const;
+  double drawn_cn0_dbhz(gnss::SatelliteId satellite, double time_s = 0) const;
   // How much its radio delays one system's signals.
   double signal_delay_m(gnss::System system) const;
   SignalConditions signal_conditions(double time_s) const;
@@ -83,8 +93,10 @@ class Device {
   const Site& site_;
   const Venue& venue_;
   Key key_;
+  Key hardware_key_;  // the same on an earlier day
   Trajectory trajectory_;
   Oscillator oscillator_;
+  std::vector<gnss::SatelliteId> satellites_;  // if it has moves
 };
 
 }  // namespace canopy::world

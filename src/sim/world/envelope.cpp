@@ -32,10 +32,10 @@ int reflected_satellites(const World& world, DeviceId id, std::span<const Device
     for (const int index : member.events) {
       const Event& event = world.scenario().events[index];
       if (event.kind != EventKind::kReflection || !event.active(time_s)) continue;
-      if (std::ranges::find(seen, std::pair(index, member.site)) != seen.end()) continue;
-      seen.emplace_back(index, member.site);
-      for (const gnss::SatelliteId each : world.event_satellites(index, member.site).ids())
-        satellites.insert(each);
+      const int site = member.site_at(event.at_s);
+      if (std::ranges::find(seen, std::pair(index, site)) != seen.end()) continue;
+      seen.emplace_back(index, site);
+      for (const gnss::SatelliteId each : world.event_satellites(index, site).ids()) satellites.insert(each);
     }
   };
   add(world.member(id));
@@ -49,11 +49,16 @@ int reflected_at_site(const World& world, int site, double time_s) {
   gnss::SatelliteSet satellites;
   for (int index = 0; index < std::ssize(events); ++index) {
     if (events[index].kind != EventKind::kReflection || !events[index].active(time_s)) continue;
-    const auto is_here = [&](DeviceId id) {
-      return world.member(id).site == site && world.member(id).present(time_s);
-    };
-    if (std::ranges::none_of(world.population().drawn[index], is_here)) continue;
-    for (const gnss::SatelliteId each : world.event_satellites(index, site).ids()) satellites.insert(each);
+    std::set<int> drawn_in;  // a device that has walked over keeps the satellites of its old site
+    for (const DeviceId id : world.population().drawn[index]) {
+      const Member& member = world.member(id);
+      if (member.site_at(time_s) == site && member.present(time_s))
+        drawn_in.insert(member.site_at(events[index].at_s));
+    }
+    for (const int source : drawn_in) {
+      for (const gnss::SatelliteId each : world.event_satellites(index, source).ids())
+        satellites.insert(each);
+    }
   }
   return static_cast<int>(satellites.size());
 }
@@ -64,7 +69,7 @@ std::set<Repeater> exposed_repeaters(const World& world, const Device& device,
   std::set<Repeater> repeaters;
   for (const DeviceId id : neighbours) {
     const std::optional<int> event = world.device(id).latest_event(EventKind::kRepeater, time_s);
-    if (event) repeaters.insert({*event, world.member(id).site});
+    if (event) repeaters.insert({*event, world.device(id).site_of(*event)});
   }
   std::erase_if(repeaters,
                 [&](Repeater repeater) { return !repeater_exposed(world, device, repeater, time_s); });
@@ -76,7 +81,7 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
   const std::set<Repeater> exposed = exposed_repeaters(world, device, neighbours, time_s);
   const auto hidden_move = [&](const Device& drawn) {
     const std::optional<int> event = drawn.latest_event(time_s, moves_signal);
-    return event && !exposed.contains({*event, drawn.member().site}) ? event : std::nullopt;
+    return event && !exposed.contains({*event, drawn.site_of(*event)}) ? event : std::nullopt;
   };
   const auto wrong = [&](const Device& drawn) {
     return hidden_move(drawn) || drawn.latest_event(EventKind::kBadRanging, time_s);
@@ -99,13 +104,16 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
 
 // A ride counts at its full speed for as long as it moves the device at all.
 double carry_speed_m_s(const World& world, const Device& device, double time_s) {
-  double sum_m_s = 0;
+  Vec3 sum_m_s = Vec3::Zero();
   for (const int index : device.member().events) {
     const Event& event = world.scenario().events[index];
-    if (event.kind == EventKind::kCarry && (event.active(time_s) || carried(event, time_s).velocity.x() != 0))
-      sum_m_s += event.speed_m_s;
+    if (event.kind == EventKind::kCarry &&
+        (event.active(time_s) || !carried(event, time_s).velocity.isZero(0)))
+      sum_m_s += event.speed_m_s * heading_of(event);
   }
-  return std::abs(sum_m_s);
+  // A heading's rounding must not take a ride at the limit out of the envelope.
+  constexpr double kRoundingMS = 1e-9;
+  return sum_m_s.norm() - kRoundingMS;
 }
 
 // Beyond its usual error: by wrong assistance, and by the device's way if it does not follow that.
@@ -130,8 +138,9 @@ bool covered_at(const World& world, const Device& device, const Rules& rules, do
                                      EventKind::kBadRanging, EventKind::kForge};
   if (std::ranges::none_of(kOfNeighbours, in_force)) return true;
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
-  const int reflected = rules.first_version ? reflected_satellites(world, device.id(), neighbours, time_s)
-                                            : reflected_at_site(world, device.member().site, time_s);
+  const int reflected = rules.first_version
+                            ? reflected_satellites(world, device.id(), neighbours, time_s)
+                            : reflected_at_site(world, device.member().site_at(time_s), time_s);
   return reflected <= rules.limits.reflections && peers_covered(world, device, neighbours, rules, time_s);
 }
 
@@ -141,11 +150,24 @@ std::vector<double> instants_of(const World& world, std::int64_t second) {
   return instants(world, static_cast<double>(second), static_cast<double>(second) + 1 - kInstantS);
 }
 
+// The sites whose conditions a neighbour can ever have.
+std::set<int> sites_of_neighbours(const World& world, const Device& device) {
+  std::set<int> sites(device.site().nearby.begin(), device.site().nearby.end());
+  if (std::ranges::count(world.scenario().events, EventKind::kTransfer, &Event::kind) == 0) return sites;
+  for (const int site : device.site().nearby) {
+    for (const Member& member : world.population().members_at(site)) {
+      for (const Move& move : member.moves) sites.insert(move.site);
+    }
+  }
+  return sites;
+}
+
 bool covered_by(const Rules& rules, const World& world, DeviceId id, std::int64_t second) {
   const Device& device = world.device(id);
-  return settings_covered(device.venue(), world.scenario().ranging, rules.limits) &&
-         std::ranges::all_of(instants_of(world, second),
-                             [&](double time_s) { return covered_at(world, device, rules, time_s); });
+  return std::ranges::all_of(instants_of(world, second), [&](double time_s) {
+    return settings_covered(device.venue_at(time_s), world.scenario().ranging, rules.limits) &&
+           covered_at(world, device, rules, time_s);
+  });
 }
 
 }  // namespace
@@ -170,15 +192,18 @@ bool venue_within_limits(const World& world, int site, double time_s) {
 
 std::vector<DeviceId> uncovering_peers(const World& world, DeviceId id, std::int64_t second) {
   const Device& device = world.device(id);
+  const std::set<int> sites = sites_of_neighbours(world, device);
   std::set<DeviceId> peers;
   for (const double time_s : instants_of(world, second)) {
     std::set<int> outside;
-    std::ranges::copy_if(device.site().nearby, std::inserter(outside, outside.end()), [&](int site) {
-      return site != device.member().site && !venue_within_limits(world, site, time_s);
+    std::ranges::copy_if(sites, std::inserter(outside, outside.end()), [&](int site) {
+      return site != device.member().site_at(time_s) && !venue_within_limits(world, site, time_s);
     });
     if (outside.empty()) continue;
     const std::vector<DeviceId> neighbours = world.neighbours(id, time_s);
-    const auto is_outside = [&](DeviceId other) { return outside.contains(world.member(other).site); };
+    const auto is_outside = [&](DeviceId other) {
+      return outside.contains(world.member(other).site_at(time_s));
+    };
     const auto counts = [&](DeviceId other) {
       return is_outside(other) || !sound(world.device(other), time_s);
     };

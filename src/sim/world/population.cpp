@@ -6,15 +6,13 @@
 #include <limits>
 #include <numeric>
 
+#include "world/draws.h"
+
 namespace canopy::world {
 namespace {
 
 constexpr double kForever = std::numeric_limits<double>::infinity();
 constexpr double kCrowdEntryS = 5;
-
-bool applies(const Event& event, const Venue& venue) {
-  return event.venue.empty() || event.venue == venue.name;
-}
 
 Site place_site(const Scenario& scenario, const Venue& venue, int copy) {
   const int columns = static_cast<int>(std::ceil(std::sqrt(venue.copies)));
@@ -50,7 +48,7 @@ void add_residents(const Scenario& scenario, const Site& site, std::vector<Membe
 void add_crowds(const Scenario& scenario, const Site& site, std::vector<Member>& members) {
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const Event& event = scenario.events[index];
-    if (event.kind != EventKind::kCrowd || !applies(event, scenario.venues[site.venue])) continue;
+    if (event.kind != EventKind::kCrowd || !event.applies_to(scenario.venues[site.venue])) continue;
     Random random(Key(scenario.seed).with("crowd").with(index).with(site.index));
     for (int k = 0; k < event.devices; ++k) {
       const double enter_s = event.at_s + random.uniform(0, kCrowdEntryS);
@@ -58,28 +56,6 @@ void add_crowds(const Scenario& scenario, const Site& site, std::vector<Member>&
       members.push_back({0, site.index, enter_s, enter_s + event.for_s, {static_cast<std::uint16_t>(index)}});
     }
   }
-}
-
-bool draws_newcomers(EventKind kind) {
-  return kind != EventKind::kKill && kind != EventKind::kPause && kind != EventKind::kClockJump;
-}
-
-void draw_event(const Scenario& scenario, std::uint16_t index, std::span<Member> members) {
-  const Event& event = scenario.events[index];
-  const Key key = Key(scenario.seed).with("event").with(index);
-  std::vector<std::pair<double, Member*>> present;
-  for (Member& member : members) {
-    const double lot = key.with(member.id).uniform();
-    if (member.present(event.at_s)) {
-      present.emplace_back(lot, &member);
-    } else if (event.active(member.enter_s) && draws_newcomers(event.kind) && lot < event.share) {
-      member.events.push_back(index);
-    }
-  }
-  std::ranges::sort(present);
-  const auto count = std::max<std::size_t>(1, std::lround(event.share * static_cast<double>(present.size())));
-  present.resize(std::min(count, present.size()));
-  for (const auto& [lot, member] : present) member->events.push_back(index);
 }
 
 void add_members(const Scenario& scenario, Site& site, std::vector<Member>& all) {
@@ -94,17 +70,6 @@ void add_members(const Scenario& scenario, Site& site, std::vector<Member>& all)
     member.id = id++;
     if (member.leave_s >= scenario.duration_s) member.leave_s = kForever;
   }
-  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
-    const Event& event = scenario.events[index];
-    if (event.kind != EventKind::kCrowd && event.at_s < scenario.duration_s &&
-        applies(event, scenario.venues[site.venue])) {
-      draw_event(scenario, static_cast<std::uint16_t>(index), members);
-    }
-  }
-  for (Member& member : members) {
-    std::ranges::sort(member.events, {},
-                      [&](int index) { return std::pair(scenario.events[index].at_s, index); });
-  }
 }
 
 // Each id is drawn from its own stretch of all ids, so they keep their order.
@@ -117,40 +82,58 @@ void spread_ids(const Scenario& scenario, Population& population) {
     member.id = member.id * step - static_cast<DeviceId>(key.with(member.id).bits() % step);
 }
 
-// How far from its site's centre a device of this venue can ever be, plus half the longest link.
-double reach_m(const Scenario& scenario, const Venue& venue) {
+double longest_ride_m(const Scenario& scenario, const Event& event) {
+  return event.kind == EventKind::kCarry
+             ? std::abs(event.speed_m_s) * std::min(event.for_s, scenario.duration_s)
+             : 0;
+}
+
+double extent_m(const Venue& venue) { return std::hypot(venue.radius_m, (venue.floors - 1) * kFloorM); }
+
+// How far from its site's centre the member can ever be.
+double furthest_m(const Scenario& scenario, const Venue& home, const Member& member) {
+  double walked_m = extent_m(home);
+  for (const Move& move : member.moves)
+    walked_m = std::max(walked_m, move.centre.norm() + extent_m(scenario.venues[move.venue]));
+  double carried_m = 0;
+  for (const int index : member.events) carried_m += longest_ride_m(scenario, scenario.events[index]);
+  return walked_m + carried_m;
+}
+
+// How far from its centre a device of this site can ever be, plus half the longest link.
+double reach_m(const Scenario& scenario, const Population& population, const Site& site) {
+  const Venue& venue = scenario.venues[site.venue];
   double range_m = std::max(scenario.link.range_m, scenario.ranging.range_m.value_or(0));
   double carried_m = 0;
   for (const Event& event : scenario.events) {
     range_m = std::max(range_m, event.link.range_m.value_or(0));
-    if (event.kind == EventKind::kCarry && applies(event, venue)) {
-      carried_m += std::abs(event.speed_m_s) * std::min(event.for_s, scenario.duration_s);
-    }
+    if (event.applies_to(venue)) carried_m += longest_ride_m(scenario, event);
   }
+  double far_m = extent_m(venue) + carried_m;
+  for (const Member& member : population.members_at(site.index))
+    far_m = std::max(far_m, furthest_m(scenario, venue, member));
   const double tilt_allowance_m = 1;  // the floors of two sites are not quite parallel
-  return std::hypot(venue.radius_m, (venue.floors - 1) * kFloorM) + carried_m + range_m / 2 +
-         tilt_allowance_m;
+  return far_m + range_m / 2 + tilt_allowance_m;
 }
 
 // Sweeps from west to east, so that only sites in one strip are compared.
-void find_nearby(const Scenario& scenario, std::vector<Site>& sites) {
+void find_nearby(const Scenario& scenario, Population& population) {
+  std::vector<Site>& sites = population.sites;
   std::vector<double> reach;
-  reach.reserve(scenario.venues.size());
-  for (const Venue& venue : scenario.venues) reach.push_back(reach_m(scenario, venue));
+  reach.reserve(sites.size());
+  for (const Site& site : sites) reach.push_back(reach_m(scenario, population, site));
   const Vec3 east = gnss::enu_from_ecef(scenario.origin).row(0);
-  const auto west_edge_m = [&](int site) {
-    return east.dot(sites[site].centre_ecef) - reach[sites[site].venue];
-  };
+  const auto west_edge_m = [&](int site) { return east.dot(sites[site].centre_ecef) - reach[site]; };
   std::vector<int> order(sites.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, west_edge_m);
   for (std::size_t i = 0; i < order.size(); ++i) {
     Site& a = sites[order[i]];
     a.nearby.push_back(a.index);
-    const double east_edge_m = west_edge_m(a.index) + 2 * reach[a.venue];
+    const double east_edge_m = west_edge_m(a.index) + 2 * reach[a.index];
     for (std::size_t j = i + 1; j < order.size() && west_edge_m(order[j]) <= east_edge_m; ++j) {
       Site& b = sites[order[j]];
-      if ((a.centre_ecef - b.centre_ecef).norm() > reach[a.venue] + reach[b.venue]) continue;
+      if ((a.centre_ecef - b.centre_ecef).norm() > reach[a.index] + reach[b.index]) continue;
       a.nearby.push_back(b.index);
       b.nearby.push_back(a.index);
     }
@@ -180,6 +163,14 @@ std::vector<std::vector<int>> find_groups(std::vector<Site>& sites) {
 
 }  // namespace
 
+int Member::site_at(double time_s) const {
+  int found = site;
+  for (const Move& move : moves) {
+    if (move.arrival_s <= time_s) found = move.site;
+  }
+  return found;
+}
+
 Population populate(const Scenario& scenario) {
   Population population;
   for (std::size_t venue = 0; venue < scenario.venues.size(); ++venue) {
@@ -192,7 +183,15 @@ Population populate(const Scenario& scenario) {
     }
   }
   if (scenario.sparse_ids) spread_ids(scenario, population);
-  find_nearby(scenario, population.sites);
+  if (scenario.owners) {
+    population.id_step = 0;
+    for (std::size_t k = 0; k < population.members.size(); ++k)
+      population.members[k].id = scenario.owners->ids.at(k);
+  }
+  for (Member& member : population.members)
+    member.used = Key(scenario.seed).with("used").with(member.id).chance(scenario.device.used);
+  draw_events(scenario, population);
+  find_nearby(scenario, population);
   population.groups = find_groups(population.sites);
   population.drawn.resize(scenario.events.size());
   for (const Member& member : population.members) {

@@ -1,7 +1,9 @@
 // Who is where, and when. Times are true seconds since the start of the run.
 #pragma once
 
-#include "world/scenario.h"
+#include <algorithm>
+
+#include "world/trajectory.h"
 
 namespace canopy::world {
 
@@ -21,29 +23,37 @@ struct Site {
   int group = 0;            // in Population::groups
 
   Vec3 to_ecef(const Vec3& enu) const { return centre_ecef + enu_from_ecef.transpose() * enu; }
+  Vec3 centre_of(const Site& other) const { return enu_from_ecef * (other.centre_ecef - centre_ecef); }
 };
 
 struct Member {
   DeviceId id = 0;
-  int site = 0;
+  int site = 0;        // where it enters. Its places are given in this site for the whole run
   double enter_s = 0;  // 0 for those present at the start
   double leave_s = 0;  // infinite for those who stay to the end
   // The events that drew it, as indices in Scenario::events, by start time and then by index.
   std::vector<std::uint16_t> events;
+  std::vector<Move> moves{};  // in order
+  bool used = false;          // it enters with the data folder of an earlier day
 
   bool present(double time_s) const { return time_s >= enter_s && time_s < leave_s; }
+  // The site whose conditions it has.
+  int site_at(double time_s) const;
 };
 
 struct Population {
   std::vector<Site> sites;
   std::vector<Member> members;  // by rising id
-  DeviceId id_step = 1;         // member k has an id over k times this, and at most k + 1 times
+  DeviceId id_step = 1;         // member k has an id over k times this, and at most k + 1 times. 0: any ids
   // Sets of sites such that no device ever hears a device of another set.
   std::vector<std::vector<int>> groups;
   // For each event, the devices that it drew, in order. For a crowd, those that it brings.
   std::vector<std::vector<DeviceId>> drawn;
 
-  std::size_t index_of(DeviceId id) const { return (id - 1) / id_step; }
+  std::size_t index_of(DeviceId id) const {
+    if (id_step > 0) return (id - 1) / id_step;
+    return std::ranges::lower_bound(members, id, {}, &Member::id) - members.begin();
+  }
   bool has(DeviceId id) const { return index_of(id) < members.size() && members[index_of(id)].id == id; }
   const Member& member(DeviceId id) const { return members.at(index_of(id)); }
   std::span<const Member> members_at(int site) const {

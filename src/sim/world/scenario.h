@@ -60,6 +60,11 @@ struct RangingSettings {
   std::optional<double> range_m;  // if not set, the link's
   double distance_only = 0;       // the share of devices whose radios give no timestamps
   double foreign_timestamps = 0;  // the share whose timestamps are not on the oscillator of their samples
+  std::optional<int> partners;    // if set, a radio holds sessions with at most this many peers
+};
+
+struct DeviceSettings {
+  double used = 0;  // the share that enter with the data folder of an earlier day
 };
 
 // Added to the vertical delay of the broadcast model.
@@ -129,8 +134,9 @@ enum class EventKind {
   kCarry,
   kCrowd,
   kForge,
+  kTransfer,
 };
-inline constexpr int kEventKinds = static_cast<int>(EventKind::kForge) + 1;
+inline constexpr int kEventKinds = static_cast<int>(EventKind::kTransfer) + 1;
 
 // What a `kill` does to the device's folder.
 enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
@@ -142,12 +148,15 @@ enum class Forgery { kHonest, kShifted, kMoved, kScattered, kLate, kNoise, kGarb
 std::string_view name_of(EventKind kind);
 std::string_view name_of(DiskDamage damage);
 
+inline constexpr double kEastDeg = 90;  // headings are clockwise from north
+
 struct Event {
   double at_s = 60;
   double for_s = 10;
   EventKind kind = EventKind::kKill;
   std::string venue;  // empty for every venue
   double share = 1;
+  std::string group{};  // events with one name draw the same devices
 
   DiskDamage disk = DiskDamage::kKeep;  // kill
   double clock_step_s = 0;              // kill
@@ -170,6 +179,8 @@ struct Event {
   double offset_m = 0;                  // bad_barometer, liar, repeater
   double speed_m_s = 0;                 // carry
   std::optional<double> accel_m_s2;     // carry; if not set, the speed changes at once
+  std::optional<double> heading_deg{};  // carry, bad_assist, liar, repeater
+  std::string to{};                     // transfer
   int devices = 0;                      // crowd
   Forgery grids = Forgery::kShifted;    // forge, which also has offset_m, time_s, db and speed_m_s
   Forgery reports = Forgery::kHonest;   // forge
@@ -177,7 +188,14 @@ struct Event {
   bool two_faced = false;               // forge
 
   double end_s() const { return at_s + for_s; }
+  bool applies_to(const Venue& place) const { return venue.empty() || venue == place.name; }
   bool active(double now_s) const { return now_s >= at_s && now_s < end_s(); }
+};
+
+// Devices of another scenario, with their ids, oscillators and keys.
+struct Owners {
+  std::uint64_t seed = 0;
+  std::vector<DeviceId> ids;  // in order, one for each device of this scenario
 };
 
 struct Scenario {
@@ -198,9 +216,13 @@ struct Scenario {
   ClockSettings clock;
   RangingSettings ranging;
   AssistSettings assist;
+  DeviceSettings device;
   IonosphereSettings ionosphere;
   std::vector<Venue> venues;
   std::vector<Event> events;
+  std::optional<Owners> owners;  // only in the earlier day of used devices, and not a key of the file
+
+  std::uint64_t hardware_seed() const { return owners ? owners->seed : seed; }
 };
 
 // The default for the scenario's systems: the subcarriers of Galileo and BeiDou need twice GPS's band.

@@ -26,9 +26,11 @@ class Sky {
   const std::vector<gnss::SatelliteId>& satellites() const { return satellites_; }
   // Above the mask and outside the blocked sector. Otherwise there is no signal at all.
   bool visible(gnss::SatelliteId satellite, double time_s) const;
+  // Whether it comes near the mask during the run, so that it has a path.
+  bool has_path(gnss::SatelliteId satellite) const { return !tracks_.at(satellite.index()).knots.empty(); }
   // Those above the mask, but in the blocked sector.
   std::vector<gnss::SatelliteId> blocked(double time_s) const;
-  // Smooth in time, and about 30 ns a call. It must be one of satellites() or of blocked().
+  // Smooth in time, and about 30 ns a call. It must have one.
   DirectPath path(gnss::SatelliteId satellite, double time_s, const Motion& antenna) const;
 
  private:

@@ -27,7 +27,7 @@ std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) 
   const Motion last = device.motion(from_s + 1);
   const SignalConditions conditions = device.signal_conditions(from_s + 0.5);
   std::vector<TrueSatellite> satellites;
-  satellites.reserve(sky.satellites().size());
+  satellites.reserve(device.satellites().size());
   const auto add = [&](gnss::SatelliteId id, double cn0_dbhz) {
     const double pseudorange_m = sky.path(id, from_s + 1, last).pseudorange_m;
     const double change_m = pseudorange_m - sky.path(id, from_s, first).pseudorange_m;
@@ -36,17 +36,17 @@ std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) 
     satellites.push_back(
         {id, (periods - std::floor(periods)) * code_chips, -change_m / gnss::kWavelengthM, cn0_dbhz});
   };
-  for (const gnss::SatelliteId id : sky.satellites()) {
-    if (sky.visible(id, from_s)) add(id, conditions.cn0_dbhz[id.index()]);
+  for (const gnss::SatelliteId id : device.satellites()) {
+    if (device.sees(id, from_s)) add(id, conditions.cn0_dbhz[id.index()]);
   }
-  for (const gnss::SatelliteId id : sky.blocked(from_s)) add(id, -std::numeric_limits<double>::infinity());
+  for (const gnss::SatelliteId id : device.blocked(from_s)) add(id, -std::numeric_limits<double>::infinity());
   return satellites;
 }
 
 double peer_power(const World& world, const Device& device, std::span<const DeviceId> neighbours,
                   double time_s) {
   const auto level_dbhz = [&](const Device& which) {
-    const Interval cn0_dbhz = which.venue().cn0_dbhz;
+    const Interval cn0_dbhz = which.venue_at(time_s).cn0_dbhz;
     return (cn0_dbhz.low + cn0_dbhz.high) / 2 - which.sum_of(EventKind::kFade, &Event::db, time_s);
   };
   constexpr double kMostDb = 60;
@@ -74,7 +74,7 @@ Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_
   const auto from_s = static_cast<double>(second);
   Truth truth;
   truth.epoch = world.first_epoch() + second;
-  truth.venue = device.site().name;
+  truth.venue = device.site_at(from_s + 0.5).name;
   truth.age_s = from_s - device.member().enter_s;
   truth.running = device.runs_throughout(from_s, from_s + kDeadlineS);
   truth.covered = covered(world, id, second);

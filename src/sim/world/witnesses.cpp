@@ -122,8 +122,8 @@ bool repeater_exposed(const World& world, const Device& device, Repeater repeate
   std::vector<Vec3> places;
   for (const DeviceId id : neighbours) {
     const Device& other = world.device(id);
-    if (other.latest_event(time_s, moves_signal) != repeater.event || other.member().site != repeater.site ||
-        other.latest_event(EventKind::kBadRanging, time_s))
+    if (other.latest_event(time_s, moves_signal) != repeater.event ||
+        other.site_of(repeater.event) != repeater.site || other.latest_event(EventKind::kBadRanging, time_s))
       continue;
     if (other.median_cn0_dbhz(time_s) >= kExposingDbhz &&
         weight_as_witness(world, device, other, neighbours.size(), time_s) == 1) {

@@ -92,6 +92,7 @@ gnss::SatelliteSet World::event_satellites(int event, int site) const {
 }
 
 Vec3 World::event_direction(int event) const {
+  if (scenario_.events.at(event).heading_deg) return heading_of(scenario_.events[event]);
   const double angle = key("event direction").with(event).angle_rad();
   return {std::cos(angle), std::sin(angle), 0};
 }
@@ -148,6 +149,13 @@ bool World::reaches(DeviceId from, DeviceId to, double time_s) const {
   }
   const Device& source = device(from);
   return in_range(source, source.ecef(time_s), to, time_s);
+}
+
+bool World::can_range(DeviceId a, DeviceId b, double time_s) const {
+  if (!reaches(a, b, time_s) || !reaches(b, a, time_s)) return false;
+  const std::optional<double>& reach_m = scenario_.ranging.range_m;
+  return (!reach_m || (device(a).ecef(time_s) - device(b).ecef(time_s)).norm() <= *reach_m) &&
+         !device(b).process_conditions(time_s).dead;
 }
 
 }  // namespace canopy::world

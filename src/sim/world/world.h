@@ -68,7 +68,8 @@ class World {
 
   // The satellites that a strong_satellite or reflection event picks at a site, from all systems.
   gnss::SatelliteSet event_satellites(int event, int site) const;
-  // The horizontal unit vector along which a liar or bad_assist event moves all its devices.
+  // The horizontal unit vector along which a liar or bad_assist event moves all its devices. It is drawn
+  // unless the event has a heading.
   Vec3 event_direction(int event) const;
 
   // The link between two devices, with the `link` events of both. With a == b, that device's own values.
@@ -80,6 +81,8 @@ class World {
   }
   // Whether both are present and in range, and no partition or isolation stops what `from` sends.
   bool reaches(DeviceId from, DeviceId to, double time_s) const;
+  // Whether a ranging request of `a` can reach the radio of `b`, and its answer come back.
+  bool can_range(DeviceId a, DeviceId b, double time_s) const;
 
  private:
   template <typename T>

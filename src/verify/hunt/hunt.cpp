@@ -5,6 +5,7 @@
 
 #include "hunt/threats.h"
 #include "sweep/daemon_inputs.h"
+#include "sweep/riders_day.h"
 
 namespace canopy::hunt {
 namespace {
@@ -84,6 +85,7 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
     const check::Tally tally = judge_unless_barren(world, threat == kAlone, setup.size, judge);
     std::vector<std::string> kinds{"threat " + threat, sweep::systems_kind(systems)};
     if (!world.scenario().assist.follows) kinds.emplace_back(sweep::kDaemonKind);
+    std::ranges::move(sweep::riders_day_kinds(world.scenario()), std::back_inserter(kinds));
     totals.add(seed, world, tally, kinds);
     if (score(tally) <= best_score) {
       ++failed;

@@ -7,6 +7,7 @@
 #include "hunt/faults.h"
 #include "hunt/setting.h"
 #include "sweep/daemon_inputs.h"
+#include "sweep/riders_day.h"
 
 namespace canopy::hunt {
 namespace {
@@ -124,6 +125,10 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     sweep::draw_outage(dice, scenario);
   } else if (genome.chance("has the daemon's limits", sweep::kOtherLimitsShare)) {
     sweep::use_daemon_limits(scenario);
+  }
+  if (genome.chance("is a rider's day", sweep::kRidersDayShare)) {
+    sweep::Dice dice(world::Key(genome.integer("rider's day", 0, 999'999)));
+    sweep::draw_riders_day(dice, scenario);
   }
   return scenario;
 }

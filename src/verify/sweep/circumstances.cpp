@@ -22,8 +22,8 @@ std::string circumstances(const world::World& world, DeviceId id, Epoch epoch) {
   const auto from_s = static_cast<double>(epoch - world.first_epoch());
   const world::Device& device = world.device(id);
   const std::vector<DeviceId> neighbours = world.neighbours(id, from_s);
-  std::string text = fmt::format("device {} at {} s in {}, {} neighbours", id, from_s, device.site().name,
-                                 neighbours.size());
+  std::string text = fmt::format("device {} at {} s in {}, {} neighbours", id, from_s,
+                                 device.site_at(from_s).name, neighbours.size());
   const std::vector<world::Event>& events = world.scenario().events;
   for (int index = 0; index < std::ssize(events); ++index) {
     const world::Event& event = events[index];

@@ -118,6 +118,8 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       event.speed_m_s = dice.signed_scale(0.5, 100);
       if (dice.chance(0.6)) event.accel_m_s2 = dice.scale(0.02, 5);
       break;
+    case EventKind::kTransfer:
+      break;
     case EventKind::kCrowd:
       event.devices = dice.integer(1, most_devices);
       event.share = 1;
@@ -127,7 +129,10 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
 
 }  // namespace
 
-EventKind random_kind(Dice& dice) { return static_cast<EventKind>(dice.integer(0, world::kEventKinds - 1)); }
+// A transfer needs a venue to go to, so draw_riders_day() draws it.
+EventKind random_kind(Dice& dice) {
+  return static_cast<EventKind>(dice.integer(0, static_cast<int>(EventKind::kForge)));
+}
 
 Event random_event(Dice& dice, const world::Scenario& scenario, EventKind kind, double around_s,
                    double spread_s) {
@@ -138,6 +143,7 @@ Event random_event(Dice& dice, const world::Scenario& scenario, EventKind kind, 
   event.share = dice.chance(0.35) ? 1 : dice.uniform(0.03, 0.95);
   const world::Venue& venue = scenario.venues[dice.integer(0, static_cast<int>(scenario.venues.size()) - 1)];
   if (kind == EventKind::kCrowd || dice.chance(0.2)) event.venue = venue.name;
+  if (kind == EventKind::kTransfer) event.to = venue.name;
   if (kind == EventKind::kReflection)
     event.satellites = dice.integer(1, world::envelope_limits(scenario.systems).reflections);
   draw_extra_keys(dice, std::max(1, static_cast<int>(venue.devices.high)), event);

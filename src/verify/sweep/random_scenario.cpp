@@ -5,6 +5,7 @@
 #include "gnss/time.h"
 #include "sweep/daemon_inputs.h"
 #include "sweep/random_events.h"
+#include "sweep/riders_day.h"
 #include "world/envelope.h"
 
 namespace canopy::sweep {
@@ -179,6 +180,7 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
       venue.shared_excess_m == limits.shared_excess_m) {
     kinds.emplace_back("with the worst echoes");
   }
+  std::ranges::move(riders_day_kinds(scenario), std::back_inserter(kinds));
   return kinds;
 }
 
@@ -206,10 +208,13 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   scenario.events = focus.empty() ? random_events(dice, scenario) : focused_events(dice, scenario, focus);
   if (dice.chance(0.5)) {
     if (dice.chance(kOtherLimitsShare)) use_daemon_limits(scenario);
-    return scenario;
+  } else {
+    draw_daemon_inputs(dice, scenario);
+    if (focus.empty()) draw_outage(dice, scenario);
   }
-  draw_daemon_inputs(dice, scenario);
-  if (focus.empty()) draw_outage(dice, scenario);
+  Dice riders_dice(world::Key(seed).with("rider's day"));
+  if (riders_dice.chance(kRidersDayShare) || std::ranges::count(focus, world::EventKind::kTransfer) > 0)
+    draw_riders_day(riders_dice, scenario);
   return scenario;
 }
 

@@ -36,7 +36,8 @@ TEST(RandomScenario, EveryPairOfFaultsOverlapsSomewhere) {
       }
     }
   }
-  EXPECT_EQ(pairs.size(), world::kEventKinds * world::kEventKinds);
+  // A scenario has one transfer at most.
+  EXPECT_EQ(pairs.size(), world::kEventKinds * world::kEventKinds - 1);
 }
 
 TEST(RandomScenario, HasItsSizeAndStaysMostlyInsideTheEnvelope) {
@@ -55,6 +56,27 @@ TEST(RandomScenario, HasItsSizeAndStaysMostlyInsideTheEnvelope) {
   EXPECT_NEAR(device_seconds / kScenarios, kDefaultSize, 0.15 * kDefaultSize);
   EXPECT_GT(inside.value(), 0.9);
   EXPECT_LT(inside.value(), 1);
+}
+
+TEST(RandomScenario, SomeHaveEachKeyOfARidersDay) {
+  std::map<std::string, int> seen;
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    const world::Scenario scenario = random_scenario(seed);
+    seen["used"] += scenario.device.used > 0 ? 1 : 0;
+    seen["partners"] += scenario.ranging.partners ? 1 : 0;
+    const world::World world(scenario);
+    for (const world::Event& event : scenario.events) {
+      seen["heading"] += event.heading_deg ? 1 : 0;
+      seen["group"] += event.group.empty() ? 0 : 1;
+    }
+    seen["another venue"] += std::ranges::any_of(world.population().members,
+                                                 [&](const world::Member& member) {
+                                                   return member.site_at(scenario.duration_s) != member.site;
+                                                 })
+                                 ? 1
+                                 : 0;
+  }
+  for (const auto& [key, count] : seen) EXPECT_GE(count, 15) << key;
 }
 
 TEST(RandomScenario, HalfHaveWhatAUsersDaemonGets) {

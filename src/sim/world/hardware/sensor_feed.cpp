@@ -99,12 +99,7 @@ bool SensorFeed::request_ranging(DeviceId peer, double time_s, std::optional<hal
 
   const DeviceId self = device_.id();
   const LinkSettings link = world_.link_settings(self, peer, time_s);
-  const std::optional<double>& reach_m = world_.scenario().ranging.range_m;
-  const bool in_reach =
-      !reach_m || (device_.ecef(time_s) - world_.device(peer).ecef(time_s)).norm() <= *reach_m;
-  const bool answered = within_budget && in_reach && world_.reaches(self, peer, time_s) &&
-                        world_.reaches(peer, self, time_s) &&
-                        !world_.device(peer).process_conditions(time_s).dead && !random_.chance(link.loss);
+  const bool answered = within_budget && world_.can_range(self, peer, time_s) && !random_.chance(link.loss);
   if (answered) {
     const double exchange_s = 1e-3;
     const double ready_s = time_s + exchange_s + random_.next().uniform(link.delay_ms) / 1000;

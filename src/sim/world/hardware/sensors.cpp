@@ -28,7 +28,9 @@ constexpr double kAssistWanderS = 10;
 class AssistError {
  public:
   AssistError(Key key, const Device& device, double time_s)
-      : venue_(key.with("venue").with(device.site().index)), own_(key.with(device.id())), time_s_(time_s) {}
+      : venue_(key.with("venue").with(device.site_at(time_s).index)),
+        own_(key.with(device.id())),
+        time_s_(time_s) {}
 
   double scalar() const { return mix(venue_.uniform({-1, 1}), own_.uniform({-1, 1}), wobble(0)); }
 
@@ -173,14 +175,14 @@ hal::MotionSample read_motion(const World& world, const Device& device, double t
 
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise) {
   const Key key = world.key("barometer");
-  const Key site = key.with("venue").with(device.site().index);
+  const Key site = key.with("venue").with(device.site_at(time_s).index);
   const double weather_m = kBarometerVenueSigmaM * site.normal();
   const double bias_m = weather_m + kBarometerDeviceSigmaM * key.with(device.id()).normal() +
                         device.sum_of(EventKind::kBadBarometer, &Event::offset_m, time_s);
   const double height_m = gnss::to_geodetic(device.ecef(time_s)).height_m;
   hal::BarometerSample sample{device.oscillator().local_ns(time_s),
                               height_m + bias_m + kBarometerNoiseM * noise.normal()};
-  if (device.venue().reference_pressure) {
+  if (device.venue_at(time_s).reference_pressure) {
     sample.reference_error_m = weather_m + kReferenceBarometerSigmaM * site.with("reference").normal() +
                                kBarometerNoiseM * noise.with("reference").normal();
   }

@@ -18,7 +18,7 @@ constexpr Interval kPlaceM{-5e5, 5e5};
 constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "kill",          "pause",      "partition",        "isolate",    "link",   "disk",        "clock_jump",
     "fade",          "sample_gap", "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
-    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge"};
+    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
@@ -138,6 +138,9 @@ void visit_extra_keys(Table& table, Event& event) {
       table.real("speed_m_s", event.speed_m_s, {-300, 300}, kRequired);
       visit_optional(table, "accel_m_s2", event.accel_m_s2, {1e-4, 1e4});
       break;
+    case EventKind::kTransfer:
+      table.text("to", event.to);
+      break;
     case EventKind::kForge:
       visit_enum(table, "grids", event.grids, kForgeryNames);
       visit_enum(table, "reports", event.reports, kForgeryNames);
@@ -193,7 +196,13 @@ void visit_settings(Table& table, Scenario& scenario) {
     ranging.real("blocked_excess_m", scenario.ranging.blocked_excess_m, {0, 1000}, kOptional);
     ranging.flag("timestamps", scenario.ranging.timestamps);
     visit_optional(ranging, "range_m", scenario.ranging.range_m, kRangeM);
+    if (ranging.wants("partners", scenario.ranging.partners.has_value())) {
+      int partners = scenario.ranging.partners.value_or(0);
+      ranging.whole("partners", partners, {0, kMaxDevicesAtOnce}, kRequired);
+      scenario.ranging.partners = partners;
+    }
   });
+  table.table("device", [&](Table& device) { device.real("used", scenario.device.used, kShare, kOptional); });
   table.table("ionosphere", [&](Table& ionosphere) {
     ionosphere.real("extra_m", scenario.ionosphere.extra_m, {-50, 50}, kOptional);
     ionosphere.real("east_m_deg", scenario.ionosphere.east_m_deg, {-5, 5}, kOptional);
@@ -239,7 +248,11 @@ void visit_event(Table& table, Event& event) {
   visit_enum(table, "kind", event.kind, kKindNames);
   table.text("venue", event.venue);
   table.real("share", event.share, kShare, kOptional);
+  table.text("group", event.group);
   visit_extra_keys(table, event);
+  if (event.kind == EventKind::kCarry || event.kind == EventKind::kBadAssist ||
+      event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater)
+    visit_optional(table, "heading_deg", event.heading_deg, {-360, 720});
 }
 
 }  // namespace canopy::world

@@ -261,6 +261,11 @@ void read_events(std::vector<TableReader>& readers, Scenario& scenario, Census& 
       if (event.venue.empty() || event.venue == venue.name) copies += venue.copies;
     }
     if (copies == 0) reader.fail("venue", fmt::format("is \"{}\", but no venue has that name", event.venue));
+    if (event.kind == EventKind::kTransfer &&
+        std::ranges::count(scenario.venues, event.to, &Venue::name) == 0) {
+      reader.fail("to", event.to.empty() ? "is missing"
+                                         : fmt::format("is \"{}\", but no venue has that name", event.to));
+    }
     census.add(reader, event.devices * copies, event.devices * copies);
   }
 }

@@ -21,8 +21,8 @@ bool is_moved(const world::Device& device, double time_s) {
   return device.latest_event(time_s, world::moves_signal).has_value();
 }
 
-double carried_m_s(const world::Device& device, double time_s) {
-  return device.motion(time_s).velocity.x() - device.walk(time_s).velocity.x();
+Vec3 carried_m_s(const world::Device& device, double time_s) {
+  return device.motion(time_s).velocity - device.walk(time_s).velocity;
 }
 
 using Satellites = decltype(gnss::SatelliteSet().ids());
@@ -62,8 +62,8 @@ std::span<const DeviceId> Facts::peers_of(const hal::Claim& claim) const {
 }
 
 bool Facts::is_in_harsher_venue(DeviceId peer, double time_s) const {
-  const int site = device_named(peer).member().site;
-  return site != device_.member().site && !world::venue_within_limits(world_, site, time_s) &&
+  const int site = device_named(peer).member().site_at(time_s);
+  return site != device_.member().site_at(time_s) && !world::venue_within_limits(world_, site, time_s) &&
          std::ranges::find(claims_.peers, peer) != claims_.peers.end();
 }
 
@@ -92,7 +92,7 @@ bool Facts::has_ride(const hal::Claim& claim) const {
     };
     constexpr double kRoundingMS = 1e-6;
     return std::ranges::any_of(device.member().events, changes_speed) ||
-           std::abs(carried_m_s(device, to_s) - carried_m_s(device_, to_s)) > kRoundingMS;
+           (carried_m_s(device, to_s) - carried_m_s(device_, to_s)).norm() > kRoundingMS;
   };
   const auto is_carry = [](const world::Event& event) { return event.kind == EventKind::kCarry; };
   return std::ranges::any_of(world_.scenario().events, is_carry) &&
