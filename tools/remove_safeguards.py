@@ -37,6 +37,7 @@ class Edit:
 class Removal:
     name: str
     suite: str
+    tests: str  # a regular expression for names in that suite
     edits: list[Edit]
 
     def edited_files(self) -> dict[str, str]:
@@ -48,7 +49,8 @@ class Removal:
 
 def read_removals() -> list[Removal]:
     table = tomllib.loads((ROOT / "tools/safeguards.toml").read_text())
-    return [Removal(name, entry["suite"], [Edit(**table["edits"][key]) for key in entry["edits"]])
+    return [Removal(name, entry["suite"], entry.get("tests", "."),
+                    [Edit(**table["edits"][key]) for key in entry["edits"]])
             for name, entry in table["removals"].items()]
 
 
@@ -78,22 +80,22 @@ class Copy:
         run("cmake", "-S", self.source, "-B", self.build, "-GNinja",
             f"-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}")
 
-    def failures(self, suite: str) -> list[str]:
+    def failures(self, suite: str, tests: str) -> list[str]:
         run("cmake", "--build", self.build, f"-j{self.jobs}", "--target", f"{suite}_test")
         results = self.build / "results.xml"
         folder = next((self.build / "tests").rglob(f"{suite}/CTestTestfile.cmake")).parent
-        subprocess.run(["ctest", "--test-dir", folder, f"-j{self.jobs}", "--quiet",
+        subprocess.run(["ctest", "--test-dir", folder, f"-j{self.jobs}", "--quiet", "--tests-regex", tests,
                         "--timeout", "300", "--test-output-size-failed", "100000", "--output-junit", results])
         cases = ElementTree.parse(results).findall("testcase")
         if not cases:
-            sys.exit(f"the suite {suite} has no tests")
+            sys.exit(f"the suite {suite} has no test that matches `{tests}`")
         return [describe(case) for case in cases if case.attrib["status"] == "fail"]
 
     def failures_without(self, removal: Removal) -> list[str]:
         files = removal.edited_files()
         originals = {file: (self.source / file).read_text() for file in files}
         self.write(files)
-        failures = self.failures(removal.suite)
+        failures = self.failures(removal.suite, removal.tests)
         self.write(originals)
         return failures
 
@@ -117,7 +119,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as folder:
         copy = Copy(Path(folder), options.jobs)
         for suite in sorted({removal.suite for removal in removals}):
-            if failures := copy.failures(suite):
+            tests = "|".join(removal.tests for removal in removals if removal.suite == suite)
+            if failures := copy.failures(suite, tests):
                 sys.exit("These fail with every safeguard in place:\n  " + "\n  ".join(failures))
         for removal in removals:
             failures = copy.failures_without(removal)
