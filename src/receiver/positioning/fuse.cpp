@@ -248,7 +248,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   }
   fusion.reason = refusal(verdict, sum);
   if (fusion.reason != hal::Reason::kNone) return fusion;
-  setting.most_confidence = input.monitor.most_confidence(reference.epoch, senders_of(verdict.fix));
+  setting.most_confidence = input.monitor.most_confidence(reference.epoch, verdict.fix.peers);
   verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
   if (input.audit) verdict.fix.claims = claims_of(input, setting, sums, verdict);
   fusion.fix = std::move(verdict.fix);

@@ -71,9 +71,7 @@ class Monitor {
     return !moved.is_open || (moved.before_jump && !may_be_repeated_);
   }
   bool has_own_place() const { return own_.has_value(); }
-  double most_confidence(Epoch epoch, std::size_t grids) const {
-    return recent_.most_confidence(epoch, grids);
-  }
+  double most_confidence(Epoch epoch, int peers) const { return recent_.most_confidence(epoch, peers); }
 
   // What an epoch's fusion found.
   struct Findings {

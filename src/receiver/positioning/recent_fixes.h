@@ -5,35 +5,29 @@
 #include <algorithm>
 #include <deque>
 
-#include "hal/grid_log.h"
 #include "hal/output.h"
 #include "integrity/place.h"
 
 namespace canopy::device {
-
-// The devices whose grids a fix names, its own among them.
-inline std::size_t senders_of(const hal::Fix& fix) {
-  return std::ranges::count(fix.grids, hal::kFirstPart, &hal::GridId::part);
-}
 
 class RecentFixes {
  public:
   void add(Epoch epoch, const hal::Fix& fix) {
     const Vec3 velocity_m_s = gnss::enu_from_ecef(fix.position).transpose() * fix.velocity_enu_m_s;
     fixes_.push_back(
-        {epoch, senders_of(fix), fix.confidence, gnss::to_ecef(fix.position), velocity_m_s, fix.bound_h_m});
+        {epoch, fix.peers, fix.confidence, gnss::to_ecef(fix.position), velocity_m_s, fix.bound_h_m});
     if (std::ssize(fixes_) > kEpochs) fixes_.pop_front();
   }
 
-  // A device that has just lost half its peers states less confidence than it did, even if the rest look
-  // better.
-  double most_confidence(Epoch epoch, std::size_t grids) const {
+  // A fix with at most half the peers of a recent one states less confidence than that did, even if the
+  // remaining peers look better. The count is the one that a client sees, so the own grid is no part of it.
+  double most_confidence(Epoch epoch, int peers) const {
     constexpr double kLossFactor = 0.98;
+    constexpr double kLeastFall = 1e-6;  // the last digit that is printed
     double most = 1;
     for (const Entry& fix : fixes_) {
-      // Both counts may hold the device's own grid.
-      if (epoch - fix.epoch <= kEpochs && grids < fix.grids && 2 * grids <= fix.grids + 1)
-        most = std::min(most, kLossFactor * fix.confidence);
+      if (epoch - fix.epoch <= kEpochs && fix.peers > 0 && 2 * peers <= fix.peers)
+        most = std::clamp(kLossFactor * fix.confidence - kLeastFall, 0.0, most);
     }
     return most;
   }
@@ -54,7 +48,7 @@ class RecentFixes {
   static constexpr Epoch kEpochs = 5;
   struct Entry {
     Epoch epoch;
-    std::size_t grids;
+    int peers;
     double confidence;
     Vec3 ecef;
     Vec3 velocity_m_s;

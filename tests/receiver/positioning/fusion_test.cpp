@@ -170,25 +170,25 @@ TEST(RecentFixes, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
   hal::Fix fix;
   fix.confidence = 1;
   Epoch epoch = 0;
-  for (const std::size_t grids : {50, 24, 8, 1}) {
+  for (const int peers : {49, 23, 7, 0}) {
     const double before = fix.confidence;
-    fix.grids.resize(grids);
-    fix.confidence = recent.most_confidence(++epoch, grids);
+    fix.peers = peers;
+    fix.confidence = recent.most_confidence(++epoch, peers);
     EXPECT_TRUE(epoch == 1 || fix.confidence < before);
     recent.add(epoch, fix);
   }
-  EXPECT_EQ(recent.most_confidence(epoch + 6, 1), 1);
+  EXPECT_EQ(recent.most_confidence(epoch + 6, 0), 1);
 }
 
 TEST(RecentFixes, LosingExactlyHalfOfThePeersLowersTheConfidence) {
   for (const auto& [peers, left, is_lower] :
-       {std::tuple(20U, 10U, true), {20U, 11U, false}, {2U, 1U, true}, {0U, 0U, false}}) {
+       {std::tuple(20, 10, true), {20, 11, false}, {2, 1, true}, {1, 0, true}, {0, 0, false}}) {
     RecentFixes recent;
     hal::Fix fix;
     fix.confidence = 1;
-    fix.grids.resize(peers + 1);
+    fix.peers = peers;
     recent.add(0, fix);
-    EXPECT_EQ(recent.most_confidence(1, left + 1) < 1, is_lower) << peers << ' ' << left;
+    EXPECT_EQ(recent.most_confidence(1, left) < 1, is_lower) << peers << ' ' << left;
   }
 }
 

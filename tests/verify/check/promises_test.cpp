@@ -160,6 +160,17 @@ TEST_F(Promises, ConfidenceThatSurvivesTheLossOfAllPeersWhateverBoundItClaims) {
   EXPECT_THAT(check(), IsEmpty());
 }
 
+TEST_F(Promises, OneConfidenceThatSurvivesTheLossOfHalfOfThePeers) {
+  const double before = fix().confidence;
+  const auto peers = static_cast<std::size_t>(fix().peers / 2);
+  std::erase_if(fix().grids, [&](const hal::GridId& grid) { return grid.device > peers + 1; });
+  fix().peers /= 2;
+  device().truth[kAt].peer_power /= 2;
+  EXPECT_THAT(check(), ElementsAre(promise::kConfidence));
+  fix().confidence = before - 0.01;
+  EXPECT_THAT(check(), IsEmpty());
+}
+
 TEST_F(Promises, ConfidenceMayRiseWhenADeviceLeavesOutPeersThatItStillHears) {
   for (auto& [id, made] : run.devices) {
     hal::Fix& alone = made.outputs[kAt].fix;

@@ -145,6 +145,26 @@ void count_cut_offs(const Seconds& seconds, Tally& tally) {
   }
 }
 
+// A fix with at most half the peers of one in the 5 s before is less confident than that, or has no
+// confidence at all. A device may leave out peers that still reach it, and a new process knows no earlier fix.
+void check_confidence_falls(DeviceId device, const Seconds& seconds, Tally& tally) {
+  for (auto before = seconds.begin(); before != seconds.end(); ++before) {
+    const Second& more = before->second;
+    if (!more.fix || !more.running || more.peers <= 0) continue;
+    for (auto after = std::next(before);
+         after != seconds.end() && after->first - before->first <= kCutOffWithinS && after->second.running;
+         ++after) {
+      const Second& fewer = after->second;
+      const bool has_lost_half = fewer.peers <= more.peers / 2 && fewer.peer_power < more.peer_power;
+      if (fewer.fix && has_lost_half && fewer.confidence > 0 && fewer.confidence >= more.confidence) {
+        breach_at(tally, promise::kConfidence, device, after->first,
+                  fmt::format("{:.6f} with {} peers, after {:.6f} with {}", fewer.confidence, fewer.peers,
+                              more.confidence, more.peers));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 bool drew(const EventInfo& event, DeviceId device) {
@@ -158,6 +178,7 @@ void check_sequence(DeviceId device, const Seconds& seconds, const RunInfo& run,
   count_first_fix(seconds, run, tally);
   count_restarts(device, seconds, run, tally);
   count_cut_offs(seconds, tally);
+  check_confidence_falls(device, seconds, tally);
 }
 
 }  // namespace canopy::check
