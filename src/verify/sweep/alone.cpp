@@ -87,6 +87,16 @@ double allowance_m(const world::World& world, const world::Device& device, std::
          (offset_m(time_s) - offset_m(*had_ten_s)).norm();
 }
 
+// The pair of bounds that is being compared.
+struct Bounds {
+  double check::Second::*h_m;
+  double check::Second::*v_m;
+  bool may_add_allowance;
+};
+constexpr Bounds kBounds{&check::Second::bound_h_m, &check::Second::bound_v_m, true};
+// The allowance is for a signal that may have been moved, which these take to be sound.
+constexpr Bounds kSoundBounds{&check::Second::sound_bound_h_m, &check::Second::sound_bound_v_m, false};
+
 // A second in which the promise holds, and at least one run has a fix.
 struct Owed {
   DeviceId device = 0;
@@ -96,6 +106,7 @@ struct Owed {
   bool may_widen = false;
   bool may_be_finding_out = false;
   double allowance_m = 0;
+  Bounds bounds = kBounds;
   // Of the solo run in the other seconds about this one. A device is steady if each of them has a fix.
   bool steady = true;
   double widest_h_m = 0;
@@ -107,18 +118,20 @@ struct Owed {
   bool has_bounds_to_judge() const { return !lost() && !gained() && !may_widen; }
   // The larger of a second's two bounds over these.
   double over(const check::Second& own, double h_m, double v_m) const {
-    return std::max(own.bound_h_m / (h_m + allowance_m), own.bound_v_m / (v_m + allowance_m));
+    const double added_m = bounds.may_add_allowance ? allowance_m : 0;
+    return std::max(own.*bounds.h_m / (h_m + added_m), own.*bounds.v_m / (v_m + added_m));
   }
-  double over_solo() const { return over(*among, alone->bound_h_m, alone->bound_v_m); }
+  double over_solo() const { return over(*among, alone->*bounds.h_m, alone->*bounds.v_m); }
   double over_usual(const check::Second& own) const { return over(own, widest_h_m, widest_v_m); }
 };
 
 void note_surroundings(const check::Seconds& solo, Epoch epoch, Owed& owed) {
+  owed.widest_h_m = owed.widest_v_m = 0;
   for (auto it = solo.lower_bound(epoch - kAlikeEpochs); it != solo.upper_bound(epoch + kAlikeEpochs); ++it) {
     if (it->first == epoch) continue;
     owed.steady = owed.steady && it->second.fix;
-    owed.widest_h_m = std::max(owed.widest_h_m, it->second.bound_h_m);
-    owed.widest_v_m = std::max(owed.widest_v_m, it->second.bound_v_m);
+    owed.widest_h_m = std::max(owed.widest_h_m, it->second.*owed.bounds.h_m);
+    owed.widest_v_m = std::max(owed.widest_v_m, it->second.*owed.bounds.v_m);
   }
 }
 
@@ -144,16 +157,18 @@ std::vector<Owed> owed_seconds(const world::World& world, DeviceId id, const che
     owed.may_widen = had_three_s && time_s <= *had_three_s + kFindingOutAfterChangeS;
     owed.may_be_finding_out = has_new_neighbours(world, id, time_s);
     owed.allowance_m = allowance_m(world, device, had_ten_s, time_s);
-    note_surroundings(solo, epoch, owed);
   }
   return seconds;
 }
 
 // A weak signal loses a satellite now and then, and its bound leaps for a second.
-void note_solo_leap(std::map<DeviceId, std::vector<Owed>>& venue) {
+void note_solo_bounds(std::map<DeviceId, std::vector<Owed>>& venue, const SecondsByDevice& solo,
+                      Epoch first_epoch, const Bounds& bounds) {
   double leap = 1;
-  for (const auto& [id, seconds] : venue) {
-    for (const Owed& owed : seconds) {
+  for (auto& [id, seconds] : venue) {
+    for (Owed& owed : seconds) {
+      owed.bounds = bounds;
+      note_surroundings(solo.at(id), first_epoch + owed.second, owed);
       if (owed.steady && !owed.gained()) leap = std::max(leap, owed.over_usual(*owed.alone));
     }
   }
@@ -174,10 +189,11 @@ class Shortfall {
   bool is_beyond_chance() const { return count_ - chance_ > kShortfallSigmas * std::sqrt(count_ + chance_); }
   std::string describe() const {
     const check::Second& among = *first_->among;
+    const Bounds& bounds = first_->bounds;
     const std::string what =
         among.fix
-            ? fmt::format("bounds of {:.0f} m and {:.0f} m, against {:.0f} m and {:.0f} m", among.bound_h_m,
-                          among.bound_v_m, first_->alone->bound_h_m, first_->alone->bound_v_m)
+            ? fmt::format("bounds of {:.0f} m and {:.0f} m, against {:.0f} m and {:.0f} m", among.*bounds.h_m,
+                          among.*bounds.v_m, first_->alone->*bounds.h_m, first_->alone->*bounds.v_m)
             : among.reason;
     return fmt::format("in {} seconds; first device {} at {} s, with {}", count_, first_->device,
                        first_->second, what);
@@ -273,35 +289,42 @@ struct Comparison {
 constexpr std::array kComparisons{Comparison{"loses solo fixes", lost_fixes},
                                   Comparison{"widens its bound with under three witnesses", wider_bounds},
                                   Comparison{"has a p95 error of", larger_errors}};
+constexpr Comparison kSoundComparison{"widens its sound bound with under three witnesses", wider_bounds};
+
+using OwedByVenue = std::map<std::string, std::map<DeviceId, std::vector<Owed>>>;
+
+// A shortfall that is too small to show at any one device can show over its venue.
+void compare(const Comparison& comparison, const OwedByVenue& by_venue, check::Tally& tally) {
+  const auto judge = [&](const std::string& who, std::span<const Owed> seconds) {
+    const std::optional<std::string> found = comparison.find(seconds);
+    if (found)
+      tally.breach(check::promise::kNeverWorse, fmt::format("{} {} {}", who, comparison.fault, *found));
+    return found.has_value();
+  };
+  for (const auto& [venue, devices] : by_venue) {
+    std::vector<Owed> all;
+    bool shown = false;
+    for (const auto& [id, seconds] : devices) {
+      shown = judge(fmt::format("device {}", id), seconds) || shown;
+      all.insert(all.end(), seconds.begin(), seconds.end());
+    }
+    if (!shown) judge("the venue " + venue, all);
+  }
+}
 
 }  // namespace
 
-// A shortfall that is too small to show at any one device can show over its venue.
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
                        check::Tally& tally) {
-  std::map<std::string, std::map<DeviceId, std::vector<Owed>>> by_venue;
+  OwedByVenue by_venue;
   for (const auto& [id, alone] : solo) {
     if (std::ranges::any_of(alone, [](const auto& entry) { return entry.second.fix; }))
       by_venue[world.device(id).venue().name][id] = owed_seconds(world, id, pooled.at(id), alone);
   }
-  for (auto& [venue, devices] : by_venue) note_solo_leap(devices);
-  for (const Comparison& comparison : kComparisons) {
-    const auto judge = [&](const std::string& who, std::span<const Owed> seconds) {
-      const std::optional<std::string> found = comparison.find(seconds);
-      if (found)
-        tally.breach(check::promise::kNeverWorse, fmt::format("{} {} {}", who, comparison.fault, *found));
-      return found.has_value();
-    };
-    for (const auto& [venue, devices] : by_venue) {
-      std::vector<Owed> all;
-      bool shown = false;
-      for (const auto& [id, seconds] : devices) {
-        shown = judge(fmt::format("device {}", id), seconds) || shown;
-        all.insert(all.end(), seconds.begin(), seconds.end());
-      }
-      if (!shown) judge("the venue " + venue, all);
-    }
-  }
+  for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, world.first_epoch(), kBounds);
+  for (const Comparison& comparison : kComparisons) compare(comparison, by_venue, tally);
+  for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, world.first_epoch(), kSoundBounds);
+  compare(kSoundComparison, by_venue, tally);
 }
 
 }  // namespace canopy::sweep

@@ -24,6 +24,7 @@ bool is_worse(const std::string& rest, const Spoil& spoil, const Spoil& spoil_so
       second.running = second.covered = second.fix = true;
       second.error_h_m = 5;
       second.bound_h_m = second.bound_v_m = 40;
+      second.sound_bound_h_m = second.sound_bound_v_m = 20;
       spoil(time_s, pooled[id][world.first_epoch() + time_s] = second);
       if (spoil_solo) spoil_solo(time_s, second);
     }
@@ -51,6 +52,12 @@ TEST(NeverWorse, OwesTheSoloError) {
 
 TEST(NeverWorse, MayWidenItsBoundOnlyAmongWitnesses) {
   const auto widen = [](int, check::Second& second) { second.bound_h_m = 60; };
+  EXPECT_TRUE(is_worse(kDeafPeers, widen));
+  EXPECT_FALSE(is_worse(kWitnesses, widen));
+}
+
+TEST(NeverWorse, OwesItsSoundBoundToo) {
+  const auto widen = [](int, check::Second& second) { second.sound_bound_h_m = 30; };
   EXPECT_TRUE(is_worse(kDeafPeers, widen));
   EXPECT_FALSE(is_worse(kWitnesses, widen));
 }
