@@ -25,15 +25,18 @@ bool is_shown_by_own_signal(const Fusion& fusion) {
 }
 
 // Whether most of the own satellites show clearly. A few can stay in view through a change of velocity.
-bool has_own_signal(const FusionInput& input) {
+// Nothing if the epoch has no own slices, as when the time has moved and its window was opened too late.
+std::optional<bool> shows_own_signal(const FusionInput& input) {
   constexpr double kClearSigmas = 4;
   const auto is_clear = [](const Slice& slice) {
     return slice.taps[hal::kPromptTap] * std::sqrt(slice.looks) > kClearSigmas;
   };
-  return std::ranges::any_of(input.grids, [&](const NamedGrid* named) {
+  for (const NamedGrid* named : input.grids) {
     const std::vector<Slice>& slices = named->grid.slices;
-    return named->id.device == input.self && 2 * std::ranges::count_if(slices, is_clear) > std::ssize(slices);
-  });
+    if (named->id.device == input.self && !slices.empty())
+      return 2 * std::ranges::count_if(slices, is_clear) > std::ssize(slices);
+  }
+  return std::nullopt;
 }
 
 bool have_most_lost_signal(const Inbox& inbox) {
@@ -121,6 +124,9 @@ Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
 }
 
 Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
+  const std::optional<bool> shows = shows_own_signal(input);
+  const bool has_own_signal = shows.value_or(showed_own_signal_);
+  showed_own_signal_ = shows.value_or(false);
   std::optional<PeerAid> aid =
       tracker_.refutes_timestamps()
           ? std::nullopt
@@ -133,7 +139,7 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
   // An epoch without a fix does not end the claim of a reference that still holds the own signal.
   const bool has_own_view =
-      tracker_.lock_state() != LockState::kFollowing || (tracker_.proven() && has_own_signal(input));
+      tracker_.lock_state() != LockState::kFollowing || (tracker_.proven() && has_own_signal);
   if (!differs || (has_own_view && aid_ != Aid::kGiven)) return fuse_at_reference(input, inbox);
 
   Fusion own_view = has_own_view ? fuse_at_reference(input, inbox) : Fusion{};
@@ -146,12 +152,14 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
   const bool is_other_window =
       std::abs(aid->reference.since_middle_s(before.clock(aid->reference.epoch).middle)) >
       Tracker::kSameWindowS;
-  if (is_other_window && !own_view.fix && !before.knows_time()) return followed;
-  // Peers that cannot give the time are no reason to leave a reference that holds the own signal.
-  if (!tracker_.knows_time() && has_own_signal(input)) {
+  const bool yields = is_other_window && !own_view.fix && !before.knows_time();
+  // Peers that cannot give the time are no reason to leave a reference that holds the own signal. After a
+  // loss of samples their clocks may be stale, and the device does better alone.
+  if (!tracker_.knows_time() && has_own_signal && (before.proven() || !yields)) {
     tracker_ = before;
     return own_view;
   }
+  if (yields) return followed;
   // Ranging may leave open on which side of distant peers the device is. Its own signal then says that best.
   const auto& by_peers = followed.findings.by_peers;
   const bool peers_allow_own =

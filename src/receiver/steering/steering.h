@@ -63,6 +63,7 @@ class Steering {
   bool has_finished_ = false;         // this epoch's searches
   std::optional<bool> keeps_pilots_;  // in all parts of this epoch, or they could not be summed
   double own_signal_sigmas_ = 0;      // lately
+  bool showed_own_signal_ = false;    // in the last epoch
   Aid aid_ = Aid::kNone;
 };
 
