@@ -104,6 +104,10 @@ hal::Fix parse_fix(Object object) {
   fix.sigma_enu_m = extra_vector(object, "sigma_enu_m");
   fix.velocity_enu_m_s = extra_vector(object, "velocity_enu_m_s");
   fix.has_velocity = optional_member<Array>(object, "velocity_enu_m_s").has_value();
+  if (const auto level = optional_member<Array>(object, "velocity_en_m_s"); level && !fix.has_velocity) {
+    fix.velocity_enu_m_s = {double(level->at(0)), double(level->at(1)), 0};
+    fix.lacks_only_climb = true;
+  }
   fix.bound_h_hypothesis = optional_member<std::string_view>(object, "bound_h_hypothesis").value_or("");
   fix.bound_v_hypothesis = optional_member<std::string_view>(object, "bound_v_hypothesis").value_or("");
   if (const auto id = optional_member<std::string_view>(object, "excluded"))

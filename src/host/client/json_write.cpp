@@ -158,6 +158,12 @@ void append_fix_summary(std::string& out, const hal::Fix& fix) {
   put_stated_distance(out, R"(,"height95_m":)", fix.height95_m);
   put_member<6>(out, R"(,"confidence":)", fix.confidence);
   if (fix.has_velocity) put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
+  // A member of its own, because earlier clients refuse a line whose vector lacks a number.
+  if (!fix.has_velocity && fix.lacks_only_climb) {
+    put_member<3>(out, R"(,"velocity_en_m_s":[)", fix.velocity_enu_m_s.x());
+    put_member<3>(out, ",", fix.velocity_enu_m_s.y());
+    out += ']';
+  }
 }
 
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms,

@@ -87,8 +87,9 @@ Dilution dilution(const hal::Fix& fix) {
 }
 
 // Speed in knots and course, both empty if no motion was measured.
-std::string motion(const Vec3& velocity_enu_m_s) {
-  if (velocity_enu_m_s.head<2>().isZero(0)) return ",";
+std::string motion(const hal::Fix& fix) {
+  const Vec3& velocity_enu_m_s = fix.velocity_enu_m_s;
+  if (!fix.has_horizontal_velocity() || velocity_enu_m_s.head<2>().isZero(0)) return ",";
   const long course_tenths =
       (std::lround(std::atan2(velocity_enu_m_s.x(), velocity_enu_m_s.y()) / kRadPerDeg * 10) + 3600) % 3600;
   return fmt::format("{:.2f},{:.1f}", velocity_enu_m_s.head<2>().norm() / kKnotMS,
@@ -113,8 +114,7 @@ class FixWriter {
     sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{:.2f},M,{:.1f},M,,", talker_, time, place,
              fix_.satellites.size(), dilution_.horizontal, fix_.position.height_m - geoid_m, geoid_m);
     // After GGA, or gpsd would take its horizontal error from the dilution of the epoch before.
-    sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_.velocity_enu_m_s),
-             date);
+    sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_), date);
     for (const gnss::System system : gnss::kSystems) write_used(system);
     for (const gnss::System system : gnss::kSystems) write_sky(system);
     write_errors(time);

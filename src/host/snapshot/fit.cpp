@@ -77,6 +77,10 @@ std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found
   constexpr double kLeastSigmas2 = 16;
   if (guess.velocity_m_s.dot(solution->velocity_m2_s2.ldlt().solve(guess.velocity_m_s)) > kLeastSigmas2)
     fit.velocity_m_s = guess.velocity_m_s;
+  // A motion under four deviations is given as zero, so this keeps a stated velocity within 8 m/s.
+  constexpr double kMostSigmaMS = 2;
+  fit.knows_level = solution->measures_velocity(kMostSigmaMS);
+  fit.knows_climb = solution->measures_climb(kMostSigmaMS);
   if (solution->contradicts_climb(0)) {
     fit.climb_m_s = solution->climb_m_s;
     fit.climb_rate = solution->climb_rate;

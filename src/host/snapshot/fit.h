@@ -21,6 +21,8 @@ struct Fit {
   double climb_m_s = 0;              // likewise
   double climb_rate = 0;             // the part of the guess's clock rate that is that climb
   double time_bound_s = 0;           // on the error of `guess.late_s`
+  bool knows_level = false;          // the Doppler shifts are sharp enough to give that velocity
+  bool knows_climb = false;
 };
 
 // Nothing if the measurements are too few, or contradict each other or the limits.

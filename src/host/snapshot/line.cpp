@@ -36,6 +36,7 @@ hal::Fix fix_as_recorded(const Fit& fit, std::span<const Measurement> found) {
   fix.height95_m = fit.bounds.accuracy.height95_m;
   fix.sigma_enu_m = fit.bounds.accuracy.sigma_m;
   fix.velocity_enu_m_s << fit.velocity_m_s, fit.climb_m_s;
+  fix.set_known_velocity(fit.knows_level, fit.knows_climb);
   for (const gnss::SatelliteId id : fit.excluded) fix.exclude(id);
   for (const Measurement* used : listed(fit, found)) {
     const gnss::SatelliteId id = used->signal.id;

@@ -50,6 +50,7 @@ std::vector<device::JointImage> View::images(std::span<const Measurement> measur
                         measurement.code_m2 * square(integrity::weak_peak_factor(measurement.deflection)) +
                             measurement.grid_m2 + square(device::venue_limits(sky_).echo_scatter_m)};
     image.doppler_hz = measurement.signal.doppler_hz - signal.doppler_hz;
+    image.is_sure = measurement.deflection >= device::kSureDeflection;
     image.doppler_hz2 = measurement.doppler_hz2;
   }
   return images;

@@ -106,8 +106,8 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
 }
 
 FusionInput Navigator::input() const {
-  return {neighbourhood_,  instant_, grids_,    settings_.id,  tracker().carried_m_s(),
-          settings_.audit, monitor_, own_ride_, last_parted_m_};
+  return {neighbourhood_,  instant_, grids_,    settings_.id,   tracker().carried_m_s(),
+          settings_.audit, monitor_, own_ride_, last_parted_m_, usual_reach_m_};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.

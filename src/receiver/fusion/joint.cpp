@@ -70,6 +70,7 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
   image.deflection = image.power / (image.noise_sigma * (1 + floor));
   image.readable = image.deflection >= integrity::kLeastDeflection &&
                    std::abs(image.advance_m) <= image.shape->readable_reach_m();
+  image.is_sure = image.deflection >= kSureDeflection;
   const double rad_per_hz = 2 * kPi * kHalfBlockS;
   image.doppler_hz = std::arg(turn) / rad_per_hz;
   image.doppler_hz2 = turn_noise / square(rad_per_hz * std::max(image.power / 2, 1e-6)) +

@@ -23,6 +23,9 @@ constexpr std::size_t kLeastToShowEchoes = 14;
 constexpr double kMedianSquare = 0.455;
 // A motion counts if it stands so many deviations out of the noise.
 constexpr double kLeastMotionSigmas = 4;
+// A walker's echoes move a carrier by up to 7 Hz.
+constexpr double kStrayHz = 10;
+constexpr double kStraySigmas = 2;
 
 RangeRows make_rows(const Sky& sky, std::span<const JointImage> images) {
   const integrity::VenueLimits& limits = venue_limits(sky);
@@ -162,8 +165,7 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
   constexpr double kLevelMS = 1e-6;
   MotionFit fit = fit_motion(sky, images, solution.used, integrity::kEnvelope.ride_m_s);
   solution.climb_m_s = fit.state[kUp];
-  // A peak that may be noise may have any frequency.
-  const auto is_sure = [&](std::size_t s) { return images[s].deflection >= kSureDeflection; };
+  const auto is_sure = [&](std::size_t s) { return images[s].is_sure; };
   if (std::cmp_greater_equal(std::ranges::count_if(solution.used, is_sure), kLeastSatellites))
     solution.climb_sigma_m_s = std::sqrt(fit.normal.inverse()(kUp, kUp));
   if (!solution.contradicts_climb(0)) fit = fit_motion(sky, images, solution.used, kLevelMS);
@@ -185,11 +187,30 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
   solution.clock_rate = -state_at(0)[kClock] / gnss::kCarrierHz;
   const Vec4 state = state_at(solution.climb_m_s);
   solution.climb_rate = solution.clock_rate + state[kClock] / gnss::kCarrierHz;
-  for (const std::size_t s : solution.used)
-    solution.residuals_hz.push_back(images[s].doppler_hz - doppler_gradient(sky[s]).dot(state));
+  for (const std::size_t s : solution.used) {
+    const double residual_hz = images[s].doppler_hz - doppler_gradient(sky[s]).dot(state);
+    const double misfit = square(residual_hz) / images[s].doppler_hz2;
+    solution.residuals_hz.push_back(residual_hz);
+    solution.doppler_misfit += misfit / static_cast<double>(solution.used.size());
+    if (std::abs(residual_hz) > kStrayHz && misfit > square(kStraySigmas)) ++solution.stray_carriers;
+  }
+}
+
+// The fit's variance holds only as far as the residuals bear it out.
+bool measures(const Solution& solution, double variance_m2_s2, double sigma_m_s) {
+  return solution.used.size() >= kLeastSatellites && !solution.is_off_carriers() &&
+         variance_m2_s2 * std::max(solution.doppler_misfit, 1.0) <= square(sigma_m_s);
 }
 
 }  // namespace
+
+bool Solution::measures_velocity(double sigma_m_s) const {
+  return measures(*this, integrity::major_variance(velocity_m2_s2), sigma_m_s);
+}
+
+bool Solution::measures_climb(double sigma_m_s) const {
+  return measures(*this, square(climb_sigma_m_s), sigma_m_s);
+}
 
 bool Solution::contradicts_climb(double up_m_s) const {
   // A faint carrier reads any frequency, so a fit that is vaguer than this has errors of many deviations.

@@ -56,7 +56,15 @@ struct Solution {
   double clock_rate = 0;  // no reference climbs, so this holds the mean shift of a climb too
   double climb_rate = 0;  // that part of it
   std::vector<double> residuals_hz;
+  double doppler_misfit = 0;       // the mean square of those residuals, each in its deviations
+  std::size_t stray_carriers = 0;  // how many are too large for any noise or echo
 
+  // A Doppler shift is read modulo 100 Hz, and a pilot's modulo 50. At a wrong velocity or frequency many
+  // have therefore wrapped, and fit no motion.
+  bool is_off_carriers() const { return 5 * stray_carriers > used.size(); }
+  // Whether the Doppler shifts give the horizontal velocity, or the climb, within this deviation.
+  bool measures_velocity(double sigma_m_s) const;
+  bool measures_climb(double sigma_m_s) const;
   // Whether the Doppler shifts rule out this climb.
   bool contradicts_climb(double up_m_s) const;
 };

@@ -58,7 +58,15 @@ struct Fix {
   // The bounds that hold if the device's own signal and all of its peers are sound. Zero if not stated.
   double sound_bound_h_m = 0;
   double sound_bound_v_m = 0;
-  bool has_velocity = true;  // or else its zero does not mean that the device stands
+  // Whether the device knows all of `velocity_enu_m_s`. A component that it does not know means nothing.
+  bool has_velocity = true;
+  bool lacks_only_climb = false;  // without `has_velocity`, it still knows east and north
+
+  bool has_horizontal_velocity() const { return has_velocity || lacks_only_climb; }
+  void set_known_velocity(bool horizontal, bool climb) {
+    has_velocity = horizontal && climb;
+    lacks_only_climb = horizontal && !climb;
+  }
 
   void exclude(gnss::SatelliteId satellite) {
     if (excluded_prn == 0 && satellite.system == gnss::System::kGps) excluded_prn = satellite.prn;

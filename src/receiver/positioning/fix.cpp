@@ -3,6 +3,7 @@
 #include "correlation/parts.h"
 #include "positioning/blend.h"
 #include "positioning/rides.h"
+#include "positioning/velocity.h"
 
 namespace canopy::device {
 namespace {
@@ -14,8 +15,6 @@ constexpr double kFrontEndLossDb = 0.1;
 // With three witnesses or more, a pooled position is worth a bound this many times the own grid's.
 constexpr double kPooledPreference = 1.3;
 constexpr double kLeastWitnesses = 3;
-// A walker's echoes and sensors keep two estimates of its velocity closer than this.
-constexpr double kOutrunMS = 3;
 // Of two places that contradict each other, either may be the true one.
 constexpr double kDisputedConfidence = 0.5;
 
@@ -49,18 +48,6 @@ bool is_coherent(Contributions contributions, const Joint& joint) {
     }
   }
   return balance > 0;
-}
-
-// The own carriers show a fast climb at once, and the barometer a slow one. The pool's may be of other
-// devices.
-double climb_m_s(const Setting& setting, const Sums& sums) {
-  // A door or a tunnel can ramp the pressure at any rate, so a faster climb needs the carriers.
-  constexpr double kMostSensedMS = 3;
-  const double sensed_m_s = setting.travel_m.z() / kMiddleToFixS;
-  const bool is_overruled = sums.own && sums.own->solution.contradicts_climb(sensed_m_s);
-  if (sums.own && sums.own->solution.contradicts_climb(0))
-    return is_overruled ? sums.own->solution.climb_m_s : sensed_m_s;
-  return is_overruled || std::abs(sensed_m_s) > kMostSensedMS ? 0 : sensed_m_s;
 }
 
 // The geometry's, and the doubt in the Doppler velocity until the fix's instant. The geometry holds at the
@@ -275,14 +262,11 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
   fix.height95_m =
       std::min(std::max(accuracy.height95_m, height95_by_signal_m(solution, geometry_up_m2)), fix.bound_v_m);
   for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
-  const Vec2 believed_m_s =
-      solution.velocity_m_s + (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
-  // The layout takes seconds to follow a rider, and the sums read its error only up to about 8 m/s.
-  const bool is_outrun = (setting.sighted_m_s - believed_m_s).norm() > kOutrunMS;
-  fix.velocity_enu_m_s.head<2>() = is_outrun ? setting.sighted_m_s : believed_m_s;
-  fix.velocity_enu_m_s.z() = climb_m_s(setting, sums);
+  const Velocity velocity = velocity_of(setting, sums, sum);
+  fix.velocity_enu_m_s = velocity.enu_m_s;
+  fix.set_known_velocity(velocity.knows_level, velocity.knows_climb);
   const std::vector<double> residuals_hz =
-      is_outrun ? std::vector<double>(solution.used.size()) : credible_hz(solution.residuals_hz);
+      velocity.is_outrun ? std::vector<double>(solution.used.size()) : credible_hz(solution.residuals_hz);
   for (std::size_t i = 0; i < solution.used.size(); ++i) {
     const Satellite& satellite = setting.sky[solution.used[i]];
     fix.satellites.push_back(

@@ -41,6 +41,8 @@ struct Setting {
   Priors priors;
   Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
+  bool has_barometer = false;        // or else that travel is level whatever the device does
+  bool own_signal_has_gone = false;  // from its window, in the last two epochs
   // Of the pool, for each rung of the wrong peers.
   std::vector<Geometry> geometries = std::vector<Geometry>(1);
   Geometry own_geometry;

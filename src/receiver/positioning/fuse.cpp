@@ -13,6 +13,8 @@ namespace {
 // A grid whose window lies further than this from the device's own is of another stretch of time.
 constexpr double kMostWindowMismatchS = 0.045;
 constexpr double kMostAlignmentSigmaM = 60;
+// A window that usually limits a ride to this shows its signal clearly.
+constexpr double kClearReachM = 30;
 // Enough, with the barometer, to say where to look.
 constexpr std::size_t kLeastToSteer = 3;
 
@@ -139,6 +141,7 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
   }
   setting.velocity_m_s = own.velocity_m_s + input.carried_m_s;
   setting.travel_m = own.travel_m;
+  setting.has_barometer = own.has_barometer;
   setting.own_geometry = own_geometry(setting);
   setting.travel_m.head<2>() += input.carried_m_s * kMiddleToFixS;
   return setting;
@@ -203,6 +206,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
     sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
   if (!sums.own && !sums.pool) return fusion;
   setting.own_ride = own_reach(input.own_ride, setting, sums.pool);
+  setting.own_signal_has_gone = !setting.own_ride.is_dated && input.usual_reach_m < kClearReachM;
   input.monitor.brief(setting, sums);
   if (input.trusts_no_signal) input.monitor.rest_on_assistance(setting, input.grids.size());
   if (sums.pool) {

@@ -8,7 +8,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 7;
+constexpr std::uint8_t kFormat = 8;
 
 // What a grid was to the fix.
 struct Use {
@@ -33,7 +33,8 @@ void visit_record(Archive& archive, Record& record) {
   Reference& reference = setting.reference;
   Priors& priors = setting.priors;
   fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
-         reference.velocity_m_s, setting.velocity_m_s, setting.travel_m);
+         reference.velocity_m_s, setting.velocity_m_s, setting.travel_m, setting.has_barometer,
+         setting.own_signal_has_gone);
   double up_m = priors.up_m.value_or(NAN);
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites, priors.up_is_learnt,
          priors.up_doubt_m2);

@@ -167,6 +167,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.motion.travel_m.head<2>() =
       self.walked_m(fix_instant) - self.walked_m(instant) + drift_m_s * state.travel_s;
   if (self.height_m) state.climb.add(state.last_barometer);
+  state.motion.has_barometer = self.height_m.has_value();
   state.motion.travel_m.z() = self.height_m ? state.climb.rate_m_s() * state.travel_s : 0;
   const BarometerBias::Estimate bias = state.barometer_bias.estimate();
   state.motion.height_m =

@@ -38,6 +38,7 @@ struct Relative {
 struct OwnMotion {
   Vec2 velocity_m_s = Vec2::Zero();  // at the solved instant, in the same sense as Relative::velocity_m_s
   Vec3 travel_m = Vec3::Zero();      // from the solved instant to the fix's
+  bool has_barometer = false;        // which gives the vertical part of that
   // By its barometer, less the bias that has been learned. The sigma holds unless the barometer is wrong.
   std::optional<double> height_m;
   double height_sigma_m = 0;

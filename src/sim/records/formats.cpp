@@ -71,6 +71,17 @@ int count_field(Object object, std::string_view key) {
   return static_cast<int>(std::min<std::uint64_t>(count, std::numeric_limits<int>::max()));
 }
 
+// The first `count` components of a vector, if the list is there. The others are not numbers.
+std::optional<Vec3> vector_field(Object object, std::string_view key, int count = 3) {
+  if (!optional_field<Array>(object, key)) return std::nullopt;
+  const std::vector<double> values = list<double>(object, key, [](double value) { return value; });
+  if (std::ssize(values) != count)
+    throw InputError(fmt::format("\"{}\" does not have {} numbers", key, count));
+  Vec3 vector = Vec3::Constant(NAN);
+  std::ranges::copy(values, vector.begin());
+  return vector;
+}
+
 SatelliteLine parse_satellite(Object entry) {
   const auto text = field<std::string_view>(entry, "id");
   const std::optional<gnss::SatelliteId> id = gnss::parse_satellite(text);
@@ -109,6 +120,10 @@ std::string format_truth(const TruthLine& truth) {
   if (truth.after) line += fmt::format(R"("after":{{{}}},)", format_place(*truth.after));
   if (!truth.uncovering_peers.empty())
     line += fmt::format(R"("uncovering_peers":["{}"],)", fmt::join(truth.uncovering_peers, R"(",")"));
+  if (truth.velocity) {
+    line += fmt::format(R"("least_velocity_m_s":[{:.2f}],"most_velocity_m_s":[{:.2f}],)",
+                        fmt::join(truth.velocity->least_m_s, ","), fmt::join(truth.velocity->most_m_s, ","));
+  }
   line += R"("satellites":[)";
   for (const SatelliteLine& satellite : truth.satellites) {
     fmt::format_to(std::back_inserter(line),
@@ -134,6 +149,9 @@ TruthLine parse_truth(DeviceId device, std::string_view line) {
   if (const auto place = optional_field<Object>(object, "after")) truth.after = parse_place(*place);
   truth.satellites = list<Object>(object, "satellites", parse_satellite);
   truth.uncovering_peers = list<std::string_view>(object, "uncovering_peers", parse_device);
+  const std::optional<Vec3> least_m_s = vector_field(object, "least_velocity_m_s");
+  const std::optional<Vec3> most_m_s = vector_field(object, "most_velocity_m_s");
+  if (least_m_s && most_m_s) truth.velocity = {*least_m_s, *most_m_s};
   truth.link_bytes = field<double>(object, "link_bytes");
   truth.cluster = count_field(object, "cluster");
   truth.peer_power = optional_field<double>(object, "peer_power").value_or(0);
@@ -168,6 +186,8 @@ OutputLine parse_output(std::string_view line) {
   output.bound_h_hypothesis = text("bound_h_hypothesis");
   output.bound_v_hypothesis = text("bound_v_hypothesis");
   output.confidence = number("confidence");
+  if (const auto level_m_s = vector_field(object, "velocity_en_m_s", 2)) output.velocity_enu_m_s = *level_m_s;
+  if (const auto whole_m_s = vector_field(object, "velocity_enu_m_s")) output.velocity_enu_m_s = *whole_m_s;
   output.satellites = list<Object>(object, "satellites", parse_satellite);
   return output;
 }

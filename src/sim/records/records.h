@@ -34,6 +34,17 @@ struct SatelliteLine {
   bool blocked() const { return cn0_dbhz <= kNoSignalDbHz; }
 };
 
+// The least and the greatest value of each component of a velocity: east, north and up.
+struct VelocityRange {
+  Vec3 least_m_s = Vec3::Zero();
+  Vec3 most_m_s = Vec3::Zero();
+
+  void extend(const VelocityRange& other) {
+    least_m_s = least_m_s.cwiseMin(other.least_m_s);
+    most_m_s = most_m_s.cwiseMax(other.most_m_s);
+  }
+};
+
 struct TruthLine {
   DeviceId device = 0;
   Epoch epoch = 0;
@@ -53,6 +64,8 @@ struct TruthLine {
   std::optional<Place> after{};
   // A fix that names a grid of one of these is uncovered, because too many neighbours are in harsher venues.
   std::vector<DeviceId> uncovering_peers{};
+  // Over the window. Surveys have none, and neither have the folders of earlier versions.
+  std::optional<VelocityRange> velocity{};
 
   bool covers(const std::vector<DeviceId>& senders) const;
   // For a fix of the window before or after, whose own list of such peers is not recorded.
@@ -88,6 +101,7 @@ struct OutputLine {
   std::string bound_h_hypothesis;
   std::string bound_v_hypothesis;
   double confidence = 0;
+  Vec3 velocity_enu_m_s = Vec3::Constant(NAN);  // a component that the fix leaves out is not a number
   std::vector<SatelliteLine> satellites;
 
   // The device of each grid.

@@ -4,6 +4,25 @@
 #include "world/truth.h"
 
 namespace canopy::truth {
+namespace {
+
+// From the device's places, so it holds whatever moves the device.
+records::VelocityRange velocity_range(const world::Device& device, std::int64_t second,
+                                      const gnss::Geodetic& place) {
+  constexpr int kSteps = 10;
+  const Mat3 to_enu = gnss::enu_from_ecef(place);
+  records::VelocityRange range{Vec3::Constant(INFINITY), Vec3::Constant(-INFINITY)};
+  Vec3 from = device.ecef(static_cast<double>(second));
+  for (int step = 1; step <= kSteps; ++step) {
+    const Vec3 to = device.ecef(static_cast<double>(second) + 1.0 * step / kSteps);
+    const Vec3 velocity_m_s = to_enu * (to - from) * kSteps;
+    range.extend({velocity_m_s, velocity_m_s});
+    from = to;
+  }
+  return range;
+}
+
+}  // namespace
 
 records::TruthLine line_at(const world::World& world, bool twin_rule, DeviceId id, std::int64_t second,
                            std::int64_t link_bytes) {
@@ -21,6 +40,7 @@ records::TruthLine line_at(const world::World& world, bool twin_rule, DeviceId i
       .link_bytes = static_cast<double>(link_bytes),
       .cluster = truth.cluster,
       .peer_power = truth.peer_power};
+  line.velocity = velocity_range(world.device(id), second, truth.position);
   if (line.covered) line.uncovering_peers = world::uncovering_peers(world, id, second);
   if (twin_rule && !line.uncovering_peers.empty() && world::covered_by_first_version(world, id, second))
     line.uncovering_peers.clear();

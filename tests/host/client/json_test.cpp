@@ -51,6 +51,20 @@ TEST(Json, ReadsBackWhatItWrote) {
   EXPECT_EQ(json_of(parse_json(json_of(some_fix(3))).output), json_of(some_fix(3)));
 }
 
+TEST(Json, LeavesOutWhatTheDeviceDoesNotKnowOfItsVelocity) {
+  for (const auto& [horizontal, climb] : {std::pair(true, true), {true, false}, {false, true}}) {
+    hal::Output output = some_fix(3);
+    output.fix.set_known_velocity(horizontal, climb);
+    const auto json = nlohmann::json::parse(json_of(output));
+    EXPECT_EQ(json.contains("velocity_enu_m_s"), horizontal && climb);
+    EXPECT_EQ(json.contains("velocity_en_m_s"), horizontal && !climb);
+    const hal::Fix read = parse_json(json.dump()).output.fix;
+    EXPECT_EQ(read.has_velocity, horizontal && climb);
+    EXPECT_EQ(read.has_horizontal_velocity(), horizontal);
+    EXPECT_EQ(read.velocity_enu_m_s.y(), horizontal ? 1 : 0);
+  }
+}
+
 TEST(Json, CarriesEverySystemAndEveryExclusion) {
   const hal::Output written = testing::fix_of_three_systems(3);
   const auto json = nlohmann::json::parse(json_of(written));

@@ -135,6 +135,16 @@ TEST(Nmea, UnmeasuredSpeedAndCourseAreEmpty) {
   EXPECT_EQ(sentences(output)[1], "GPRMC,080000.00,A,4736.00000,N,12220.40000,W,,,010324,,,A");
 }
 
+TEST(Nmea, SpeedAndCourseAreLeftOutUnlessTheDeviceKnowsThem) {
+  const auto text_of = [](bool horizontal, bool climb) {
+    hal::Output output = some_fix(kSomeEpoch);
+    output.fix.set_known_velocity(horizontal, climb);
+    return sentences(output)[1];
+  };
+  EXPECT_THAT(text_of(false, true), HasSubstr(",W,,,010324,"));
+  EXPECT_THAT(text_of(true, false), HasSubstr(",W,2.75,315.0,010324,"));
+}
+
 TEST(Nmea, MinutesCarryIntoDegreesSouthAndEast) {
   hal::Output output = some_fix(kSomeEpoch);
   output.fix.position = {-8.99999999999, 0.5, -1234.5};

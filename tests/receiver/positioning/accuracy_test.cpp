@@ -2,7 +2,6 @@
 
 #include "positioning/blend.h"
 #include "support/cluster.h"
-#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -151,17 +150,58 @@ TEST(Accuracy, WithoutItsOwnCarriersADeviceBelievesOnlyASlowClimb) {
   }
 }
 
-TEST(Accuracy, OpenWithoutItsOwnCarriersADeviceInALiftStatesItsClimb) {
+// The fix of a device that is too faint to read its own carriers. The pool's show a climb of `pool_m_s`.
+hal::Fix faint_fix(double pool_m_s, const std::function<void(Setting&)>& change) {
   Cluster cluster(1, some_sky(12));
   cluster.add(300);
   Setting setting = cluster.setting();
-  setting.travel_m.z() = 8 * kMiddleToFixS;
+  setting.has_barometer = true;
+  change(setting);
   Joint joint = join(cluster.all(), cluster.sky.size(), venue_limits(cluster.sky));
   for (std::size_t s = 0; s < cluster.sky.size(); ++s)
-    joint.images[s].doppler_hz += cluster.sky[s].direction.z() * 8 / gnss::kWavelengthM;
+    joint.images[s].doppler_hz += cluster.sky[s].direction.z() * pool_m_s / gnss::kWavelengthM;
   const Sums pooled{std::nullopt, solve_sum(cluster.all(), joint, cluster.sky, setting.priors), {}};
-  ASSERT_TRUE(pooled.pool);
-  testing::expect_failure([&] { EXPECT_NEAR(make_fix(setting, pooled).fix.velocity_enu_m_s.z(), 8, 1); });
+  return pooled.pool ? make_fix(setting, pooled).fix : hal::Fix{};
+}
+
+void sense_a_lift(Setting& setting) { setting.travel_m.z() = 8 * kMiddleToFixS; }
+
+TEST(Accuracy, WithoutItsOwnCarriersADeviceInALiftStatesItsClimb) {
+  const hal::Fix fix = faint_fix(8, sense_a_lift);
+  EXPECT_TRUE(fix.has_velocity);
+  EXPECT_NEAR(fix.velocity_enu_m_s.z(), 8, 1);
+}
+
+TEST(Accuracy, AClimbThatNothingConfirmsOrMeasuresIsLeftOut) {
+  EXPECT_TRUE(faint_fix(0, [](Setting&) {}).has_velocity);
+  for (const hal::Fix& fix :
+       {faint_fix(0, sense_a_lift), faint_fix(0, [](Setting& setting) { setting.has_barometer = false; })}) {
+    EXPECT_FALSE(fix.has_velocity);
+    EXPECT_TRUE(fix.has_horizontal_velocity());
+  }
+}
+
+TEST(Accuracy, ThePoolsVelocityIsNotThatOfADeviceThatMayHaveRiddenOff) {
+  EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.own_signal_has_gone = true; }).has_horizontal_velocity());
+  EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.geometries[0].ride_m = 400; }).has_horizontal_velocity());
+  EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.own_ride.apart_m = 5; }).has_horizontal_velocity());
+}
+
+TEST(Accuracy, CarriersThatHaveWrappedGiveNoVelocity) {
+  const auto knows = [](double error_m_s) {
+    Cluster cluster(1, some_sky(12));
+    cluster.add(300);
+    Joint joint = join(cluster.all(), cluster.sky.size(), venue_limits(cluster.sky));
+    for (std::size_t s = 0; s < cluster.sky.size(); ++s) {
+      joint.images[s].doppler_hz =
+          std::remainder(cluster.sky[s].direction.x() * error_m_s / gnss::kWavelengthM, 100);
+    }
+    const Setting setting = cluster.setting();
+    const Sums own{solve_sum(cluster.all(), joint, cluster.sky, setting.priors), std::nullopt, {}};
+    return make_fix(setting, own).fix.has_horizontal_velocity();
+  };
+  EXPECT_TRUE(knows(5));
+  EXPECT_FALSE(knows(15));
 }
 
 TEST(Accuracy, TheCarriersOverruleABarometerThatRunsAway) {

@@ -171,6 +171,43 @@ TEST_F(Promises, OneConfidenceThatSurvivesTheLossOfHalfOfThePeers) {
   EXPECT_THAT(check(), IsEmpty());
 }
 
+class Velocity : public Promises {
+ protected:
+  Velocity() {
+    for (TruthLine& truth : device().truth) truth.velocity = VelocityRange{};
+  }
+  void ride(int from, int to) {
+    for (TruthLine& truth : std::span(device().truth).subspan(from, to - from)) {
+      truth.velocity = VelocityRange{{12, 0, 0}, {12, 0, 0}};
+      truth = parse_truth(1, format_truth(truth));
+    }
+  }
+};
+
+TEST_F(Velocity, ThatIsMadeUpBreaksAPromiseUnlessItIsLeftOut) {
+  fix().velocity_enu_m_s = {0, 0, 9};
+  EXPECT_THAT(check(), ElementsAre(promise::kVelocity));
+  fix().set_known_velocity(true, false);
+  EXPECT_THAT(check(), IsEmpty());
+  fix().velocity_enu_m_s = {6, -6, 0};
+  EXPECT_THAT(check(), ElementsAre(promise::kVelocity));
+  fix().set_known_velocity(false, false);
+  EXPECT_THAT(check(), IsEmpty());
+}
+
+TEST_F(Velocity, OfZeroMayLagARideByThreeSecondsInAPool) {
+  ride(kAt, kAt + 3);
+  EXPECT_THAT(check(), IsEmpty());
+  ride(kAt, kAt + 4);
+  EXPECT_THAT(check(), ElementsAre(promise::kVelocity));
+}
+
+TEST_F(Velocity, IsNotOwedUnderARepeater) {
+  fix().velocity_enu_m_s = {12, 0, 0};
+  run.info.events.push_back({"repeater", kAt, 5, "", {1}});
+  EXPECT_THAT(check(), IsEmpty());
+}
+
 TEST_F(Promises, ConfidenceMayRiseWhenADeviceLeavesOutPeersThatItStillHears) {
   for (auto& [id, made] : run.devices) {
     hal::Fix& alone = made.outputs[kAt].fix;

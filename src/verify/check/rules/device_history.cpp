@@ -8,6 +8,7 @@
 #include "check/promises.h"
 #include "check/rules/line_rules.h"
 #include "check/rules/sequence_rules.h"
+#include "check/rules/velocity_rule.h"
 #include "check/sound_bounds.h"
 
 namespace canopy::check {
@@ -92,6 +93,7 @@ void DeviceHistory::add_truth(TruthLine truth) {
   second.peer_power = truth.peer_power;
   second.cluster = truth.cluster;
   second.age_s = truth.age_s;
+  second.velocity = truth.velocity;
   second.link_bytes = truth.link_bytes;
   if (const auto output = waiting_outputs_.extract(truth.epoch)) {
     compare(truth, output.mapped());
@@ -135,6 +137,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
 
   std::vector<DeviceId> senders = output.senders();
   check_bounds(truth.covers(senders), output, *error, run_, tally_);
+  if (truth.covers(senders)) check_velocity(output, seconds_, run_, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
     tunnel_fixes_[truth.epoch] = std::move(senders);

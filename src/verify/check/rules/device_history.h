@@ -32,9 +32,10 @@ struct Second {
   double error_v_m = kInfinity;
   double cn0_dbhz = 0;  // the median of the truth's satellites
   double peer_power = 0;
-  std::string venue;               // with the number of its copy
-  std::string reason = "no line";  // its code, if there is no fix
-  std::string hypothesis;          // that set bound_h_m
+  std::optional<VelocityRange> velocity{};  // the true one
+  std::string venue;                        // with the number of its copy
+  std::string reason = "no line";           // its code, if there is no fix
+  std::string hypothesis;                   // that set bound_h_m
 };
 
 using Seconds = std::map<Epoch, Second>;

@@ -146,7 +146,8 @@ void count_cut_offs(const Seconds& seconds, Tally& tally) {
 }
 
 // A fix with at most half the peers of one in the 5 s before is less confident than that, or has no
-// confidence at all. A device may leave out peers that still reach it, and a new process knows no earlier fix.
+// confidence at all. A device may leave out peers that still reach it, and a new process knows no earlier
+// fix.
 void check_confidence_falls(DeviceId device, const Seconds& seconds, Tally& tally) {
   for (auto before = seconds.begin(); before != seconds.end(); ++before) {
     const Second& more = before->second;

@@ -1,0 +1,74 @@
+// A component is known only if something measures it in this epoch, and nothing that measures it disagrees.
+// What the reference merely carries on from earlier epochs is not known.
+#include "positioning/velocity.h"
+
+namespace canopy::device {
+namespace {
+
+// A fit that is vaguer than this often rests on carriers that have wrapped, and errs by many deviations.
+constexpr double kMostSigmaMS = 1;
+// A walker's echoes and sensors keep two estimates of its velocity closer than this.
+constexpr double kApartMS = 3;
+// A door or a tunnel can ramp the pressure at any rate, so a faster climb needs carriers that agree.
+constexpr double kMostSensedMS = 3;
+// Ranges that leave room for a longer ride than this do not say that the device still moves with its peers.
+constexpr double kMostUnseenRideM = 2 * integrity::kEnvelope.ride_m_s;
+
+double sensed_climb_m_s(const Setting& setting) { return setting.travel_m.z() / kMiddleToFixS; }
+
+Vec2 level_m_s(const Setting& setting, const Sum& sum) {
+  return sum.solution.velocity_m_s + (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
+}
+
+// A signal that has been moved has the Doppler shifts of another antenna.
+const Solution* own_carriers(const Setting& setting, const Sums& sums) {
+  return sums.own && !setting.doubt.is_displaced ? &sums.own->solution : nullptr;
+}
+
+// The pool's carriers are mostly of other devices, and only the ranges tie this one to them. The first sign
+// that it has ridden off is that its own signal goes, or is found at another velocity.
+bool moves_with_pool(const Setting& setting) {
+  return setting.geometry().ride_m <= kMostUnseenRideM && !setting.own_signal_has_gone &&
+         setting.own_ride.apart_m <= kApartMS * kMiddleToFixS;
+}
+
+bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const Velocity& velocity) {
+  const Solution* own = own_carriers(setting, sums);
+  if (own != nullptr && own->measures_velocity(kMostSigmaMS))
+    return (level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS;
+  const bool is_of_pool = sums.pool && &sum == &*sums.pool && !velocity.is_outrun;
+  return is_of_pool && sum.solution.measures_velocity(kMostSigmaMS) && moves_with_pool(setting);
+}
+
+bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
+  const Solution* own = own_carriers(setting, sums);
+  if (own != nullptr && own->measures_climb(kMostSigmaMS) && !own->contradicts_climb(up_m_s)) return true;
+  return setting.has_barometer && up_m_s == sensed_climb_m_s(setting);
+}
+
+}  // namespace
+
+// The own carriers show a fast climb at once, and the barometer a slow one. The pool's carriers may be of
+// other devices, so they can only confirm the barometer.
+double climb_m_s(const Setting& setting, const Sums& sums) {
+  const double sensed_m_s = sensed_climb_m_s(setting);
+  const bool is_overruled = sums.own && sums.own->solution.contradicts_climb(sensed_m_s);
+  if (sums.own && sums.own->solution.contradicts_climb(0))
+    return is_overruled ? sums.own->solution.climb_m_s : sensed_m_s;
+  const bool is_confirmed = sums.pool && sums.pool->solution.contradicts_climb(0) &&
+                            !sums.pool->solution.contradicts_climb(sensed_m_s);
+  return is_overruled || (std::abs(sensed_m_s) > kMostSensedMS && !is_confirmed) ? 0 : sensed_m_s;
+}
+
+Velocity velocity_of(const Setting& setting, const Sums& sums, const Sum& sum) {
+  const Vec2 believed_m_s = level_m_s(setting, sum);
+  Velocity velocity;
+  // The layout takes seconds to follow a rider, and the sums read its error only up to about 8 m/s.
+  velocity.is_outrun = (setting.sighted_m_s - believed_m_s).norm() > kApartMS;
+  velocity.enu_m_s << (velocity.is_outrun ? setting.sighted_m_s : believed_m_s), climb_m_s(setting, sums);
+  velocity.knows_level = knows_level(setting, sums, sum, velocity);
+  velocity.knows_climb = knows_climb(setting, sums, velocity.enu_m_s.z());
+  return velocity;
+}
+
+}  // namespace canopy::device
