@@ -19,6 +19,9 @@ constexpr unsigned kSearchEvery = 128;
 constexpr int kEagerSearches = 30;
 // Half a witness's power. Noise does not lift the mean of the own power this far.
 constexpr double kShownPower = 5 * gnss::kBitS;
+// From 30 dB-Hz on, a Doppler sidelobe is enough for a solution. The first has a twentieth of the power.
+constexpr double kStrongPower = 1000 * gnss::kBitS;
+constexpr double kDroppedShare = 0.1;
 
 // Echoes hold a walker's own Doppler off by a few hertz.
 constexpr double kScatterHz = 3;
@@ -42,10 +45,11 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
   std::vector<double> powers;
   for (const NamedGrid* named : grids) powers.push_back(mean_gps_power(named->grid));
   // Most peers may be off their carriers too.
-  if (!powers.empty())
-    pooled_power_ +=
-        kPowerGain *
-        (std::reduce(powers.begin(), powers.end()) / static_cast<double>(powers.size()) - pooled_power_);
+  const double power = powers.empty()
+                           ? pooled_power_
+                           : std::reduce(powers.begin(), powers.end()) / static_cast<double>(powers.size());
+  has_dropped_ = pooled_power_ > kStrongPower && power < kDroppedShare * pooled_power_;
+  pooled_power_ += kPowerGain * (power - pooled_power_);
   own_power_ += kPowerGain * ((own != nullptr ? mean_gps_power(*own) : 0) - own_power_);
   const bool faint = own_power_ < kFaintShare * pooled_power_;
   // Noise lifts a weak signal over the line now and then, which must not start the count afresh.

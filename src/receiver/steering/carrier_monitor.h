@@ -20,6 +20,8 @@ class CarrierMonitor {
   bool is_tuned() const { return is_tuned_; }
   // Whether it has shown, and is now far fainter than the pool's.
   bool has_gone() const { return is_tuned_ && is_faint_; }
+  // Whether a strong pooled signal has just fallen to the power of a Doppler sidelobe.
+  bool has_dropped() const { return has_dropped_; }
   // Whether the own signal has never shown, and more searches would find a fainter one.
   bool is_eager() const;
   // Takes in such a search. Gives the carrier offset that it shows, alone or added to the earlier ones.
@@ -31,6 +33,7 @@ class CarrierMonitor {
   double own_power_ = 0;
   double pooled_power_ = 0;
   bool is_faint_ = false;
+  bool has_dropped_ = false;
   unsigned faint_epochs_ = 0;
   bool wants_search_ = false;
   CarrierScores summed_;

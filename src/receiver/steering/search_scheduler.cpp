@@ -134,7 +134,9 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
 SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
   // A suspend has lost the code phases that these searches need.
   if (!tracker.reference() || tracker.slept_s() > 0) return Warm::kNone;
-  if (epochs_to_prove_ > 0 && --epochs_to_prove_ == 0 && !tracker.proven() && !tracker.is_following())
+  const bool has_tuner = tracker.assistance().tuner_limit_hz > 0;
+  if (epochs_to_prove_ > 0 && --epochs_to_prove_ == 0 && (has_tuner || !tracker.proven()) &&
+      !tracker.is_following())
     return Warm::kCarrier;
   // Peers who still have fixes have not changed their velocity, so it is this device's clock that is lost.
   if (hints_.place && !resting_ && !lost_satellites_) return Warm::kNone;
@@ -142,7 +144,6 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
     return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
   }
-  const bool has_tuner = tracker.assistance().tuner_limit_hz > 0;
   if (std::exchange(is_unconfirmed_, false) && has_tuner && !tracker.proven() && carrier_.wants_search())
     return Warm::kCarrier;
   // Peers give their clock, but not the offset of this device's tuner.
@@ -298,8 +299,10 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
       if (!is_deep && tracker.assistance().tuner_limit_hz > 0)
         second_looks_ = std::max(second_looks_, kLooksForTuner);
       may_be_sidelobe_ = is_deep && result_->sigmas > kSidelobeSigmas;
-      if (!is_first && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
-        epochs_to_prove_ = kUnprovenEpochs;
+      // The first round leaves out the tuner's offset, and a strong signal gives fixes even on a sidelobe.
+      const bool is_off_tuner = is_first && tracker.assistance().tuner_limit_hz > 0;
+      if ((!is_first || is_off_tuner) && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
+        epochs_to_prove_ = is_off_tuner ? 1 : kUnprovenEpochs;
     }
     return with_tuner_offset(*result_->found, tracker);
   }
@@ -364,9 +367,11 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     tracker.set_carrier_offset(steered.carrier_offset_hz + tracked_hz);
   }
 
-  // A few satellites can stay in view through a change of velocity, or line up at a false place.
+  // A few satellites can stay in view through a change of velocity, or line up at a false place. A strong
+  // signal keeps most of them in view, on Doppler sidelobes.
   const std::size_t used = solution.used.size();
-  lost_satellites_ = 2 * used <= usual_satellites_ || (!tracker.proven() && 2 * used < gps_satellites_);
+  lost_satellites_ = 2 * used <= usual_satellites_ || (!tracker.proven() && 2 * used < gps_satellites_) ||
+                     (tracker.proven() && (carrier_.has_dropped() || solution.is_off_carriers()));
   usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
   // Peers give a device the time along with their clock. If they do not, and its own signal has never shown,
   // it is looking in the wrong place or at the wrong carrier.

@@ -230,14 +230,11 @@ TEST(Velocity, IsNotMadeUpByAStepOfTheOscillatorThatTheAssistanceHides) {
   EXPECT_LT(tally.doppler_hz.percentile(99), 8);
 }
 
-// Over half of the satellites still show on Doppler sidelobes, so no search runs.
-TEST(Velocity, OpenIsNotMadeUpByASmallStepOfTheOscillatorOnAStrongSignal) {
+// Over half of the satellites still show, on Doppler sidelobes.
+TEST(Velocity, IsNotMadeUpByASmallStepOfTheOscillatorOnAStrongSignal) {
   const check::Tally tally = run_alone(45, "[43, 48]", "{kind = 'clock_jump', at_s = 28.5, jump_ppm = 0.11}");
-  EXPECT_GT(tally.available.value(), 0.4);
-  testing::expect_failure([&] {
-    EXPECT_GT(tally.available.value(), 0.85);
-    EXPECT_LT(tally.doppler_hz.percentile(99), 8);
-  });
+  EXPECT_GT(tally.available.value(), 0.85);
+  EXPECT_LT(tally.doppler_hz.percentile(99), 8);
 }
 
 // The reference is given up 20 s into the tunnel, which takes 6 of the 20 seconds that count. Searches at
@@ -263,6 +260,14 @@ TEST(Tuner, IsFoundAlone) {
                            true);
   EXPECT_GT(verdict.tally.available.value(), 0.95);
   EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 10);
+}
+
+// The first round tries too few frequencies, and finds a Doppler sidelobe that is clear enough to hold.
+TEST(Tuner, IsFoundAtOnceUnderAStrongSignal) {
+  const auto verdict = run(kAll, 14, R"(clock = {carrier_offset_hz = [-500, 500]}
+    venue = [{devices = 12, cn0_dbhz = [42, 47], churn_per_min = 0}])",
+                           true);
+  EXPECT_GT(verdict.tally.fixes, 12U * 9);
 }
 
 TEST(Tuner, IsFoundInAWeakSignalWhenRangingGivesNoClocks) {
