@@ -22,6 +22,8 @@ constexpr LocalNs kTransitNs = 700 * kNsPerMs;
 constexpr double kLeastHeardShare = 0.4;
 // A link that takes longer is too thin for witnesses.
 constexpr LocalNs kLongestFindingNs = 10 * kNsPerSecond;
+// A running device ticks more often than this.
+constexpr LocalNs kLongestStepNs = kNsPerSecond;
 
 }  // namespace
 
@@ -64,6 +66,15 @@ bool Discovery::tick(LocalNs now, int beacon_bytes, int capacity) {
   beacons_per_s_ = static_cast<double>(load(capacity)) / beacon_bytes;
   while (!found_at_.empty() && now - found_at_.front() > finding_ns_) found_at_.pop_front();
   if (!news_at_) hear_news(now);
+  // Devices that are paused together would otherwise all be due when they wake. One that has forgotten its
+  // crowd meanwhile has lost the period too, and starts as a newcomer does.
+  const LocalNs paused = now - std::exchange(ticked_at_, now).value_or(now);
+  if (waiting_since_ && paused > kLongestStepNs) *waiting_since_ += paused;
+  if (paused > kPeriodsRemembered * period_ && heard_at_.size() >= kCrowd) {
+    waiting_since_.reset();
+    has_spoken_ = false;
+    newcomers_ = 0;
+  }
   if (now - tidied_at_ >= kNsPerSecond) {
     tidied_at_ = now;
     const LocalNs oldest = now - kPeriodsRemembered * period_;

@@ -54,6 +54,7 @@ class Discovery {
   LocalNs finding_ns_ = 0;
   std::deque<LocalNs> found_at_;  // of each new sender within that time
   double beacons_per_s_ = 0;      // that a crowd sends
+  std::optional<LocalNs> ticked_at_;
   LocalNs tidied_at_ = kLongAgo;
 };
 

@@ -34,11 +34,12 @@ class TrackKeeper final : public simulation::Keeper, private run::Records {
 struct Held {
   double radius = 0;
   double height = 0;
-  double overclaim = 0;  // of the fixes with a confidence from 0.6: its mean, less their share within 15 m
+  // Of the fixes with a confidence from 0.6 to `most_confidence`: its mean, less their share within 15 m.
+  double overclaim = 0;
 };
 
 // Lone devices, each in a venue of its own.
-Held run(const std::string& keys, const std::string& venue, int devices = 12) {
+Held run(const std::string& keys, const std::string& venue, int devices = 12, double most_confidence = 1) {
   const world::World world(world::parse_scenario(
       fmt::format("duration_s = 30\n{}\n[[venue]]\ndevices = 1\ncopies = {}\nchurn_per_min = 0\n{}", keys,
                   devices, venue)));
@@ -59,7 +60,7 @@ Held run(const std::string& keys, const std::string& venue, int devices = 12) {
       EXPECT_LE(fix.radius95_m, fix.bound_h_m);
       EXPECT_LE(fix.height95_m, fix.bound_v_m);
       ++fixes;
-      if (fix.confidence < 0.6) continue;
+      if (fix.confidence < 0.6 || fix.confidence > most_confidence) continue;
       held.overclaim += fix.confidence - (error_m.head<2>().norm() <= 15 ? 1 : 0);
       ++confident;
     }
@@ -97,7 +98,16 @@ TEST(LikelyError, OpenConfidenceHoldsAloneInTheWorstConcrete) {
   const Held held =
       run("start = 2024-03-01T04:00:00Z",
           "cn0_dbhz = [30, 35]\nrician_k_db = -20\necho_delay_m = 50\nshared_excess_m = 10", 24);
-  testing::expect_failure([&] { EXPECT_LT(held.overclaim, 0.05); });
+  testing::expect_failure("held.overclaim", [&] { EXPECT_LT(held.overclaim, 0.05); });
+}
+
+// The twin of the test above. Under the same sky, milder concrete gives residuals of the same size, and so
+// the same confidences. There they are too low, so lowering them would mend one venue and spoil the other.
+TEST(LikelyError, TheSameConfidencesAreTooLowInMilderConcrete) {
+  const Held held =
+      run("start = 2024-03-01T04:00:00Z",
+          "cn0_dbhz = [30, 35]\nrician_k_db = -3\necho_delay_m = 30\nshared_excess_m = 6", 24, 0.9);
+  EXPECT_LT(held.overclaim, -0.03);
 }
 
 }  // namespace
