@@ -29,7 +29,4 @@ After a step of 0.25 ppm, the search by itself raised the availability of 16 lon
 
 **What failed.** Following the frequency up to a limit of 0.625 ppm, where it wanders as fast as an oscillator can ramp, left false velocities at 0.3 ppm and above.
 
-**Still open.** A step of 0.1 to 0.15 ppm on a strong signal can leave over half of the satellites on sidelobes. The device then rests, and runs no search over velocity. It has few fixes
-for up to 25 s, and its reference has drifted to 12 m/s. Over 80 steps of 0.03 to 0.15 ppm, three of 3,082 fixes stated over 5 m/s, against five without the new search.
-Quick rounds find the true frequency meanwhile, but a find at the same place is dropped while there are solutions. Taking such finds was not tried.
-`Velocity.OpenIsNotMadeUpByASmallStepOfTheOscillatorOnAStrongSignal` is the expected failure.
+**What was left.** A step of 0.1 to 0.15 ppm on a strong signal left over half of the satellites on sidelobes, so no search ran. That is [mended too](strong-signals-on-doppler-sidelobes.md).

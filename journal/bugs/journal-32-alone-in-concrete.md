@@ -1,4 +1,4 @@
-# The highest confidences of a lone device in concrete (open)
+# The highest confidences of a lone device in concrete (open, with a twin)
 
 **Found by:** the journal's own entry on [calibration](../position/calibration.md).
 
@@ -18,3 +18,19 @@ in 96%, but the bands that say 55, 65, 74 and 84% are 50, 62, 68 and 75%.
 **What failed:** Two changes were tried on eight lone devices under 16 skies, at that corner. The fixes with a confidence from 0.6 said 72% and were 59%.
 Letting the prior count for half a residual, and not three, gave 71% and 61%. Trusting the residuals as three Gaussian ones, and not six, gave 69% and 63%. But it made `radius95_m` a fifth larger, so that it held 99%, and it is a fitted constant. Neither was kept.
 A harsher prior would make the typical venue's fixes, which say 93% and are 97%, more cautious still.
+
+## The twin
+
+We ran twelve lone devices at 30 to 35 dB-Hz under 30 skies at the corner, and under 10 in two milder venues. Each cell is the share within 15 m of the fixes that said so much.
+
+| Rician factor, echo delay, excess | Fixes | Said 55% | 65% | 75% | 85% | All said; were |
+|---|---|---|---|---|---|---|
+| -20 dB, 50 m, 10 m | 7,241 | 51% | 60% | 67% | 70% | 46%; 45% |
+| -3 dB, 30 m, 6 m | 2,566 | 90% | 86% | 84% | 91% | 84%; 94% |
+| 3 dB, 15 m, 3 m | 2,570 | | | | 100% | 98%; 100% |
+
+The corner is calibrated as a whole. Its bands are not, because all its devices have one true variance and the estimate only sorts them by luck. The same bands in the milder venue hold the unlucky devices, and err the other way
+by more. No function of the residuals can be right in both, and `LikelyError.TheSameConfidencesAreTooLowInMilderConcrete` is the twin.
+
+We looked for other evidence. The spread of the satellites' C/N0 does not tell the venues apart: its median is 3.4, 3.5 and 3.3 dB. Neither does the age of the process matter: under 8 s the fixes from 0.6 said 72% and were 63%, and later 70% and 64%.
+The width of the GPS peaks, averaged over a minute, was not tried. It would add ten samples of the echoes, but none of the excess paths. Peers end the fault, since their scatter measures the venue. So would a venue that states its own harshness.

@@ -10,4 +10,4 @@
 
 **Test:** `Accuracy.WithoutItsOwnCarriersADeviceBelievesOnlyASlowClimb`.
 
-**Cost:** A faint device in a fast lift states no climb: `Accuracy.OpenWithoutItsOwnCarriersADeviceInALiftStatesItsClimb`, an expected failure. No fix for that was tried.
+**Cost:** A faint device in a fast lift stated a climb of zero. Now the pool's carriers may confirm its barometer, and a climb that nothing confirms is [left out](../position/unknown-velocity.md).

@@ -1,0 +1,44 @@
+# Which velocities a fix states
+
+## The problem
+
+Every fix stated a velocity, and nothing checked it. Three reports had false ones: after a step of the oscillator, in a lift, and just before a tunnel. We added each window's range of true velocities
+to the truth, and recorded the inputs of 42,000 fixes, most from small scenarios with rides, steps, fades and pauses. Of those, 182 were over 5 m/s from every velocity of their window, by up to 25 m/s. There were three kinds.
+
+| Kind | Why |
+|---|---|
+| Carriers that had wrapped | A Doppler shift is read modulo 100 Hz, and a pilot's modulo 50. The robust fit then locks on the satellites across the way, and states the reference's velocity with a small deviation. |
+| The pool's velocity | A rider's own signal leaves its cells, and the platform's pool says that it stands. |
+| A false climb | The own carriers overruled the barometer at four deviations, and a fit with a deviation over 1 m/s often errs by six. Without a barometer, an unmeasured climb was zero. |
+
+## The choice
+
+A component is stated only if this epoch measures it. The fit's deviation is scaled by its residuals. The columns count fixes that were left out, and those of the own carriers that were still false.
+
+| Most deviation | Least share of shifts within 10 Hz of the fit | Left out | Over 5 m/s; over 8 |
+|---|---|---|---|
+| Not scaled, 1 m/s | 85% | 2.6% | 16; 6 |
+| 1.5 m/s | | 1.7% | 20; 7 |
+| 1 m/s | | 2.5% | 4; 1 |
+| 0.8 m/s | | 3.4% | 1; 0 |
+| **1 m/s** | **80%** | 2.6% | 1; 0 |
+
+The pool's velocity counts only while ranges of the last 2 s tie the device to it. That left 16 false fixes, each in the first second of an abrupt ride. All but one were right for the second before. A strong device can suspect
+that, since its own signal has just gone, so it now leaves the velocity out for two epochs. A faint one cannot. To leave out every velocity of a faint device would have been true, and useless: the product is for such devices.
+
+With the final rule, 120 of those scenarios gave 19,270 fixes. The velocity was left out of 3.8%, and none was off by over 4 m/s, after the lag that the checker allows.
+
+## The checker
+
+It allows 8 m/s, which lies between those 4 and the 9.5 of a wrapped carrier. A pooled fix may lag by the 3 s that any change may cost, and a solo one by a second. A limit of 5 m/s would have been broken now and then by echoes alone.
+
+## The format
+
+`[east, north, null]` was the obvious form for an unknown climb. But the released client library refuses a line with a null there, so it would lose the whole fix. It does read a line without the member.
+So `velocity_enu_m_s` is whole or absent, and `velocity_en_m_s` stands in for it when only the climb is unknown.
+
+The fix keeps its best guess inside the device. The Doppler shifts of its satellites and the regions of recent fixes use that as before, so no bound changed.
+
+## Found on the way
+
+`canopy solve` never read a climb. The test for sure peaks used a field that snapshots do not fill, so every snapshot stated zero. The first run of the new rule left its climb out, and an old test noticed.
