@@ -30,6 +30,7 @@ class Faults {
   void short_ranging();
   void restart();
   void overlap();
+  void faint_repeater();
   // Something that takes evidence away, near the fault's start: a cut link, a full disk, a fade or a restart.
   void cover(const std::string& name);
 

@@ -1,5 +1,5 @@
-// The faults that need a setting of their own: trains, partitions, busy channels, short ranging, restarts and
-// overlapping venues.
+// The faults that need a setting of their own: trains, partitions, busy channels, short ranging, restarts,
+// overlapping venues and faint repeaters.
 #include <algorithm>
 
 #include "hunt/faults.h"
@@ -138,6 +138,52 @@ void Faults::overlap() {
     }
   }
   wrong_fifth("overlap", 10);
+}
+
+// A repeater that the envelope only just covers: the crowd is barely wide enough for five that stand apart,
+// few of it are strong, and the antenna is so near that many of its devices lie on their layout.
+void Faults::faint_repeater() {
+  Venue& hall = scenario_.venues.front();
+  const bool is_group = genome_.chance("repeater is over a small group", 0.3);
+  if (is_group) hall.devices.low = hall.devices.high = genome_.integer("group", 7, 12);
+  hall.copies = 1;
+  hall.radius_m =
+      is_group ? genome_.uniform("group radius", 110, 200) : genome_.uniform("crowd radius", 65, 130);
+  scenario_.link.range_m = std::max(scenario_.link.range_m, 2 * hall.radius_m);
+  if (genome_.chance("exposers lose datagrams", 0.4))
+    scenario_.link.loss = genome_.uniform("their loss", 0.2, 0.6);
+
+  Event repeater = event(EventKind::kRepeater, "faint repeater", {0, 1, 0, 0});
+  repeater.offset_m = genome_.scale("antenna offset", 10, 400);
+  repeater.db = genome_.uniform("faint gain", -3, 8);
+  if (!is_group && genome_.chance("repeater is over a part", 0.5))
+    repeater.share = genome_.uniform("repeater share", 0.3, 0.9);
+  add(repeater);
+
+  // The levels are drawn evenly, so this many under the repeater reach the envelope's 25 dB-Hz on average.
+  const double strong = genome_.uniform("strong devices", 7, 14);
+  const double strong_share = std::min(strong / (hall.devices.high * repeater.share), 1.0);
+  const double span_db = genome_.uniform("span of levels", 4, 22);
+  const double top_dbhz = 25.5 - repeater.db + strong_share * span_db;
+  hall.cn0_dbhz = {top_dbhz - span_db, top_dbhz};
+
+  // Riders look for the antenna's signal at their own velocity, so that it reads as faint.
+  if (genome_.chance("repeater has riders", 0.5)) {
+    Event carry = event(EventKind::kCarry, "riders", {0, 0, 1, 0});
+    carry.at_s = std::max(0.0, carry.at_s + genome_.uniform("ride start", -10, 3));
+    carry.for_s = scenario_.duration_s;
+    carry.speed_m_s = genome_.scale("ride speed", 3, 40);
+    if (genome_.chance("ride is smooth", 0.4)) carry.accel_m_s2 = genome_.scale("ride acceleration", 0.5, 4);
+    add(carry);
+  }
+  if (genome_.chance("repeater has a window", 0.3)) {
+    Event window = event(EventKind::kStrongSatellite, "window", {0, 0, 1, 0});
+    window.at_s = 0;
+    window.for_s = scenario_.duration_s;
+    window.satellites = genome_.integer("window satellites", 1, 3);
+    window.cn0_dbhz = genome_.uniform("window level", 25, 35);
+    add(window);
+  }
 }
 
 }  // namespace canopy::hunt
