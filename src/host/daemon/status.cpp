@@ -154,6 +154,7 @@ std::string status_json(const Status& status) {
                               {"reason", hal::reason_sentence(reason)},
                               {"reason_code", hal::reason_code(reason)},
                               {"hint", hint(status)},
+                              {"repeater_test", status.health.repeater_test},
                               {"problems", nlohmann::json::array()}};
   for (const Problem problem : status.problems) json["problems"].push_back(text_of(problem).code);
   for (const gnss::System system : gnss::kSystems) {

@@ -85,6 +85,7 @@ class Device::Core {
     }
     health.neighbours = static_cast<int>(navigator_.neighbours());
     health.grids_gated = navigator_.grids_gated();
+    health.repeater_test = navigator_.repeater_test();
     health.link = link_.counters();
     health.epochs_behind = cpu_.epochs_behind();
     return health;

@@ -56,6 +56,7 @@ struct Health {
   std::uint64_t epochs_behind = 0;  // for lack of CPU
   relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
   std::uint64_t undated_rangings = 0;
+  std::string_view repeater_test = "no_five_apart";  // the outcome of the latest test for a wide repeater
   link::LinkCounters link;
   std::optional<double>
       assisted_time_error_s;   // the assistance's time less the signal's, while that is known

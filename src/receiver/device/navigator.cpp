@@ -134,8 +134,8 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
   return hal::Reason::kNone;
 }
 
-// Peers that are merely in doubt still give a place, and the assistance bounds it. That fix must not
-// steer: a device that confirmed its lock by it would pass for a faint one, and so end everybody's doubt.
+// Strong peers that are too few to confirm one another still give a place, and the assistance bounds it. That
+// fix must not steer, since a signal that only possible liars show must not end the search for the true one.
 std::optional<Fusion> Navigator::fuse_without_trust() {
   if (fusion_.fix || !fusion_.solution || !monitor_.only_doubts_finders()) return std::nullopt;
   FusionInput distrustful = input();
@@ -183,7 +183,6 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
   neighbourhood_.solve(instant_, clock.local_at(1), places);
   if (const auto carried_m_s = find_carried_m_s(input(), places)) steering_.carry(*carried_m_s);
   update_monitor(clock, inbox, places, sample);
-  std::erase_if(grids_, [&](const NamedGrid* named) { return monitor_.sets_aside(named->id.device); });
   fusion_ = steering_.fuse(input(), inbox);
   grids_gated_ += fusion_.gated;
   const hal::Reason reason = objection(fusion_);

@@ -146,17 +146,14 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   const int least_timely = least_timely_messages();
   for (auto& [id, neighbour] : neighbours_) {
     if (!knows_time) neighbour.record.doubt_clock();
-    if (neighbour.record.has_signal()) witnesses.with_signal.push_back(id);
+    if (!neighbour.sent_late_s && neighbour.record.link() != NeighbourRecord::Link::kLate)
+      witnesses.present.push_back(id);
     if (neighbour.record.is_heard()) {
       ++heard;
       voices += neighbour.was_heard ? 0 : 1;
       add_heard(neighbour.record, least_timely, witnesses);
-      if (neighbour.record.link() != NeighbourRecord::Link::kLate) witnesses.present.push_back(id);
     } else {
-      if (is_lossy && may_be_unlucky(neighbour)) {
-        ++witnesses.undecided;
-        witnesses.present.push_back(id);
-      }
+      if (is_lossy && may_be_unlucky(neighbour)) ++witnesses.undecided;
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
@@ -225,8 +222,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
                                   witnesses.is_crowd && epochs_ >= kEnvelope.witness_s;
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
-  witnesses.left_out = sample.left_out;
-  witnesses.latecomers = latecomers_.count(sample, neighbours(), witnesses.present);
+  witnesses.latecomers = latecomers_.count(sample);
   witnesses.may_have_had_ten = had_ten_;
   witnesses.is_discovered = sample.is_discovered;
   was_crowd_ = was_crowd_ || witnesses.neighbours >= kEnvelope.sound_neighbours;

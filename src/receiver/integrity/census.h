@@ -32,12 +32,9 @@ struct Witnesses {
   bool relies_on_silence = false;  // in a crowd, only what the link has heard excludes ten witnesses
   bool may_have_had_ten = false;   // at some time since the process started; it never falls
 
-  // Those whose links may be a witness's, and who are heard or may only have lost their last messages.
-  // Sorted.
+  // The neighbours that no late datagram excludes as witnesses, whether or not they are heard. Sorted.
   std::vector<DeviceId> present{};
-  std::vector<DeviceId> with_signal{};  // those of all neighbours whose grids surely hold some; sorted
-  std::size_t left_out = 0;             // not heard because one end lacks room
-  std::size_t latecomers = 0;  // not present, though they may have come with a neighbour that is newly heard
+  std::size_t latecomers = 0;  // unlisted, though they may have come with a neighbour that is newly heard
 
   double heard() const { return known + deaf + late + maybe_late; }
   // How many of them could be wrong, and still leave enough to tell against this device's signal.

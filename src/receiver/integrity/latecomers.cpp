@@ -17,8 +17,7 @@ const int kSteadyEpochs = static_cast<int>(std::ceil(std::log(kRareRisk) / std::
 
 }  // namespace
 
-std::size_t Latecomers::count(const link::Sample& sample, std::span<const DeviceId> listed,
-                              std::span<const DeviceId> present) {
+std::size_t Latecomers::count(const link::Sample& sample) {
   since_arrival_ = std::min(since_arrival_, kMostLost) + 1;
   for (auto& [id, heard] : heard_) {
     ++heard.quiet_epochs;
@@ -41,29 +40,10 @@ std::size_t Latecomers::count(const link::Sample& sample, std::span<const Device
     return entry.second.quiet_epochs > 1 && entry.second.quiet_epochs <= since_arrival_;
   };
   is_steady_ = (is_steady_ || since_arrival_ == 0) && std::ranges::none_of(heard_, has_gap);
-  if (since_arrival_ > (is_steady_ ? kSteadyEpochs : kMostLost)) return 0;
-  // A full link greets its neighbours in turn. Once it hears five, the rest count as left out.
-  if (sample.left_out > 0 && present.size() >= kEnvelope.repeater_devices) return 0;
-
-  // Those who have been heard since then, if only by a greeting, have lost the fewest.
-  std::vector<int> lost;
-  // Beacons list no one whose datagrams are all lost.
-  std::size_t silent = sample.is_discovered ? kEnvelope.repeater_devices : 0;
-  for (const DeviceId id : listed) {
-    if (std::ranges::binary_search(present, id)) continue;
-    const auto found = heard_.find(id);
-    if (found != heard_.end() && found->second.was_late) continue;
-    if (found == heard_.end() || found->second.quiet_epochs > since_arrival_)
-      ++silent;
-    else
-      lost.push_back(found->second.quiet_epochs);
-  }
-  std::ranges::sort(lost);
-  // Nothing can show five of whom none is heard.
-  lost.insert(lost.end(), std::min(silent, kEnvelope.repeater_devices - 1), since_arrival_);
-  std::size_t count = 0;
-  for (int sum = 0; count < lost.size() && (sum += lost[count]) <= kMostLost;) ++count;
-  return count;
+  if (!sample.is_discovered || since_arrival_ > (is_steady_ ? kSteadyEpochs : kMostLost)) return 0;
+  // Each of them has lost a datagram in every epoch since then.
+  return std::min(static_cast<std::size_t>(kMostLost / std::max(since_arrival_, 1)),
+                  kEnvelope.repeater_devices - 1);
 }
 
 }  // namespace canopy::integrity

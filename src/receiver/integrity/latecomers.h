@@ -1,10 +1,9 @@
-// A neighbour that is heard after a silence may be the first of the five who expose a repeater, on a link
-// whose loss nothing has yet measured. This counts the others who may have come with it.
+// Beacons list no neighbour whose datagrams are all lost. One that is heard after a silence may be the first
+// of the five who expose a wide repeater, so this counts the unlisted others who may have come with it.
 #pragma once
 
 #include <limits>
 #include <map>
-#include <span>
 
 #include "link/sample.h"
 
@@ -12,9 +11,8 @@ namespace canopy::integrity {
 
 class Latecomers {
  public:
-  // Ends an epoch. Returns how many of the `listed` may be there besides the `present`. Both are sorted.
-  std::size_t count(const link::Sample& sample, std::span<const DeviceId> listed,
-                    std::span<const DeviceId> present);
+  // Ends an epoch. Returns how many neighbours may be there besides those on the list.
+  std::size_t count(const link::Sample& sample);
 
  private:
   struct Heard {

@@ -52,10 +52,6 @@ double NeighbourRecord::shown() const {
   return grids_ > 0 ? std::clamp((cn0_hz_ - std::sqrt(variance_hz2_ / grids_)) / witness_hz, 0.0, 1.0) : 0;
 }
 
-bool NeighbourRecord::has_signal() const {
-  return !withholds_grid_ && grids_ > 0 && cn0_hz_ > kSureSigmas * std::sqrt(variance_hz2_ / grids_);
-}
-
 int NeighbourRecord::count(int Arrivals::*kind) const {
   int sum = 0;
   for (const Arrivals& arrivals : arrivals_) sum += arrivals.*kind;

@@ -29,8 +29,6 @@ class NeighbourRecord {
 
   // The share of a witness's power that its grids show, from 0 to 1. It may have more.
   double shown() const;
-  // Whether its grids hold more power than noise can give, so that it looks where its signal is.
-  bool has_signal() const;
 
   enum class Link : std::uint8_t {
     kTimely,

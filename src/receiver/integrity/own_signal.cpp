@@ -75,7 +75,6 @@ void OwnSignal::update(const Input& input) {
   if (has_crowd_grown()) witnessed_.clear();
   if (may_have_had_witnesses) witnessed_.allow_for_witnesses();
   if (input.witnesses.may_have_had_ten) raise(Latch::kWitnessed);
-  has_just_jumped_ = false;
   if (input.sighting) observe(*input.sighting);
 }
 
@@ -162,7 +161,6 @@ void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
         horizontal_m(assisted.ecef, home.ecef) > assisted.level_m + kEnvelope.assistance_m &&
         !lies_outside_assistance(sighting.place);
     has_leapt_ = !track_.could_ride(sighting) && !has_flown;
-    has_just_jumped_ = is_large;
     if (has_leapt_) leapt_s_ = running_s_;
   }
   if (strikes_ < kInARow &&

@@ -60,8 +60,6 @@ class OwnSignal {
   // `own` is the place that the own grid gives the fix, if it gives one.
   Hypothesis hypothesis(const std::optional<Place>& own) const;
   Latch latch() const { return latch_; }
-  // Whether this epoch's sighting is the first that lies far from the track.
-  bool has_just_jumped() const { return has_just_jumped_; }
 
   // What must outlast a restart. restore() comes before the first update, and ignores what it cannot read.
   Bytes state() const;
@@ -126,7 +124,6 @@ class OwnSignal {
   bool has_stepped_ = false;  // or turned strong, since the whole crowd last bore it out
   bool has_put_off_ = false;  // the last sighting on the track
   bool was_strong_ = false;
-  bool has_just_jumped_ = false;
   bool is_contradicted_ = false;
 };
 

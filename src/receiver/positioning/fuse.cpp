@@ -94,10 +94,11 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   std::vector<relative_nav::Faults> ladder;
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
-    ladder.push_back({static_cast<int>(rung.count), input.monitor.witnesses().is_crowd,
-                      !input.monitor.trusts_own_signal(), ride_m_s, own.is_dated ? own.reach_m : own.within_m,
-                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS),
-                      input.last_parted_m});
+    // Peers that are left out of the pool have still helped to turn the layout.
+    ladder.push_back(
+        {static_cast<int>(rung.count + input.monitor.repeater().strays), input.monitor.witnesses().is_crowd,
+         !input.monitor.trusts_own_signal(), ride_m_s, own.is_dated ? own.reach_m : own.within_m,
+         own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m});
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   std::vector<Geometry> geometries;
@@ -177,16 +178,8 @@ hal::Reason refusal(const Verdict& verdict, const Sum& sum) {
   return is_doubted ? hal::Reason::kOwnSignalSuspect : hal::Reason::kBoundTooWide;
 }
 
-}  // namespace
-
-std::optional<relative_nav::Relative> relative_to(const FusionInput& input, DeviceId device) {
-  if (device != input.self) return input.neighbourhood.relative(device);
-  relative_nav::Relative own;
-  own.velocity_m_s = input.neighbourhood.own_motion().velocity_m_s;
-  return own;
-}
-
-Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky, double time_limit_s) {
+Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky& sky, double time_limit_s,
+                bool trusts_no_peer) {
   const std::vector<Contribution> contributions = shift_all(input, reference, sky);
   if (contributions.empty()) return no_fusion(hal::Reason::kNoGrid);
   Setting setting = make_setting(input, reference, sky, time_limit_s);
@@ -207,7 +200,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   if (!sums.own && !sums.pool) return fusion;
   setting.own_ride = own_reach(input.own_ride, setting, sums.pool);
   setting.own_signal_has_gone = !setting.own_ride.is_dated && input.usual_reach_m < kClearReachM;
-  input.monitor.brief(setting, sums);
+  input.monitor.brief(setting, sums, trusts_no_peer);
   if (input.trusts_no_signal) input.monitor.rest_on_assistance(setting, input.grids.size());
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
@@ -258,6 +251,29 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   fusion.fix = std::move(verdict.fix);
   if (input.audit) fusion.alignment = record_alignment(setting, sums);
   return fusion;
+}
+
+}  // namespace
+
+std::optional<relative_nav::Relative> relative_to(const FusionInput& input, DeviceId device) {
+  if (device != input.self) return input.neighbourhood.relative(device);
+  relative_nav::Relative own;
+  own.velocity_m_s = input.neighbourhood.own_motion().velocity_m_s;
+  return own;
+}
+
+Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky, double time_limit_s) {
+  std::vector<const NamedGrid*> grids;
+  std::ranges::copy_if(input.grids, std::back_inserter(grids),
+                       [&](const NamedGrid* named) { return !input.monitor.sets_aside(named->id.device); });
+  FusionInput cleared = input;
+  cleared.grids = grids;
+  Fusion fusion = fuse_all(cleared, reference, sky, time_limit_s, false);
+  if (fusion.fix || grids.size() == input.grids.size() || input.monitor.repeater().is_shown) return fusion;
+  // A faint peer has no place until it has had a fix. So if the cleared peers are too few for one, all give a
+  // fix whose bound rests on none of them.
+  Fusion wide = fuse_all(input, reference, sky, time_limit_s, true);
+  return wide.fix ? wide : fusion;
 }
 
 }  // namespace canopy::device

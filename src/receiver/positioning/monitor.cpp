@@ -11,8 +11,6 @@ namespace {
 constexpr double kTimeCouplingMS = 3000;
 // Assistance is renewed about once a second, so it is at most this old at the instant of a fix.
 constexpr double kAssistanceAgeS = 2;
-// The pool has no use for a peer whose offset has this deviation.
-constexpr double kUselessOffsetM = 100;
 
 // In single epochs, a sound signal near a repeater agrees with its antenna, or cannot be compared with it.
 constexpr int kRepeatedInARow = 3;
@@ -41,11 +39,6 @@ Strength strength_of(const Grid& grid) {
 double share_beside_ride() {
   const integrity::ThreatRow& ride = integrity::row_of(integrity::Threat::kRide);
   return std::sqrt(std::log(ride.risk / ride.prior) / std::log(integrity::kLastingRisk));
-}
-
-// Whether the ranges place a peer well enough for its signal to enter the pool or the layout's rotation.
-bool is_located(const std::optional<relative_nav::Relative>& peer) {
-  return peer && (peer->layout_m || peer->offset_sigma_m <= kUselessOffsetM);
 }
 
 Region region_about(const Reference& reference, const integrity::Place& place) {
@@ -99,9 +92,10 @@ void Monitor::update(const Observation& observation) {
   sighted_m_s_.reset();
   if (own_ && input.sighting && input.sighting->shows_most) sighted_m_s_ = input.sighting->velocity_m_s;
   own_signal_.update(input);
-  watch_for_repeater(observation);
-  const std::size_t wrong =
-      std::max(witnesses_.wrong_peers.most(), hypothesis(own_).wrong_peers) + set_aside_.size();
+  test_for_repeater(observation);
+  const auto set_aside = static_cast<std::size_t>(std::ranges::count_if(
+      observation.peers, [&](const NamedGrid* peer) { return sets_aside(peer->id.device); }));
+  const std::size_t wrong = std::max(wrong_peers().most(), hypothesis(own_).wrong_peers) + set_aside;
   in_reach_ = place_in_reach(observation.peers, observation.reference, assistance_.link_range_m, wrong);
 }
 
@@ -158,8 +152,8 @@ void Monitor::follow_unlogged(const Own& own) {
   }
 }
 
-void Monitor::brief(Setting& setting, const Sums& sums) const {
-  setting.wrong_peers = witnesses_.wrong_peers;
+void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) const {
+  setting.wrong_peers = trusts_no_peer ? witnesses_.wrong_peers : wrong_peers();
   setting.usual_power = power_.usual();
   if (sums.pool) setting.earlier = venue_noise_.earlier(sums.pool->solution.ranges);
   if (sums.own) setting.own_earlier = own_harshness_.earlier(sums.own->solution.ranges);
@@ -171,6 +165,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
     return region_about(setting.reference, place);
   };
   integrity::OwnSignal::Hypothesis moved = hypothesis(own);
+  if (trusts_no_peer) moved.wrong_peers = std::max(moved.wrong_peers, witnesses_.neighbours);
   // The fix goes on from the signal's instant at its own velocity, which a repeater's signal does not share
   // with the device.
   double slip_m_s = 0;
@@ -212,9 +207,15 @@ integrity::Place Monitor::assisted_place() const {
 
 integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integrity::Place>& own) const {
   integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
-  moved.is_open = moved.is_open || may_be_repeated_ || (!own && repeater_.may_have_just_begun());
-  if (repeater_.doubts_witnesses()) moved.device = moved.before_jump = std::nullopt;
-  moved.is_displaced = moved.is_displaced || is_repeated_;
+  moved.is_open = moved.is_open || repeater_.is_possible();
+  // The track holds the device only if a jump is all that can have moved its signal.
+  if (repeater_.is_possible()) moved.before_jump.reset();
+  // Those who placed the device earlier may have been under the repeater before its five came.
+  if (repeater_.trusts_no_peer()) {
+    moved.wrong_peers = std::max(moved.wrong_peers, witnesses_.neighbours);
+    moved.device.reset();
+  }
+  moved.is_displaced = moved.is_displaced || repeater_.is_own_shown;
   moved.is_refused = moved.is_refused || repeated_epochs_ == kRepeatedInARow;
   return moved;
 }
@@ -238,48 +239,36 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
   const bool is_waiting =
       (witnesses_.is_crowd && witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
       witnesses_.withholding >= witnesses_.needed;
-  if (!is_waiting || may_be_repeated_) places.push_back({"assistance", assisted_place()});
+  if (!is_waiting || repeater_.is_possible()) places.push_back({"assistance", assisted_place()});
   return places;
 }
 
-void Monitor::watch_for_repeater(const Observation& observation) {
-  const relative_nav::Neighbourhood& neighbourhood = observation.neighbourhood;
-  const Reference& origin = observation.reference;
-  const Sky& sky = observation.sky;
+void Monitor::test_for_repeater(const Observation& observation) {
   std::vector<const NamedGrid*> grids(observation.peers.begin(), observation.peers.end());
   if (observation.own) grids.push_back(&observation.own->grid);
-  std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, observation.places);
-  if (observation.own) sightings.back().has_jumped = own_signal_.has_just_jumped();
-  repeater_.observe(sightings,
-                    ranged_places(self_, census_.neighbours(), observation.sample.drawn, neighbourhood),
-                    witnesses_);
-  // Late grids are suspects too unless they are placed, which is worth its time only under a seen repeater.
-  if (repeater_.state() == integrity::Repeater::kSeen)
-    sightings = sightings_of(grids, origin, sky, sky_positions(grids, origin, sky));
-  if (repeater_.state() == integrity::Repeater::kSeen) own_signal_.forget_peers();
-  // Those under a repeater that shows itself come on top of the fifth.
-  may_be_repeated_ = repeater_.doubts_own_signal();
-  is_repeated_ = repeater_.state() == integrity::Repeater::kSeen;
-  std::size_t suspects = 0;
+  // On a link that is too thin for witnesses, the envelope covers no wide repeater.
+  const bool is_wide = witnesses_.is_link_wide;
+  const std::vector<DeviceId> exposing = is_wide ? witnesses_.present : std::vector<DeviceId>();
+  std::vector<integrity::Observed> devices =
+      ranged_devices(self_, census_.neighbours(), exposing, observation.neighbourhood);
+  add_signals(devices, grids, observation.reference, observation.sky, observation.places);
+  repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.latecomers : 0);
+
+  repeated_epochs_ = repeater_.is_own_shown ? std::min(repeated_epochs_ + 1, kRepeatedInARow) : 0;
+  if (repeater_.is_shown) own_signal_.forget_peers();
   strong_peers_.clear();
-  set_aside_.clear();
-  for (const integrity::Sighting& sighting : sightings) {
-    const bool is_suspect = repeater_.may_be_under(sighting);
-    if (sighting.device == self_ && repeater_.state() == integrity::Repeater::kSeen) {
-      may_be_repeated_ = is_suspect;
-      is_repeated_ = repeater_.is_seen_under(sighting);
-    }
-    if (sighting.device != self_ && sighting.age == 0 && integrity::is_strong(sighting.cn0_hz))
-      strong_peers_.push_back(sighting.device);
-    if (!is_suspect || sighting.device == self_) continue;
-    if (is_located(neighbourhood.relative(sighting.device)))
-      ++suspects;
-    else
-      set_aside_.push_back(sighting.device);
+  for (const integrity::Observed& peer : std::span(devices).subspan(1)) {
+    if (peer.is_strong && !peer.is_late) strong_peers_.push_back(peer.ranged.device);
   }
-  repeated_epochs_ = is_repeated_ ? std::min(repeated_epochs_ + 1, kRepeatedInARow) : 0;
-  integrity::WrongPeers& wrong = witnesses_.wrong_peers;
-  wrong = wrong.plus(suspects, std::max(wrong.most(), witnesses_.neighbours));
+}
+
+// A repeater that is merely possible leaves the pool its count, so that the pool may still say where to look.
+// The hypothesis of the own signal then allows for all peers.
+integrity::WrongPeers Monitor::wrong_peers() const {
+  const bool is_pool_false = repeater_.is_shown && repeater_.trusts_no_peer();
+  const integrity::WrongPeers& wrong = witnesses_.wrong_peers;
+  return wrong.plus(is_pool_false ? witnesses_.neighbours : repeater_.near_antenna,
+                    std::max(wrong.most(), witnesses_.neighbours));
 }
 
 void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
@@ -289,7 +278,7 @@ void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
     claims.region(kind, place.ecef, place.level_m, place.vertical_m, premise).places = {{.at_s = kMiddleS}};
   }
   // A device under a repeater that has not found the antenna's signal shows nothing, and misleads nobody.
-  if (counts_peers && repeater_.state() == integrity::Repeater::kExcluded && !strong_peers_.empty()) {
+  if (counts_peers && !repeater_.is_possible() && !strong_peers_.empty()) {
     const std::size_t most =
         std::max(witnesses_.wrong_peers.most(), integrity::fifth_of(witnesses_.neighbours));
     claims.limit("no_repeater", hal::Quantity::kWrongPeers, static_cast<double>(most)).peers = strong_peers_;

@@ -14,7 +14,7 @@ namespace canopy::device {
 
 class Monitor {
  public:
-  explicit Monitor(DeviceId self) : self_(self), repeater_(self) {}
+  explicit Monitor(DeviceId self) : self_(self) {}
 
   // `is_exact` if the list is never out of date.
   void list(std::span<const DeviceId> neighbours, bool is_exact = false) {
@@ -50,17 +50,21 @@ class Monitor {
   // Whether a grid holds enough signal for its sender to count as a witness.
   static bool is_witness(const Grid& grid);
 
-  // Fills in what a fix takes from memory.
-  void brief(Setting& setting, const Sums& sums) const;
-  // Whether nothing but the silence of others speaks against the strong peers, or against the own signal.
-  bool only_doubts_finders() const { return repeater_.only_doubts_finders() && !hypothesis(own_).is_refused; }
+  // Fills in what a fix takes from memory. With `trusts_no_peer`, the sums may hold peers that are set aside.
+  void brief(Setting& setting, const Sums& sums, bool trusts_no_peer = false) const;
+  // Whether strong peers are in doubt only because a wide repeater cannot be excluded.
+  bool only_doubts_finders() const {
+    return repeater_.trusts_no_peer() && !repeater_.is_shown && !strong_peers_.empty() &&
+           !hypothesis(own_).is_refused;
+  }
   // Changes a briefed setting to allow for the own signal and all `peers` being wrong.
   void rest_on_assistance(Setting& setting, std::size_t peers) const;
   // Adds what it takes to be true in this epoch to the claims of an audit. Unless `counts_peers`, the bound
   // allows for all peers being wrong.
   void claim(hal::Claims& claims, bool counts_peers) const;
-  // Whether a peer's grid must stay out of this epoch's fusion. It then does not count among the wrong peers.
-  bool sets_aside(DeviceId peer) const { return std::ranges::find(set_aside_, peer) != set_aside_.end(); }
+  // Whether a peer's grid must stay out of a pool that the bound rests on.
+  bool sets_aside(DeviceId peer) const { return peer != self_ && repeater_.leaves_out(peer); }
+  const integrity::RepeaterVerdict& repeater() const { return repeater_; }
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
@@ -68,7 +72,7 @@ class Monitor {
   // Whether it is, but for a jump that its places are too vague to exclude.
   bool has_nothing_against_own_signal() const {
     const integrity::OwnSignal::Hypothesis moved = hypothesis(own_);
-    return !moved.is_open || (moved.before_jump && !may_be_repeated_);
+    return !moved.is_open || (moved.before_jump && !repeater_.is_possible());
   }
   bool has_own_place() const { return own_.has_value(); }
   double most_confidence(Epoch epoch, int peers) const { return recent_.most_confidence(epoch, peers); }
@@ -92,10 +96,11 @@ class Monitor {
 
  private:
   void count_witnesses(const Observation& observation);
-  void watch_for_repeater(const Observation& observation);
+  void test_for_repeater(const Observation& observation);
   std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnSignal::Hypothesis hypothesis(const std::optional<integrity::Place>& own) const;
+  integrity::WrongPeers wrong_peers() const;
   integrity::Place assisted_place() const;
   // A place that holds the device even if its own signal has been moved, and that needs no pool.
   struct Fallback {
@@ -107,7 +112,6 @@ class Monitor {
 
   DeviceId self_;
   integrity::Census census_;
-  integrity::RepeaterWatch repeater_;
   integrity::OwnSignal own_signal_;
   integrity::PowerMonitor power_;
   integrity::VenueNoise venue_noise_;
@@ -125,10 +129,8 @@ class Monitor {
   integrity::Witnesses witnesses_;
   std::optional<integrity::Place> own_;
   std::optional<Vec2> sighted_m_s_;
-  bool may_be_repeated_ = false;  // the own signal
-  bool is_repeated_ = false;      // as far as the evidence goes
+  integrity::RepeaterVerdict repeater_;
   std::vector<DeviceId> strong_peers_;
-  std::vector<DeviceId> set_aside_;
   std::optional<integrity::Place> in_reach_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };

@@ -1,20 +1,17 @@
 #include "positioning/sightings.h"
 
+#include <deque>
+
 #include "base/statistics.h"
 #include "fusion/position.h"
 #include "fusion/sky_position.h"
 #include "integrity/older_ride.h"
+#include "relative_nav/layout/ambiguity.h"
 
 namespace canopy::device {
 namespace {
 
 double cn0_hz(const NamedGrid& named) { return named.peak_power / gnss::kBitS; }
-
-double best_cn0_hz(const Grid& grid) {
-  float best = 0;
-  for (const Slice& slice : grid.slices) best = std::max(best, slice.taps.maxCoeff());
-  return best / gnss::kBitS;
-}
 
 // Whether most satellites have power, above the noise, in the part of their slices that `power` reads.
 template <typename Power>
@@ -31,23 +28,30 @@ bool is_locked(const Grid& grid) {
          have_most(grid, [](const Slice& slice) { return slice.taps[hal::kPromptTap]; });
 }
 
-// A grid whose signal has just moved is aimed at its old place, and its pilots' side peaks can seem to
-// confirm that. GPS has none, so its place stands where the two disagree.
-std::vector<relative_nav::SkyPosition> unambiguous_positions(std::span<const NamedGrid* const> grids,
-                                                             const Reference& origin, const Sky& sky) {
-  std::vector<relative_nav::SkyPosition> positions = sky_positions(grids, origin, sky);
-  Sky wide = sky;
-  if (std::erase_if(
-          wide, [](const Satellite& satellite) { return gnss::signal_of(satellite.id).has_pilot(); }) == 0)
-    return positions;
-  const auto flat = [](const relative_nav::SkyPosition& position) {
-    return integrity::SignalPlace{{position.position_m.x(), position.position_m.y(), 0}, position.sigma_m};
-  };
-  for (const relative_nav::SkyPosition& by_gps : sky_positions(grids, origin, wide)) {
-    const auto by_all = std::ranges::find(positions, by_gps.device, &relative_nav::SkyPosition::device);
-    if (by_all != positions.end() && !integrity::agree(flat(*by_all), flat(by_gps))) *by_all = by_gps;
+// A grid gives no place while it has under half of the power that its levels expect, and they take seconds to
+// follow a fade. This gives the levels the power that the grid has.
+NamedGrid with_present_levels(NamedGrid named) {
+  double power = 0;
+  double expected = 0;
+  for (const Slice& slice : named.grid.slices) {
+    power += slice.level * slice.taps[hal::kPromptTap];
+    expected += square(slice.level);
   }
-  return positions;
+  if (power > 0 && power < expected) {
+    for (Slice& slice : named.grid.slices) slice.level *= static_cast<float>(power / expected);
+  }
+  return named;
+}
+
+std::optional<integrity::SignalPlace> place_in(std::span<const relative_nav::SkyPosition> positions,
+                                               DeviceId device) {
+  const auto found = std::ranges::find(positions, device, &relative_nav::SkyPosition::device);
+  if (found == positions.end()) return std::nullopt;
+  integrity::SignalPlace place{found->position_m, found->sigma_m};
+  // A grid that has lost its signal in some direction confirms wherever it is aimed.
+  if (found->error && found->is_confirmed && !found->error->has_lost_signal)
+    place.level_m = relative_nav::kSigmas * found->error->overbound_m;
+  return place;
 }
 
 }  // namespace
@@ -78,61 +82,64 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
 
 bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }
 
-std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
-                                              const Reference& origin, const Sky& sky,
-                                              std::span<const relative_nav::SkyPosition> timely) {
-  std::vector<const NamedGrid*> placed;
-  std::ranges::copy_if(grids, std::back_inserter(placed),
-                       [&](const NamedGrid* named) { return is_strong(*named) && !named->provisional; });
-  const std::vector<relative_nav::SkyPosition> strong = unambiguous_positions(placed, origin, sky);
-
-  const double height_m = gnss::to_geodetic(origin.ecef).height_m;
-  std::vector<integrity::Sighting> sightings;
-  sightings.reserve(grids.size());
-  for (const NamedGrid* named : grids) {
-    // A sender whose time is wrong may name any epoch.
-    const Epoch age = named->provisional ? 0 : std::clamp<Epoch>(origin.epoch - named->id.epoch, 0, 60);
-    integrity::Sighting& sighting = sightings.emplace_back();
-    sighting.device = named->id.device;
-    sighting.age = static_cast<int>(age);
-    sighting.cn0_hz = cn0_hz(*named);
-    sighting.best_hz = best_cn0_hz(named->grid);
-    sighting.holds_most = is_locked(named->grid);
-    sighting.is_confirmed = named->grid.lock_state == LockState::kConfirmed;
-    if (named->provisional) continue;
-    const std::span<const relative_nav::SkyPosition> positions = is_strong(*named) ? strong : timely;
-    const auto position = std::ranges::find(positions, sighting.device, &relative_nav::SkyPosition::device);
-    if (position == positions.end()) continue;
-    const Vec3 offset_m(position->position_m.x(), position->position_m.y(), -height_m);
-    sighting.place = {origin.moved(offset_m).ecef, position->sigma_m,
-                      integrity::from_east_north(origin.ecef, named->grid.reference.velocity_m_s)};
-  }
-  return sightings;
-}
-
-std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,
-                                                  std::span<const DeviceId> drawn,
-                                                  const relative_nav::Neighbourhood& neighbourhood) {
-  std::vector<integrity::RangedPlace> places{{self, Vec2::Zero(), 0, 0}};
+std::vector<integrity::Observed> ranged_devices(DeviceId self, std::span<const DeviceId> neighbours,
+                                                std::span<const DeviceId> exposing,
+                                                const relative_nav::Neighbourhood& neighbourhood) {
+  std::vector<integrity::Observed> devices{{{self, Vec2::Zero(), 0, 0}}};
   std::vector<DeviceId> ranged{self};
-  std::vector<std::size_t> indices{0};  // of those in `places`
-  for (const DeviceId device : neighbours) {
-    integrity::RangedPlace& place = places.emplace_back();
-    place.device = device;
-    if (const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device)) {
-      place = {device, relative->layout_m, relative->offset_m.z(), relative->offset_sigma_m,
-               relative->layout_sigma_m};
-      ranged.push_back(device);
-      indices.push_back(places.size() - 1);
+  std::vector<std::size_t> indices{0};  // of those in `devices`
+  for (const DeviceId id : neighbours) {
+    devices.push_back({{id, std::nullopt}, std::ranges::binary_search(exposing, id)});
+    if (const std::optional<relative_nav::Relative> relative = neighbourhood.relative(id)) {
+      devices.back().ranged = {id, relative->layout_m, relative->offset_m.z(), relative->offset_sigma_m,
+                               relative->layout_sigma_m};
+      ranged.push_back(id);
+      indices.push_back(devices.size() - 1);
     }
-    place.is_drawn = std::ranges::binary_search(drawn, device);
   }
   const Eigen::MatrixXf chains_m = neighbourhood.chains_m(ranged);
   for (Eigen::Index i = 0; i < chains_m.rows(); ++i) {
     for (Eigen::Index j = 0; j < i; ++j)
-      integrity::tie(places[indices[i]], places[indices[j]], chains_m(i, j));
+      integrity::tie(devices[indices[i]].ranged, devices[indices[j]].ranged, chains_m(i, j));
   }
-  return places;
+  return devices;
+}
+
+void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGrid* const> grids,
+                 const Reference& origin, const Sky& sky, std::span<const relative_nav::SkyPosition> timely) {
+  // `timely` lacks the late grids and those that have just faded. A late one can only show a repeater, for
+  // which it must be strong.
+  std::vector<const NamedGrid*> read;
+  std::vector<const NamedGrid*> further;
+  std::deque<NamedGrid> faded;
+  for (const NamedGrid* named : grids) {
+    const bool is_late = named->id.epoch < origin.epoch;
+    if (named->provisional || (is_late && !is_strong(*named))) continue;
+    const bool has_faded = !is_late && !place_in(timely, named->id.device) && is_locked(named->grid);
+    read.push_back(has_faded ? &faded.emplace_back(with_present_levels(*named)) : named);
+    if (is_late || has_faded) further.push_back(read.back());
+  }
+  const std::vector<relative_nav::SkyPosition> of_further = sky_positions(further, origin, sky);
+  Sky gps = sky;
+  std::erase_if(gps, [](const Satellite& satellite) { return gnss::signal_of(satellite.id).has_pilot(); });
+  const bool has_both_kinds = !gps.empty() && gps.size() < sky.size();
+  const std::vector<relative_nav::SkyPosition> by_gps =
+      has_both_kinds ? sky_positions(read, origin, gps) : std::vector<relative_nav::SkyPosition>();
+
+  for (const NamedGrid* named : read) {
+    const DeviceId id = named->id.device;
+    const auto device =
+        std::ranges::find(devices, id, [](const integrity::Observed& each) { return each.ranged.device; });
+    if (device == devices.end()) continue;
+    device->is_late = named->id.epoch < origin.epoch;
+    device->is_strong = is_strong(*named);
+    device->signal = place_in(of_further, id);
+    if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
+    if (!device->signal) continue;
+    device->by_gps = has_both_kinds ? place_in(by_gps, id) : device->signal;
+    if (device->by_gps && !integrity::agree(*device->signal, *device->by_gps))
+      device->signal = device->by_gps;
+  }
 }
 
 }  // namespace canopy::device

@@ -1,4 +1,4 @@
-// What the watch for a repeater reads from the grids and from the relative geometry.
+// What the monitor reads from the grids and from the relative geometry.
 #pragma once
 
 #include "correlation/grid.h"
@@ -17,21 +17,21 @@ inline constexpr double kLockedM = 1.5 * gnss::kChipM;
 bool shows_most(const Grid& grid);
 bool is_strong(const NamedGrid& named);
 
-// One for each grid, which may be late or provisional. `origin` is this epoch's reference. Strong grids are
-// placed here, and faint ones take their places from `timely`, which are of the grids of this epoch's fusion.
-std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
-                                              const Reference& origin, const Sky& sky,
-                                              std::span<const relative_nav::SkyPosition> timely);
-
 // A place that the link's range keeps this device near, though any `wrong` of these peers are wrong. None if
 // the range is not known, or too few of them have signal.
 std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,
                                                const Reference& origin, double link_range_m,
                                                std::size_t wrong);
 
-// Of this device, and then of its neighbours. `drawn` are those that the link listens to, sorted by id.
-std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,
-                                                  std::span<const DeviceId> drawn,
-                                                  const relative_nav::Neighbourhood& neighbourhood);
+// For the test of a wide repeater: this device, and then its neighbours, as the ranges place them. `exposing`
+// are those whose links may be a witness's, sorted by id.
+std::vector<integrity::Observed> ranged_devices(DeviceId self, std::span<const DeviceId> neighbours,
+                                                std::span<const DeviceId> exposing,
+                                                const relative_nav::Neighbourhood& neighbourhood);
+
+// Adds what the latest grid of each device shows. `origin` is this epoch's reference, and `timely` are the
+// places of the grids of this epoch's fusion.
+void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGrid* const> grids,
+                 const Reference& origin, const Sky& sky, std::span<const relative_nav::SkyPosition> timely);
 
 }  // namespace canopy::device

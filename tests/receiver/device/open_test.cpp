@@ -44,21 +44,48 @@ TEST(Open, FiveRidersWhoseListsMayLagHaveMostlyGoodFixes) {
   testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.85); });
 }
 
-double available_under_a_blocked_sky(const std::string& events) {
-  return run(R"(duration_s = 36
+// The shares of the eligible seconds with a fix whose bound, or sound bound, is at most 250 m.
+struct Available {
+  double by_bound = 0;
+  double by_sound_bound = 0;
+};
+
+Available available_under_a_blocked_sky(const std::string& events) {
+  const world::World world(world::parse_scenario(R"(duration_s = 36
       systems = ["G"]
       venue = [{devices = 15, sky_blocked_deg = [0, 120], churn_per_min = 0}]
-      )" + events)
-      .available.value();
+      )" + events));
+  double eligible = 0;
+  double available = 0;
+  const auto count = [&](DeviceId, const check::Seconds& seconds) {
+    for (const auto& [epoch, second] : seconds) {
+      if (epoch < world.first_epoch() + 30) continue;
+      ++eligible;
+      available += second.fix && second.sound_bound_h_m <= 250 ? 1 : 0;
+    }
+  };
+  const check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}, count));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  return {verdict.tally.available.value(), available / eligible};
+}
+
+// Their places are too vague to follow their ranges beyond doubt, and any five of them may be seeking a wide
+// repeater's strong signal at the wrong velocity.
+TEST(Open, FifteenFaintDevicesWithGpsAloneExcludeAWideRepeater) {
+  const double available = available_under_a_blocked_sky("").by_bound;
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.5); });
 }
 
 // Their cross-correlation reaches the weak satellites whose Doppler shifts differ by nearly a whole
 // kilohertz.
 TEST(Open, StrongSatellitesCostAPoolWithGpsAloneNoFixes) {
-  const double without = available_under_a_blocked_sky("");
+  const double without = available_under_a_blocked_sky("").by_sound_bound;
   EXPECT_GT(without, 0.5);
-  const double with = available_under_a_blocked_sky(
-      R"(event = [{kind = "strong_satellite", at_s = 0, for_s = 36, satellites = 3, cn0_dbhz = 50}])");
+  const double with =
+      available_under_a_blocked_sky(
+          R"(event = [{kind = "strong_satellite", at_s = 0, for_s = 36, satellites = 3, cn0_dbhz = 50}])")
+          .by_sound_bound;
   testing::expect_failure("without - 0.1", [&] { EXPECT_GT(with, without - 0.1); });
 }
 

@@ -112,12 +112,7 @@ TEST(Pilots, ThatEchoesKeepFromLockingDoNotHoldUpTheSubframe) {
   EXPECT_GT(available_in_echoes(kFixedList), 0.95);
 }
 
-// A place that echoes make vague does not exclude a jump of the signal.
-TEST(Open, FiveWhoseListsMayLagKeepTheirBoundsInEchoes) {
-  const double available = available_in_echoes("");
-  EXPECT_GT(available, 0.9);
-  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
-}
+TEST(SmallGroup, FiveWhoseListsMayLagKeepTheirBoundsInEchoes) { EXPECT_GT(available_in_echoes(""), 0.95); }
 
 TEST(Pilots, HoldThroughATrainsAcceleration) {
   const auto verdict =

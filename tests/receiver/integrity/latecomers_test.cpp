@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "integrity/census.h"
 #include "support/expected_failure.h"
 
 namespace canopy::integrity {
@@ -11,6 +12,7 @@ const std::vector<DeviceId> kListed{2, 3, 4, 5, 6};
 
 link::Sample hearing(std::span<const DeviceId> senders) {
   link::Sample sample;
+  sample.is_discovered = true;
   for (const DeviceId from : senders) sample.voices.push_back({.from = from});
   return sample;
 }
@@ -18,11 +20,11 @@ link::Sample hearing(std::span<const DeviceId> senders) {
 // For how many epochs five may be there, once these are heard in every `period` epochs and the rest in none.
 int epochs_of_five(const std::vector<DeviceId>& heard, int period) {
   Latecomers latecomers;
-  for (int epoch = 0; epoch < 60; ++epoch) EXPECT_EQ(latecomers.count({}, kListed, {}), 0);
+  for (int epoch = 0; epoch < 60; ++epoch) EXPECT_EQ(latecomers.count(hearing({})), 0);
   int epochs = 0;
   for (int epoch = 0; epoch < 60; ++epoch) {
-    const link::Sample sample = epoch % period == 0 ? hearing(heard) : link::Sample{};
-    epochs += heard.size() + latecomers.count(sample, kListed, heard) == kListed.size() ? 1 : 0;
+    const link::Sample sample = epoch % period == 0 ? hearing(heard) : hearing({});
+    epochs += heard.size() + latecomers.count(sample) >= kListed.size() ? 1 : 0;
   }
   return epochs;
 }
@@ -37,39 +39,55 @@ TEST(Latecomers, OnALossyLinkTheFewerAreMissingTheLongerTheyMayBeThere) {
   EXPECT_EQ(epochs_of_five({2, 3, 4, 5}, 3), 39);
 }
 
-// A fifth that is switched off gives the same inputs.
-TEST(Latecomers, OpenAFifthThatComesByItselfAndLosesItsFirstDatagramsCounts) {
-  Latecomers latecomers;
+// How many may expose a repeater after a minute in which `heard` of the `listed` send their messages.
+std::size_t exposing(std::span<const DeviceId> listed, std::span<const DeviceId> heard, bool by_beacons) {
+  Census census;
+  census.list(listed);
+  link::Sample sample = hearing(heard);
+  sample.places = 60;
+  sample.is_discovered = by_beacons;
+  Witnesses witnesses;
+  for (int epoch = 0; epoch < 60; ++epoch) {
+    for (const DeviceId id : heard) census.hear({id, {}});
+    witnesses = census.count(300, sample, true);
+  }
+  return witnesses.present.size() + witnesses.latecomers;
+}
+
+TEST(Latecomers, AListedFifthThatComesByItselfAndLosesItsFirstDatagramsCounts) {
+  EXPECT_EQ(exposing(kListed, std::span(kListed).first(4), false), 5);
+  EXPECT_EQ(exposing(kListed, {}, false), 5) << "and so do five of whom none is heard";
+}
+
+// A group of five that no one joins gives the same inputs: see UnlistedFifth in the tests of the device.
+TEST(Latecomers, OpenAFifthThatNoBeaconHasListedCounts) {
   const auto four = std::span(kListed).first(4);
-  std::size_t count = 0;
-  for (int epoch = 0; epoch < 60; ++epoch) count = latecomers.count(hearing(four), kListed, four);
-  testing::expect_failure([&] { EXPECT_EQ(count, 1); });
+  const std::size_t count = exposing(four, four, true);
+  testing::expect_failure("Which is: 4", [&] { EXPECT_EQ(count, 5); });
 }
 
 // A device owes its solo bound 3 s after a change.
 TEST(Latecomers, OpenOneWhoArrivesAloneWidensTheBoundForOnlyThreeSeconds) {
-  testing::expect_failure([&] { EXPECT_LE(epochs_of_five({2}, 1), 3); });
+  testing::expect_failure("9 vs 3", [&] { EXPECT_LE(epochs_of_five({2}, 1), 3); });
 }
 
 TEST(Latecomers, AGreetingCountsThoughNoMessageHasCome) {
-  EXPECT_EQ(Latecomers().count(hearing(std::span(kListed).first(1)), kListed, {}), 5);
+  EXPECT_EQ(Latecomers().count(hearing(std::span(kListed).first(1))), 4);
 }
 
-TEST(Latecomers, BeaconsNeedNotHaveListedThem) {
-  const auto first = std::span(kListed).first(1);
-  link::Sample sample = hearing(first);
-  EXPECT_EQ(Latecomers().count(sample, first, first), 0);
-  sample.is_discovered = true;
-  EXPECT_EQ(Latecomers().count(sample, first, first), 4);
+TEST(Latecomers, AnyOtherListHasThemAll) {
+  link::Sample sample = hearing(std::span(kListed).first(1));
+  sample.is_discovered = false;
+  EXPECT_EQ(Latecomers().count(sample), 0);
 }
 
 TEST(Latecomers, ALateVoiceBringsNone) {
-  link::Sample sample;
+  link::Sample sample = hearing({});
   sample.voices.push_back({.from = 2, .least_transit_s = 2, .is_dated = true});
   Latecomers latecomers;
-  EXPECT_EQ(latecomers.count(sample, kListed, {}), 0);
+  EXPECT_EQ(latecomers.count(sample), 0);
   sample.voices.front().least_transit_s = 0;
-  EXPECT_EQ(latecomers.count(sample, kListed, {}), 0) << "nor does one that then comes in time by chance";
+  EXPECT_EQ(latecomers.count(sample), 0) << "nor does one that then comes in time by chance";
 }
 
 }  // namespace

@@ -129,6 +129,23 @@ void expect_fixes_or_reasons(const SecondsByDevice& pooled, const std::vector<st
   EXPECT_GE(explained, std::stoll(kLeastFixes)) << ::testing::PrintToString(reasons);
 }
 
+// The breaches of "never worse than alone" that remain if each fix that rests on the assistance's 10 km is
+// judged by its sound bounds. A twin excuses only those wide bounds.
+std::uint64_t breaches_by_sound_bounds(const world::World& world, SecondsByDevice pooled,
+                                       const SecondsByDevice& solo) {
+  for (auto& [device, seconds] : pooled) {
+    for (auto& [epoch, second] : seconds) {
+      if (second.bound_h_m < world::kMaxBadAssistM) continue;
+      second.bound_h_m = second.sound_bound_h_m;
+      second.bound_v_m = second.sound_bound_v_m;
+    }
+  }
+  check::Tally tally;
+  check_never_worse(world, pooled, solo, tally);
+  for (const std::string& line : check::broken_lines(tally)) fmt::print("By sound bounds, {}\n", line);
+  return tally.breaches();
+}
+
 check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
                       const std::optional<std::string>& no_fix_as = {}) {
   const world::World world(scenario);
@@ -151,6 +168,9 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
     SecondsByDevice solo;
     simulate_and_check(world, options, keep_in(solo));
     check_never_worse(world, pooled, solo, tally);
+    if (const std::optional<std::string> most = recorded(file, "most breaches by sound bounds")) {
+      EXPECT_LE(breaches_by_sound_bounds(world, pooled, solo), std::stoull(*most));
+    }
   }
   fmt::print("{} covered fixes, {} breaches, worst error over bound {:.2f}\n",
              tally.fixes - tally.uncovered_fixes, tally.breaches(), tally.error_over_bound.value);

@@ -1,0 +1,91 @@
+#include "integrity/on_layout.h"
+
+#include "integrity/threats.h"
+
+namespace canopy::integrity {
+namespace {
+
+PlacePair pair_of(const Observed& device) { return {device.signal->position_m, *device.ranged.layout_m}; }
+
+std::vector<PlacePair> pairs_of(const Group& devices) {
+  std::vector<PlacePair> pairs;
+  pairs.reserve(devices.size());
+  for (const Observed* device : devices) pairs.push_back(pair_of(*device));
+  return pairs;
+}
+
+// Of the difference between a device's two places, on each axis.
+double sigma_m(const Observed& device, const SignalPlace& place) {
+  return std::hypot(place.sigma_m, device.ranged.layout_sigma_m);
+}
+
+// Whether the places by GPS are drawn together. If a share of the devices has one antenna's signal, the slope
+// of their places over their fitted places falls from 1 by about that share. Pilots can hide that for some
+// seconds, and one device's place by GPS is too noisy to show it.
+bool are_drawn_together(const LayoutFit& fit, const Group& devices) {
+  constexpr double kLeastSlope = 0.9;  // blocked paths stretch a layout
+  constexpr double kSigmas = 3;
+  double weights = 0;
+  PlacePair sum;
+  double products = 0;
+  double squares = 0;
+  for (const Observed* device : devices) {
+    if (!device->by_gps) continue;
+    const double weight = 1 / square(sigma_m(*device, *device->by_gps));
+    const Vec2 fitted_m = fit.turn * *device->ranged.layout_m;
+    weights += weight;
+    sum = {sum.signal_m + weight * device->by_gps->position_m, sum.layout_m + weight * fitted_m};
+    products += weight * device->by_gps->position_m.dot(fitted_m);
+    squares += weight * fitted_m.squaredNorm();
+  }
+  if (weights == 0) return false;
+  // The slope is `products` over `squares`, and its variance is the inverse of `squares`.
+  products -= sum.signal_m.dot(sum.layout_m) / weights;
+  squares -= sum.layout_m.squaredNorm() / weights;
+  return squares > 1 && products < kLeastSlope * squares - kSigmas * std::sqrt(squares);
+}
+
+}  // namespace
+
+double log_odds_of_sound(const Group& devices) { return fit_layout(pairs_of(devices)).log_odds; }
+
+Group those_on(const LayoutFit& fit, const Group& devices) {
+  return those_of(devices, [&](const Observed& device) {
+    return fit.miss_m(pair_of(device)) < tolerance_m(sigma_m(device, *device.signal));
+  });
+}
+
+std::optional<LayoutFit> prove_layout(const Group& sharp) {
+  if (sharp.size() < kLeastCompared) return std::nullopt;
+  const Group near_majority = those_on(fit_majority(pairs_of(sharp)), sharp);
+  if (near_majority.size() < kLeastCompared) return std::nullopt;
+  const LayoutFit fit = fit_layout(pairs_of(near_majority));
+  const Group on_layout = those_on(fit, sharp);
+  // Noise can take the shape of a huddle, so two must stand apart.
+  const bool is_proven =
+      on_layout.size() >= kLeastCompared && 2 * on_layout.size() > sharp.size() &&
+      log_odds_of_sound(on_layout) >= least_log_odds(on_layout.size(), sharp.size(), kRareRisk) &&
+      has_clique(on_layout, 2, by_ranges<are_laid_apart>) && !are_drawn_together(fit, on_layout);
+  return is_proven ? std::optional(fit) : std::nullopt;
+}
+
+// The odds are those of fit_layout, with weights, and with no turn or shift to fit.
+bool follow_together(const LayoutFit& fit, const Group& vague) {
+  if (vague.size() < kLeastCompared) return false;
+  double weights = 0;
+  Vec2 sum_m = Vec2::Zero();
+  double squares = 0;
+  double misses = 0;
+  for (const Observed* device : vague) {
+    const double weight = 1 / square(sigma_m(*device, *device->signal));
+    weights += weight;
+    sum_m += weight * device->signal->position_m;
+    squares += weight * device->signal->position_m.squaredNorm();
+    misses += weight * square(fit.miss_m(pair_of(*device)));
+  }
+  const double from_one_place = squares - sum_m.squaredNorm() / weights;
+  return static_cast<double>(vague.size() - 1) * std::log(from_one_place / misses) >= kLikelyOdds &&
+         !are_drawn_together(fit, vague);
+}
+
+}  // namespace canopy::integrity

@@ -1,0 +1,27 @@
+// Whether a group's signals come from the places that its ranges give, or from one place. Every device of
+// such a group has both a signal's place and a place in the layout.
+#pragma once
+
+#include "integrity/layout_fit.h"
+#include "integrity/observed.h"
+
+namespace canopy::integrity {
+
+// Any two places fit any two ranges at the right distance.
+inline constexpr std::size_t kLeastCompared = 3;
+// Log odds that chance gives in at most one epoch of 200.
+inline constexpr double kLikelyOdds = 6;
+
+// The log odds for the layout, against one place. It takes two devices.
+double log_odds_of_sound(const Group& devices);
+
+// Those whose signals are within their tolerance of where the fit puts them.
+Group those_on(const LayoutFit& fit, const Group& devices);
+
+// A fit that most of these signals lie on, better than one antenna's echoes do with a rare threat's risk.
+std::optional<LayoutFit> prove_layout(const Group& sharp);
+
+// Whether places that are each too vague to tell are together likely to lie on a fit of other devices.
+bool follow_together(const LayoutFit& fit, const Group& vague);
+
+}  // namespace canopy::integrity
