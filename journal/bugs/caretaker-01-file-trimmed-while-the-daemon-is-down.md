@@ -15,3 +15,5 @@
 **What is left.** Until the driver writes, the earlier run is played: `SensorsAfterARestart.OpenSuchAFile…`. The daemon's inputs are then those of a replay.
 
 **What failed.** On paper: a mark in the data folder is lost with that folder, and would refuse a later replay through the same path. Never playing a file under live samples would end such replays.
+
+**Since then.** [A live line names its run](../system/live-line-names-its-run.md), and the guessing above is gone. Nothing of this bug is left, and `SensorSimulation` tests its whole kind.

@@ -17,3 +17,5 @@ written back, and then starts where `at_ns` last starts again.
 
 **What is left:** A file that is put back to a copy with only one earlier run's lines, and not their end, cannot be told from one that was written ahead, and is
 played.
+
+**Since then.** [A live line names its run](../system/live-line-names-its-run.md), and the guessing above is gone. Nothing of this bug is left, and `SensorSimulation` tests its whole kind.

@@ -13,3 +13,5 @@
 **Cost.** The new file's first lines come one turn, or 25 ms, later.
 
 **What failed.** Nothing else was tried.
+
+**Since then.** [A live line names its run](../system/live-line-names-its-run.md), and the guessing above is gone. Nothing of this bug is left, and `SensorSimulation` tests its whole kind.

@@ -15,3 +15,5 @@
 **What is left.** A lap of 3.5 to 4 s at one exchange a second steps back by under 3 s, as results that are out of order do: `StampClock.OpenALapOfUnder4S…`.
 
 **What failed.** On paper: calling such a count short. A short count is dated by its requests, and a radio that leaves most of them unanswered gave no ranges that way either.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. `StampClock.DatesEveryExchangeOfACountOfAnyPeriod…` loses no result, at any period and pace.

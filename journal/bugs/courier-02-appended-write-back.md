@@ -15,3 +15,5 @@
 **What is left.** A slow copy whose first lines lie within 2 s of the present can give those few readings. A write-back that begins over a minute after the file was emptied is played.
 
 **What failed.** On paper: waiting 2 s whatever the file's size delays a driver that starts anew, and a filter may take longer. Keeping the rule for good would let one sensor with a wrong clock silence the others.
+
+**Since then.** [A live line names its run](../system/live-line-names-its-run.md), and the guessing above is gone. Nothing of this bug is left, and `SensorSimulation` tests its whole kind.

@@ -20,3 +20,5 @@ was seen to fail only in the tester's script. There the deadline went from 326 t
 
 **What failed.** On paper: the least limit among the peers would
 let one deaf peer vouch for a strong one, and the highest would let one peer cost a whole crowd its deadline.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. Timestamps that are whole rounds behind now show at once: `SteadyRequests.HoldAnyOffsetThoughItIsWholeRounds`.

@@ -18,3 +18,5 @@ earlier run's. A driver's file that is copied counts as written ahead. The line 
 
 **What failed:** Starting every file at its end is simpler, but would have ended live replays of generated lines, and lost a list of
 neighbours that a driver gives once. Looking only for a restart of `at_ns` misses the case in which the new driver has not yet written.
+
+**Since then.** [A live line names its run](../system/live-line-names-its-run.md), and the guessing above is gone. Nothing of this bug is left, and `SensorSimulation` tests its whole kind.

@@ -24,3 +24,5 @@ Every radio now needs the proof, and they pass. That became affordable once [a l
 **What failed:** On paper: leaving out every ninth turn is itself steady, so an offset of nine turns always fits. Marking a peer
 as owing an answer never clears after a partition. Varying the pace by a few milliseconds is lost in the 40 ms that a radio may
 take.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. The test is `SteadyRequests.HoldAnyOffsetThoughItIsWholeRounds`.

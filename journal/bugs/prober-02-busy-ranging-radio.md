@@ -21,3 +21,5 @@ Weighing a thousand offsets would keep wrong ones alive for dozens of results, a
 
 **What failed.** On paper: a wider window for the start. Turns are 125 ms apart, so with one peer a window of 130 ms meets a request three times in four by accident.
 Letting a late result claim any unanswered request would prove a radio that ranges unasked at half the pace.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. A busy radio loses no turn, and `Survey.SuchARadioGivesDistances…` passes though its results are late from the first.

@@ -16,3 +16,5 @@ The new test also showed that a wrap which left a count under 6 s behind made it
 wrap of a count that is longer than 30 s. A restart just at the end of a period, or with no exchange for 3 s, is still taken for a backlog there.
 
 **What failed:** Nothing else was tried.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. The test is `StampClock.ARadioMayRestartItsCount`.

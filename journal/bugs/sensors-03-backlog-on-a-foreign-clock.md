@@ -28,3 +28,5 @@ that lead. A short stall that drains just at a wrap can leave the dates two resu
 for ever costs the peers' clocks to a driver that learns the samples' origin late.
 Taking the highest stamp alone for the period dates ever earlier if the period is a multiple of the ranging's pace. The peers' stamps would give the period exactly,
 but not where the counts wrap together.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. The test is `StampClock.NoBacklogPassesForFresh`.

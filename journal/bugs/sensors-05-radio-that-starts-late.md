@@ -20,3 +20,5 @@ after a silence as long as its count's period.
 
 **What failed:** Accepting the last offset that survives. Offsets that point into the past, where no turn was left out, survive for up to two minutes.
 Proving every foreign clock by lot doubled the bounds of `resting_without_the_time` for 15 s, since its thin link allows few exchanges.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. `StampClock.ACountThatStartsAfterTheDevice…` loses no result.

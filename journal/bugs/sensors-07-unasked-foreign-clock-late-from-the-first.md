@@ -27,3 +27,5 @@ the whole proof next time. In `Survey.SuchResultsSoonStop…`, 48 to 476 results
 | Date them by the pauses in the requests, as for [a short count](stopwatch-03-count-that-wraps-within-3-s.md) | The radio ignores the requests. `ShortCount.ARadioThatRangesUnasked…` shows that it keeps no pause |
 | Date them by the peer's timestamps (on paper) | That needs a peer whose count is tied. Its own ranges to this device are used already |
 | Use them while they stay constant (on paper) | A ride shows in them only after the backlog |
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. Timestamps that neither echo a request nor state their time are never used: `Survey.TimestampsThatNeitherEcho…` has no misdated result at any pace.

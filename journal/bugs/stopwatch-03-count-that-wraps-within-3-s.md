@@ -17,3 +17,5 @@ One that ranges unasked, or whose results take over 0.5 s, still gives none, and
 
 **What failed.** Ruling out a backlog only by results that it cannot explain took over a minute: one that reaches back to unbroken requests explains any result. The results that it would have put in the pauses now count against it.
 Five pauses let a backlog that grew by a quarter pass once, with dates 15 s too late. On paper: unwrapping needs the period, and one of 67 ms is less than a result's jitter.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. `StampClock.DatesEveryExchangeOfACountOfAnyPeriod…` loses no result, at any period and pace.

@@ -14,3 +14,5 @@ A late start could also rule out the true one.
 **Cost.** A radio with such a count, a backlog and 10% of late starts is dated a little less often: 38% of runs within 40 s with one peer, where it was 43%.
 
 **What failed.** Nothing else was tried.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. The test is `Survey.ABusyRadioIsDatedRightAcrossWraps…`.

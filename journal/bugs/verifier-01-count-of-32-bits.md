@@ -13,3 +13,5 @@
 **Cost.** A radio that ranges unasked, and wraps every 3 to 3.5 s, gives no ranges.
 
 **What failed.** Calling every such count foreign dated one that was 10 s late from the first as fresh. The rule now holds only for a count that was taken for the oscillator's.
+
+**Since then.** [A result echoes its request](../system/range-echoes-its-request.md), and the guessing above is gone. `StampClock.DatesEveryExchangeOfACountOfAnyPeriod…` loses no result, at any period and pace.

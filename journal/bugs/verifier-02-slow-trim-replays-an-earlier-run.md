@@ -13,3 +13,5 @@
 **Cost.** After such a start, each later replacement by another file of 4 KiB or more delays the readings by up to 2 s.
 
 **What failed.** Nothing else was tried.
+
+**Since then.** [A live line names its run](../system/live-line-names-its-run.md), and the guessing above is gone. Nothing of this bug is left, and `SensorSimulation` tests its whole kind.
