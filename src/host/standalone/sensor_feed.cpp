@@ -22,12 +22,15 @@ constexpr LocalNs kOldestRequestNs = 2 * kNsPerSecond;
 
 }  // namespace
 
-SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Feeder& feeder, Boot boot)
+SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Feeder& feeder,
+                       std::optional<Boot> boot)
     : settings_(settings),
       warn_(warn),
       feeder_(feeder),
       lines_(settings.sensors, kMaxSensorLineBytes, settings.live()),
-      gate_(std::move(boot)),
+      gate_(boot                       ? std::move(*boot)
+            : settings.sensors.empty() ? Boot{}
+                                       : Boot::present()),
       requests_(open_stream(settings.ranging_requests, O_WRONLY | O_CREAT | O_APPEND)) {
   // Without --peers, the sensors have yet to bring the list.
   feeder_.set_neighbours(settings.peers, !settings.peers.empty() || settings.sensors.empty());

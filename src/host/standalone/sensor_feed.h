@@ -14,9 +14,9 @@ namespace canopy::standalone {
 
 class SensorFeed {
  public:
-  // Waits for neither pipe's other end. Throws InputError.
+  // Waits for neither pipe's other end. `boot` stands in for the machine's. Throws InputError.
   SensorFeed(const Settings& settings, const Warn& warn, frontend::Feeder& feeder,
-             Boot boot = Boot::present());
+             std::optional<Boot> boot = {});
 
   void run(const Oscillator& oscillator, const std::stop_token& stop);
   // Hands over the lines that are due, and writes out the requests.

@@ -68,7 +68,8 @@ struct RangingResult {
   // 50 ms, or 0 if the driver does not know it. The other three are not read.
   std::optional<double> distance_m = std::nullopt;
   std::optional<RangingToken> token = std::nullopt;
-  // For timestamps without a token: the driver states that this radio counts on the samples' oscillator.
+  // The driver states that this radio counts on the samples' oscillator. Timestamps without a token need
+  // that. With one, it spares the deadline `kLatestRangingStartNs`, if the radio also starts at once.
   bool sent_is_local = false;
 };
 

@@ -31,6 +31,8 @@ struct Options {
   // For such tests too: from this time on, device 1's ranging radio counts this far ahead of its samples.
   double stamps_ahead_from_s = 0;
   std::int64_t stamps_ahead_ns = 0;
+  // It gains as much again after each such period, if that is not zero.
+  std::int64_t stamps_ahead_every_ns = 0;
   // And if this is not zero, the counts of all ranging radios have this period.
   std::int64_t stamps_wrap_ns = 0;
 };

@@ -81,8 +81,10 @@ hal::Readings Handset::poll() {
     const auto [first, second] = id_ == 1 ? std::tie(result.sent, result.received)
                                           : std::tie(result.peer_received, result.peer_replied);
     if ((id_ != 1 && result.peer != 1) || first < from) continue;
-    first += options_.stamps_ahead_ns;
-    second += options_.stamps_ahead_ns;
+    const LocalNs steps =
+        1 + (options_.stamps_ahead_every_ns > 0 ? (first - from) / options_.stamps_ahead_every_ns : 0);
+    first += steps * options_.stamps_ahead_ns;
+    second += steps * options_.stamps_ahead_ns;
   }
   return readings;
 }

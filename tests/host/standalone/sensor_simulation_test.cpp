@@ -29,7 +29,7 @@ class SensorSimulation : public ::testing::TestWithParam<unsigned> {
   struct Daemon {
     explicit Daemon(SensorSimulation& test)
         : origin_ns(test.now_ns_),
-          feed(test.settings_, test.warn_, feeder, {test.boot_id(), [&test] { return test.now_ns_; }}) {
+          feed(test.settings_, test.warn_, feeder, Boot{test.boot_id(), [&test] { return test.now_ns_; }}) {
       feeder.set_clock(origin_ns, 0);
       receiver.emplace(feeder.path(), [&test] { return test.now_ns_; });
     }

@@ -55,8 +55,10 @@ class DeafDevice : public ::testing::Test {
       readings.overdue_s = overdue_s_;
       for (DeviceId peer = 2; peer < 10 && !has_own_radio_; ++peer) {
         const LocalNs at = local_at(second_ - 1 + 0.1 * peer);
-        readings.ranging.push_back(
-            {.peer = peer, .sent = at + stamps_ahead_ns_, .token = asks_ ? std::optional(at) : std::nullopt});
+        readings.ranging.push_back({.peer = peer,
+                                    .sent = at + stamps_ahead_ns_,
+                                    .token = asks_ ? std::optional(at) : std::nullopt,
+                                    .sent_is_local = true});
       }
       tracker_.add_readings(readings, local_at(second_ + (skipped_s_ > 0 ? 0.5 : 0)));
       tracker_.roll(epoch(), Vec2::Zero());

@@ -70,6 +70,25 @@ TEST(OffsetStamps, AFewLostSamplesCostLittleMoreThanAloneWhileGridsAreLate) {
   EXPECT_GE(fixes_after_a_loss("link = {delay_ms = [1200, 1200]}"), fixes_after_a_loss("", true) - 3);
 }
 
+// Each loss sets the count of the samples back by 16 ms, while the peers' pilots go on showing the time
+// through the timestamps. The checker holds every fix against its true deadline.
+TEST(OffsetStamps, SmallLossesThatAddUpMakeNoFixLate) {
+  std::string scenario = R"(duration_s = 45
+    venue = [{name = "a", devices = 1, radius_m = 50, churn_per_min = 0, cn0_dbhz = [22, 22]},
+             {name = "hall", devices = 7, radius_m = 50, churn_per_min = 0, cn0_dbhz = [20, 25]}]
+    )";
+  for (int at_s = 12; at_s < 45; at_s += 4)
+    scenario += fmt::format(
+        "[[event]]\nkind = 'clock_jump'\nvenue = 'a'\nat_s = {}\nfor_s = 1\njump_us = -16000\n", at_s);
+  const std::set<Epoch> pooled = fixes_of_first(scenario,
+                                                {.sample_delay_s = 0.005,
+                                                 .stamps_ahead_from_s = 12.001,
+                                                 .stamps_ahead_ns = 16 * kNsPerMs,
+                                                 .stamps_ahead_every_ns = (4000 - 16) * kNsPerMs},
+                                                [](const check::Second& second) { return second.peers > 0; });
+  EXPECT_GE(std::distance(pooled.lower_bound(12), pooled.end()), 25);
+}
+
 // Its bound was about 55 m. It does not find its own signal again, so it rests on its peers'.
 TEST(OffsetStamps, OpenAWeakDeviceWithoutADelayGetsItsBoundBackAfterAFewLostSamples) {
   const std::set<Epoch> narrow = fixes_of_first(

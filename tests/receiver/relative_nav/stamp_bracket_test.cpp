@@ -25,8 +25,11 @@ class SteadyRequests : public ::testing::TestWithParam<int> {
   }
   void ask() {
     const auto peer = static_cast<DeviceId>(1 + now_ / kTurnNs % GetParam());
-    bracket_.add({.peer = peer, .sent = now_ + starts_after_ns_ + ahead_ns_, .token = now_}, now_ + kTurnNs,
-                 delay_s_);
+    bracket_.add({.peer = peer,
+                  .sent = now_ + starts_after_ns_ + ahead_ns_,
+                  .token = now_,
+                  .sent_is_local = is_said_local_},
+                 now_ + kTurnNs, delay_s_);
     now_ += kTurnNs;
   }
   StampBracket::Offset offset() const { return bracket_.offset().value_or(StampBracket::Offset{1e9, -1e9}); }
@@ -37,6 +40,7 @@ class SteadyRequests : public ::testing::TestWithParam<int> {
   LocalNs ahead_ns_ = 0;
   LocalNs starts_after_ns_ = kStartsAfterNs;
   double delay_s_ = 0.05;
+  bool is_said_local_ = false;
 };
 
 TEST_P(SteadyRequests, BoundASoundRadioAtOnce) {
@@ -54,8 +58,6 @@ TEST_P(SteadyRequests, HoldAnyOffsetThoughItIsWholeRounds) {
     for (const LocalNs rounds : {-3, -1, 0, 1, 2, 4}) {
       for (const LocalNs more_ms : {-60, -20, -10, 0, 2, 20, 60, 300}) {
         SCOPED_TRACE(::testing::Message() << delay_s << ' ' << rounds << ' ' << more_ms);
-        // Those stamps are the very readings of their requests. See the test of that below.
-        if (rounds == 0 && more_ms == -10 && delay_s == 0) continue;
         bracket_ = {};
         delay_s_ = delay_s;
         ahead_ns_ = rounds * round_ns() + more_ms * kNsPerMs;
@@ -74,13 +76,10 @@ TEST_P(SteadyRequests, ShowAStepOfARoundAtOnce) {
   }
 }
 
-TEST_P(SteadyRequests, ShowASmallStepWithinHalfASecondOrAtOnceAfterARestart) {
+TEST_P(SteadyRequests, ShowASmallStepWithinHalfASecond) {
   run(40);
   ahead_ns_ += 30 * kNsPerMs;
   for (int turn = 0; turn < 3; ++turn) ask();
-  run(40);
-  ahead_ns_ += 30 * kNsPerMs;
-  bracket_.restart();
   run(40);
 }
 
@@ -99,9 +98,12 @@ TEST_P(SteadyRequests, HoldABusyRadio) {
   }
 }
 
-TEST_P(SteadyRequests, TakeStampsThatAreTheirVeryReadingsForTheOscillators) {
+TEST_P(SteadyRequests, TakeStampsThatAreTheirVeryReadingsForTheOscillatorsIfTheDriverSaysSo) {
   delay_s_ = 0;
   starts_after_ns_ = 0;
+  run(10);
+  EXPECT_FALSE(bracket_.is_exact());
+  is_said_local_ = true;
   run(10);
   EXPECT_TRUE(bracket_.is_exact());
   EXPECT_EQ(offset().most_s - offset().least_s, 0);

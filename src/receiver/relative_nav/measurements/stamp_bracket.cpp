@@ -45,7 +45,8 @@ void StampBracket::add(const hal::RangingResult& result, LocalNs now, double del
   if (result.distance_m || result.sent < 0) return;
   delay_ns_ = std::llround(std::max(0.0, delay_s) * 1e9);
   if (intervals_.size() == kResults) intervals_.pop_front();
-  intervals_.push_back({result.sent, result.token, std::max(now, result.token.value_or(now))});
+  intervals_.push_back(
+      {result.sent, result.token, std::max(now, result.token.value_or(now)), result.sent_is_local});
   while (least_ns(kResults) > most_ns() + hal::kReadingErrorNs) intervals_.pop_front();
   CANOPY_INVARIANT(!intervals_.empty());
 }
@@ -54,7 +55,7 @@ bool StampBracket::is_exact() const {
   const std::size_t count = std::min(kRecentResults, intervals_.size());
   return count > 0 && std::all_of(intervals_.end() - static_cast<std::ptrdiff_t>(count), intervals_.end(),
                                   [](const Interval& each) {
-                                    return each.asked &&
+                                    return each.is_said_local && each.asked &&
                                            std::abs(*each.asked - each.stamp) <= hal::kReadingErrorNs;
                                   });
 }

@@ -25,12 +25,11 @@ class StampBracket {
 
   // `now` lags the samples at the antenna by up to `delay_s`. A distance says nothing and is passed over.
   void add(const hal::RangingResult& result, LocalNs now, double delay_s);
-  // The oscillator has stepped, so the results so far are of another offset.
-  void restart() { intervals_.clear(); }
 
   // Nothing before the first timestamps.
   std::optional<Offset> offset() const;
-  // Whether the latest stamps are the very readings of their requests.
+  // Whether the latest stamps are the very readings of their requests, and their driver says that they are
+  // the oscillator's. A count that is behind by as much as its radio starts late gives such readings too.
   bool is_exact() const;
   // The earliest reading of the oscillator at the exchange that was added last. It must have had a token.
   LocalNs earliest_of_last() const;
@@ -40,6 +39,7 @@ class StampBracket {
     LocalNs stamp = 0;
     std::optional<LocalNs> asked;
     LocalNs arrived = 0;
+    bool is_said_local = false;
   };
 
   // By which the offset can have changed between this result and the last.

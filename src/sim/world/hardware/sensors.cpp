@@ -209,6 +209,8 @@ hal::RangingResult exchange_ranging(const World& world, const Device& asker, con
     result.distance_m = distance_m + range_error_m;
     return result;
   }
+  // No driver knows that its radio is on a foreign clock.
+  result.sent_is_local = true;
   result.sent = stamp(world, asker, time_s, time_s, 0);
   result.peer_received =
       stamp(world, peer, time_s, time_s + flight_s, (range_error_m + clock_error_m) / kLightSpeed);
