@@ -35,6 +35,11 @@ blocks up to 70 s later. The daemon stalls and restarts, and the machine reboots
 | Reading on in a rotated file | 12 |
 | The comparison of the last bytes read, leaving only that of the size | 7 |
 
+## What a tester found
+
+The tester `breaker`, a model, found that the manual's first driver ended when the daemon restarted, since it held only one end of each pipe. It also found that a list which is given only on a change is gone after a rotation and a restart, so the
+manual now asks for it every second. And a distance whose exchange was just before the first sample was named as a fault at every start, which it no longer is.
+
 ## Costs and limits
 
 A file of `at_ns` lines that was written ahead no longer plays beside live samples. It was the twin of the wrong answer.

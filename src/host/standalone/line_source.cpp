@@ -1,6 +1,7 @@
 #include "standalone/line_source.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -42,8 +43,11 @@ LineSource::LineSource(std::filesystem::path path, std::size_t most_bytes, bool 
 }
 
 LineSource::Stream LineSource::start(os::Descriptor file) {
-  const std::int64_t size = status_of(file).st_size;
-  return {std::move(file), size};
+  const struct stat status = status_of(file);
+  // A driver that holds a pipe open keeps what it wrote there while the daemon was down.
+  int piped = 0;
+  if (S_ISFIFO(status.st_mode)) ::ioctl(file.get(), FIONREAD, &piped);
+  return {std::move(file), status.st_size + piped};
 }
 
 void LineSource::look_again() {
@@ -76,8 +80,8 @@ std::optional<LineSource::Line> LineSource::next_of(Stream& stream) const {
       if (end == std::string::npos || end <= stream.taken) end = stream.read.size();
     } else if (read_on(stream)) {
       continue;
-    } else if (!follows_ && stream.first_size > 0 && stream.offset == stream.first_size &&
-               stream.taken < stream.read.size()) {
+    } else if (!follows_ && stream.taken < stream.read.size() &&
+               stream.offset == status_of(stream.file).st_size) {
       // An editor may leave out the last newline.
       end = stream.read.size();
     } else {

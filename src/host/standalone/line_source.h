@@ -20,7 +20,7 @@ class LineSource {
   struct Line {
     std::string_view text;  // until the next call
     std::uint64_t number = 0;
-    bool was_there = false;  // when the file was opened, or found to have been written anew
+    bool was_there = false;  // when the file or pipe was opened, or found to have been written anew
   };
 
   // A line of over `most_bytes` comes in pieces. Throws InputError.

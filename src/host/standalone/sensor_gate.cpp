@@ -30,7 +30,7 @@ void SensorGate::set_time(LocalNs now) {
 SensorGate::Verdict SensorGate::admit(SensorLine& line) {
   if (line.boot_id != boot_.id) return Verdict::kOtherBoot;
   if (line.at > boot_.now_ns() + kMostLeadNs) return Verdict::kFuture;
-  // A driver gives its list only on a change, so the latest holds however old it is.
+  // A driver may give its list only on a change, so the latest holds however old it is.
   if (line.is_list()) {
     if (line.at < listed_at_ns_) return Verdict::kSuperseded;
     listed_at_ns_ = line.at;
@@ -51,7 +51,8 @@ SensorGate::Verdict SensorGate::admit(SensorLine& line) {
   if (auto* height = std::get_if<hal::BarometerSample>(&line.reading)) height->at = line.at;
   if (auto* ranging = std::get_if<hal::RangingResult>(&line.reading);
       ranging != nullptr && ranging->distance_m && ranging->sent != 0) {
-    if (ranging->sent <= *origin_ns_) return Verdict::kOld;
+    if (ranging->sent <= *origin_ns_)
+      return ranging->sent < horizon_ns_ ? Verdict::kOld : Verdict::kSuperseded;
     ranging->sent -= *origin_ns_;
   }
   return Verdict::kAdmitted;

@@ -165,6 +165,7 @@ TEST_F(Sensors, ALiveDistanceStatesItsTimeOnTheLinesClockOrElseIsUndated) {
   scratch_.write(
       "sensors",
       distance(kFirstSampleNs + kNsPerSecond) + distance(kNsPerSecond) +
+          distance(kFirstSampleNs - kNsPerSecond) +
           R"({"boot_id":"b007","boottime_ns":1003000000000,"kind":"ranging","peer":7,"distance_m":5})"
           "\n" +
           live_line(3, hal::RangingResult{7, 10, 0, 0, 20}));
@@ -329,6 +330,18 @@ TEST_F(Sensors, DriverOnPipesMayComeAndGo) {
   EXPECT_EQ(taken.peer_received, result.peer_received);
   EXPECT_EQ(taken.token, 5);
   EXPECT_THAT(warnings_, ElementsAre(HasSubstr("in the future")));
+}
+
+TEST_F(Sensors, WhatADriverLeftInItsPipeWhileTheDaemonWasDownIsNoFault) {
+  ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
+  const os::Descriptor held = open_stream(settings_.sensors, 0);
+  const std::string line = live_height(1, 20);
+  scratch_.write("sensors", live_list(-300, "7=7007") + live_height(-200, 10) + line.substr(0, 30));
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  EXPECT_THAT(at(feed, 1).neighbours, ::testing::Optional(ElementsAre(7)));
+  scratch_.write("sensors", line.substr(30));
+  EXPECT_THAT(heights_at(feed, 2), ElementsAre(20));
+  EXPECT_THAT(warnings_, IsEmpty());
 }
 
 TEST_F(Sensors, TimestampsMayCountFrom1970Or1980) {
