@@ -142,6 +142,16 @@ TEST_F(KeyUpgrade, AListWithoutNoticesIsNotUsedButItsRevocationsAreFinal) {
   EXPECT_EQ(parse_record(testing::read_text(record_), {}).revoked, Ids({5, 6}));
 }
 
+TEST_F(KeyUpgrade, ReconcilingGivesAPendingRollOfRelease020KeysThatItsRevokedDevicesNeverHad) {
+  put("0.2.0/latest-folder", folder_);
+  fs::rename(members_, dir_ / "devices-list");
+  const link::Generation before = read_member_list(dir_ / "devices-list").membership().generations.back();
+  ASSERT_EQ(keys("reconcile", {dir_ / "devices-list"}).status, 0);
+  const link::Generation after = read_member_list(members_).membership().generations.back();
+  EXPECT_NE(after.number, before.number);
+  EXPECT_EQ(after.from_second, before.from_second);
+}
+
 // That release counted its rolls, and kept no record of those that it replaced.
 TEST_F(KeyUpgrade, AListOfRelease020KnowsOfEveryRollBeforeItsLast) {
   put("0.2.0/latest-folder", folder_);

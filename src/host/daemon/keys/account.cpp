@@ -45,7 +45,10 @@ std::vector<Account> read_accounts(const std::filesystem::path& file, std::span<
   if (content.starts_with("CNPYMEM")) {
     const link::MemberList list = parse_member_list(content, file);
     require_link([&](const link::PublicKey& key) { return list.is_issued_by(key) || list.end_of(key); });
-    return {{list.membership()}};
+    Account account{list.membership()};
+    // Release 0.2.0 left revoked devices the keys of its rolls, as if they were members.
+    if (list.lacks_notices()) account.list.members = united(account.list.members, account.list.revoked);
+    return {account};
   }
   ListRecord record;
   try {
