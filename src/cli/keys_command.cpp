@@ -49,6 +49,15 @@ void show(const link::Membership& membership) {
   }
 }
 
+void show_result(const KeyFolder& folder) {
+  show(folder.membership());
+  if (!folder.has_migrated()) return;
+  fmt::print(
+      "The list now has this release's format. A daemon of an earlier release cannot read it, and goes on "
+      "with its old list, revoked devices included. Upgrade every daemon, and run `canopy keys migrate` "
+      "for their key files.\n");
+}
+
 std::uint32_t roll_second(const Arguments& arguments) {
   return arguments.at.empty() ? now_second() + kRollLeadS : gps_second(gnss::parse_utc(arguments.at));
 }
@@ -69,7 +78,7 @@ void certify(const Arguments& arguments) {
                "before, run `canopy keys reconcile` with the latest: devices refuse one that has forgotten a "
                "revocation\n");
   }
-  show(folder.membership());
+  show_result(folder);
   fmt::print("Give each device its own file from {}, and every device {}.\n", folder.devices().string(),
              folder.member_list().string());
   if (folder.has_renewed_roll()) ask_for_copies_before_roll(folder);
@@ -79,7 +88,7 @@ void revoke(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   folder.revoke(ids);
-  show(folder.membership());
+  show_result(folder);
   if (folder.has_pending_roll()) {
     ask_for_copies_before_roll(folder);
   } else {
@@ -93,7 +102,7 @@ void roll(const Arguments& arguments) {
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   const bool was_pending = folder.has_pending_operator_key();
   folder.roll(from, arguments.operator_key);
-  show(folder.membership());
+  show_result(folder);
   if (was_pending && arguments.operator_key) {
     fmt::print(
         "The operator's key was already being replaced, and the new one stays the same. If that one may "
@@ -116,7 +125,7 @@ void reconcile(const Arguments& arguments) {
   KeyFolder folder(arguments.path, KeyFolder::Open::kToReconcile, now_second());
   const link::Membership before = folder.membership();
   folder.reconcile(arguments.files, from, arguments.trust);
-  show(folder.membership());
+  show_result(folder);
   print_ids("newly certified", daemon::without(folder.membership().members, before.members));
   print_ids("newly revoked", daemon::without(folder.membership().revoked, before.revoked));
   if (folder.has_new_operator_key())

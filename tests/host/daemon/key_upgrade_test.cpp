@@ -86,8 +86,8 @@ TEST_P(KeyUpgradeFrom, MigrationKeepsEveryRevocationAndTheKeysInForce) {
 TEST_P(KeyUpgradeFrom, ANeighbourWithTheMigratedListTellsOfEveryRevocation) {
   put(name("first-device"), device_);
   put(name("first-folder"), folder_);
-  keys("certify", {"7"});
-  keys("revoke", {"6"});
+  EXPECT_THAT(keys("revoke", {"6"}).out, HasSubstr("Upgrade every daemon"));
+  EXPECT_THAT(keys("certify", {"7"}).out, ::testing::Not(HasSubstr("Upgrade every daemon")));
   keys("roll", {"--operator-key"});
   {
     KeyWatcher device = start();
@@ -188,6 +188,24 @@ TEST_F(KeyUpgrade, ADaemonThatHasTakenARestoredListKeepsTheKeysInForce) {
   const KeyWatcher device = start();
   EXPECT_FALSE(device.is_list_old()) << noted_;
   EXPECT_EQ(device.keyring().at(0).number, in_force);
+}
+
+// An old key file has no locker, so the device can keep its secret only if it is running when the new one
+// comes.
+TEST_F(KeyUpgrade, ADeviceOnAnOldKeyFileKeepsTheLostKeysGenerationOrSaysThatItLacksIt) {
+  put("format-1/first-folder", folder_);
+  ASSERT_EQ(keys("reconcile", {stored("format-1/latest-device/members")}).status, 0);
+  for (const bool is_running : {false, true}) {
+    put("format-1/latest-device", device_);
+    {
+      KeyWatcher device = start();
+      device.wait();
+      give(members_, key_of(1));
+      if (is_running) next_note(device);
+    }
+    EXPECT_EQ(start().keyring().size(), is_running ? 2 : 1);
+    EXPECT_EQ(noted_.find("lacks the keys that are in force") == std::string::npos, is_running) << noted_;
+  }
 }
 
 TEST_F(KeyUpgrade, AnOldRecordAloneReconcilesAnOldBackup) {

@@ -903,6 +903,14 @@ TEST_F(Keys, AFloodOfAThiefsNoticesHidesNoRevocationOfAMember) {
   EXPECT_TRUE(device.obey(std::array{link::Notice{issuer, 9, link::kNever, {3}}}));
 }
 
+TEST_F(Keys, ADeviceThatIsToldOfItsOwnRevocationSaysSo) {
+  keys("certify", {"1-3"});
+  KeyWatcher device = watcher(1);
+  device.obey(std::array{link::Notice{device.keyring().at(0).issuer, 9, link::kNever, {1}}});
+  EXPECT_TRUE(device.keyring().empty());
+  EXPECT_THAT(noted_, HasSubstr("learnt that it is revoked"));
+}
+
 TEST_F(Keys, ARunningDaemonWithAnOldListLearnsOfARevocationFromItsPeer) {
   generate(2, 40);
   keys("certify", {"1-3"});

@@ -78,9 +78,14 @@ class Simulation {
       tell(device, devices_[random_() % kWatched].watcher->keyring());
     } else if (has_mishaps_ && draw < 14) {
       restore();
+      if (!chance(3)) return;
+      overtake(device);
+      editions_.push_back(edition_of(folder_));
+      hand_over_the_latest(device);
     } else if (has_mishaps_ && draw < 15) {
       steal(device);
     } else if (has_mishaps_) {
+      if (chance(2)) lose_a_new_key();
       recover();
     }
   }
@@ -107,7 +112,7 @@ class Simulation {
       note_replaced_rolls(known, folder.membership(), now_);
       reached_["a lost key is replaced"] += folder.has_new_operator_key() ? 1 : 0;
     }
-    if (stolen_ && stolen_ == list_in(folder_).generations.back().issuer) replace_stolen_key();
+    if (stolen_ && stolen_ == list_in(folder_).generations.back().issuer) replace_key();
     editions_.push_back(edition_of(folder_));
     const link::Membership list = list_in(folder_);
     expect_a_pending_roll_to_leave_out(list, list.revoked, now_);
@@ -208,17 +213,43 @@ class Simulation {
 
   // The backup may lack operator's keys, and so may be of another branch than the lists that devices have.
   void restore() {
-    story_ += "restore\n";
     const Edition backup = pick(editions_);
     const bool has_its_keys =
         testing::read_text(folder_ / "operator.key")
             .starts_with(backup.operator_file.substr(0, backup.operator_file.find(" #")));
-    if (!has_its_keys || chance(2)) dir_.write(folder_ / "operator.key", backup.operator_file);
+    go_back_to(backup, !has_its_keys || chance(2));
+  }
+
+  void go_back_to(const Edition& backup, bool with_operator_file) {
+    story_ += "restore\n";
+    if (with_operator_file) dir_.write(folder_ / "operator.key", backup.operator_file);
     dir_.write(folder_ / "members", backup.list);
     fs::remove_all(folder_ / "devices");
     restored_at_ = editions_.size();
     editions_.push_back(edition_of(folder_));
     is_in_order_ = false;
+  }
+
+  // The operator's disk fails after a change of key, and before the next backup.
+  void lose_a_new_key() {
+    const Edition backup = editions_.back();
+    replace_key();
+    editions_.push_back(edition_of(folder_));
+    now_ += kDayS + 700;
+    for (Device& device : devices_) hand_over_the_latest(device);
+    go_back_to(backup, true);
+  }
+
+  // The operator goes on from the backup, and repeats all but the rolls, until its revision is the higher
+  // one.
+  void overtake(Device& device) {
+    KeyFolder folder(folder_, KeyFolder::Open::kExisting, now_);
+    const link::Membership before = folder.membership();
+    folder.certify(without(united(device.list.members, device.list.revoked), before.revoked));
+    do {
+      folder.revoke(device.list.revoked);
+    } while (folder.membership().revision <= device.list.revision);
+    note_replaced_rolls(before.generations, folder.membership(), now_);
   }
 
   // A thief has a copy of the folder. It can give a device lists and notices, but no key file.
@@ -242,7 +273,7 @@ class Simulation {
   }
 
   // A new key that is pending would stay the same.
-  void replace_stolen_key() {
+  void replace_key() {
     while (KeyFolder(folder_, KeyFolder::Open::kExisting, now_).has_pending_operator_key()) {
       KeyFolder folder(folder_, KeyFolder::Open::kExisting, now_);
       const link::Membership before = folder.membership();
@@ -411,6 +442,7 @@ class Simulation {
     EXPECT_FALSE(device.left.contains(signer));
     if (signer == device.obeyed && bytes != device.list_bytes) {
       EXPECT_GT(list.revision, device.list.revision);
+      EXPECT_TRUE(list.knows_generation(device.list.generations.back().number));
       EXPECT_EQ(without(device.list.members, united(list.members, list.revoked)), Ids());
     }
     const bool names_obeyed = std::ranges::any_of(list.generations, [&](const link::Generation& generation) {
@@ -449,6 +481,8 @@ class Simulation {
                            device.noted.find("members has forgotten") != std::string::npos;
     reached_["a rival key is refused"] +=
         device.noted.find("another operator's key of term") != std::string::npos ? 1 : 0;
+    reached_["a list has forgotten a roll"] +=
+        device.noted.find("forgotten the roll") != std::string::npos ? 1 : 0;
     if (is_taken || is_behind) {
       const link::Membership list = list_in(device.folder);
       if (is_taken) {
@@ -501,9 +535,10 @@ TEST(Revocation, IsFinalAndListsKeepOneOrderInAnyHistory) {
     }
   }
   if (first != 0) return;
-  for (const char* rare : {"a lost key is replaced", "a thief's list is taken", "a notice is news",
-                           "three generations", "a restart while the key in force is lost",
-                           "a new key has forgotten a revocation", "a rival key is refused"})
+  for (const char* rare :
+       {"a lost key is replaced", "a thief's list is taken", "a notice is news", "three generations",
+        "a restart while the key in force is lost", "a new key has forgotten a revocation",
+        "a rival key is refused", "a list has forgotten a roll"})
     EXPECT_GT(reached[rare], 0) << rare;
 }
 

@@ -220,6 +220,26 @@ TEST_P(LinkKeys, ThreeGenerationsFollowOneAnotherWithoutLoss) {
   expect_no_grid_lost(1);
 }
 
+// Device 1 has only the keys of the next roll, and the last one was a minute ago.
+TEST(Generations, APeerThatStartsEarlyOnTheThirdGenerationIsAnswered) {
+  Membership two = membership_of(3);
+  two.generations.push_back({1, kStartSecond - 60, two.generations[0].issuer});
+  Membership third = membership_of(3);
+  third.generations = {{2, kStartSecond + 86400, two.generations[0].issuer}};
+  MockCluster cluster(1);
+  cluster.loss = 0;
+  cluster.keyring_of = [&](DeviceId id) {
+    Keyring keyring = MemberList(sign(two)).keyring(std::array{device_key(id)});
+    keyring.back().until_second = third.generations[0].from_second;
+    if (id == 1) keyring.clear();
+    keyring.push_back(MemberList(sign(third)).keyring(std::array{device_key(id)}).at(0));
+    return keyring;
+  };
+  cluster.add(3);
+  cluster.run(12);
+  for (DeviceId id = 1; id <= 3; ++id) EXPECT_EQ(cluster.node(id).grids[9].size(), 2) << id;
+}
+
 TEST_P(LinkKeys, NothingIsSealedUnderAnExposedGroupKey) {
   cluster.keyring_of = [](DeviceId id) {
     Keyring keyring = certified(id);

@@ -233,7 +233,7 @@ void KeyFolder::draft_list(Drafts& drafts) {
       membership_.past.numbers.size() > link::kMaxPastGenerations)
     throw InputError("the member list has no room for another roll");
   ++membership_.revision;
-  is_of_earlier_release_ = false;
+  has_migrated_ |= std::exchange(is_of_earlier_release_, false);
   for (link::Generation& generation : membership_.generations) generation.is_lost = !holds(generation.issuer);
   draft_member_list(drafts, member_list(), link::sign_member_list(membership_, keys_));
 }

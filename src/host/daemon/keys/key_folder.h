@@ -44,6 +44,8 @@ class KeyFolder {
   bool has_new_operator_key() const { return has_new_operator_key_; }
   // Whether it starts a list for a key that was there before, as in the upgrade from a shared key.
   bool adopts_key() const { return adopts_key_; }
+  // Whether a command has put the list in a format that the release which wrote it cannot read.
+  bool has_migrated() const { return has_migrated_; }
   // Whether release 0.2.0 may have left a revoked device the keys that are in force.
   bool may_need_roll() const { return may_need_roll_; }
   const link::Membership& membership() const { return membership_; }
@@ -79,6 +81,7 @@ class KeyFolder {
   bool is_key_new_ = false;
   bool adopts_key_ = false;
   bool is_of_earlier_release_ = false;
+  bool has_migrated_ = false;
   bool may_need_roll_ = false;
   bool has_renewed_roll_ = false;
   bool has_new_terms_ = false;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gnss/time.h"
 #include "os/file.h"
 
 namespace canopy::daemon {
@@ -102,7 +103,8 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
           keeper_.files()[0].string(), keeper_.files()[1].string());
     }
     note_(text);
-  } else if (found.loaded && (found.loaded->needs_saying || keyring_.empty() || is_list_old())) {
+  } else if (found.loaded &&
+             (found.loaded->needs_saying || keyring_.empty() || starts_early_ || is_list_old())) {
     note_(describe(*found.loaded));
   }
 }
@@ -179,7 +181,7 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
                             membership.members.size()),
                 shared != nullptr,
                 bytes};
-  if (own.locker) loaded.locked_keys = std::make_shared<const std::string>(lock_keys(used, *own.locker));
+  loaded.locker = own.locker;
   if (needs_earlier) loaded.earlier = load_earlier(keys, loaded);
   if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
@@ -246,12 +248,28 @@ void KeyWatcher::use(const Loaded& taken) {
   } else {
     earlier_ = {listed_, generations};
     keeper_.keep_beside(earlier_list_file_, taken.list);
-    if (taken.locked_keys) keeper_.keep_beside(earlier_keys_file_, taken.locked_keys);
   }
+  starts_early_ = listed_.size() == 1 && (forgotten.roll || generations.front().is_lost);
+  if (taken.locker) lock_earlier_keys(*taken.locker);
+}
+
+void KeyWatcher::lock_earlier_keys(const link::Secret& locker) {
+  std::vector<link::DeviceKey> keys;
+  keys.reserve(earlier_.keyring.size());
+  for (const link::Credentials& held : earlier_.keyring)
+    keys.push_back({id_, held.issuer, held.device_secret});
+  if (!keys.empty())
+    keeper_.keep_beside(earlier_keys_file_, std::make_shared<const std::string>(lock_keys(keys, locker)));
 }
 
 std::string KeyWatcher::describe(const Loaded& taken) const {
   std::string text = taken.description;
+  if (starts_early_) {
+    text += fmt::format(
+        ". This device lacks the keys that are in force until {}. Until then it has no peers but "
+        "those that have this list too, and those only by unicast",
+        gnss::utc_text({listed_.front().from_second, 0}));
+  }
   if (!forgotten_.empty()) {
     text += fmt::format(". The new operator's key {}. Give `canopy keys reconcile` this device's record, {}",
                         forgotten_, keeper_.files()[0].string());
@@ -263,6 +281,9 @@ std::string KeyWatcher::describe(const Loaded& taken) const {
 
 std::string KeyWatcher::outdated_text() const {
   const Ids ids = keeper_.record().unlisted_revocations();
+  if (std::ranges::binary_search(ids, id_))
+    return "this device has learnt that it is revoked. It has no peers until the operator certifies a new id "
+           "for it";
   return fmt::format(
       "this device has learnt {}, and obeys that. It needs the latest member list, and its key file if that "
       "has "

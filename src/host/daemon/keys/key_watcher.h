@@ -48,10 +48,9 @@ class KeyWatcher {
     link::Keyring keyring;
     Offer offer;
     std::string description;
-    bool needs_saying = false;  // even at the start
-    // To be kept if the list becomes the earlier one: its file's content, and the keys that open it.
-    std::shared_ptr<const std::string> list{};
-    std::shared_ptr<const std::string> locked_keys{};
+    bool needs_saying = false;                  // even at the start
+    std::shared_ptr<const std::string> list{};  // the file's content
+    std::optional<link::Secret> locker{};
     Earlier earlier{};  // as it was kept, if that was asked for
   };
   // Of each file: its inode, size and time of change.
@@ -72,6 +71,7 @@ class KeyWatcher {
   // Why the files are refused, or nothing.
   std::string take(const Look& found);
   void use(const Loaded& taken);
+  void lock_earlier_keys(const link::Secret& locker);
   std::string describe(const Loaded& taken) const;
   std::string outdated_text() const;
   void follow_record();
@@ -91,7 +91,8 @@ class KeyWatcher {
   Earlier earlier_;
   link::Keyring listed_;  // as the list in use gives it
   link::Keyring keyring_;
-  std::string forgotten_;  // what that list lacks of the term before, in words
+  std::string forgotten_;      // what that list lacks of the term before, in words
+  bool starts_early_ = false;  // on the keys of its roll, for want of those in force
   bool is_refused_ = false;
   bool needs_key_file_ = false;
   bool is_outdated_ = false;

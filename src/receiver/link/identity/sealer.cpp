@@ -104,11 +104,12 @@ Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
   if (generations_.size() < 2) return keys;
   const auto [old, next] = roll_at(header.second);
   const bool is_multicast = header.cast == Cast::kMulticast;
-  if (keys != &next) {
-    // This device's clock may be so slow that the peer has retired the old keys.
-    const auto peer = is_multicast ? next.peers.end() : next.peers.find(to);
-    return peer != next.peers.end() && peer->second.is_using ? &next : keys;
+  // This device's clock may be so slow that the peer has retired the old keys, or the peer may lack them.
+  for (Keys* later : {&generations_.back(), &next}) {
+    const auto peer = is_multicast || later == keys ? later->peers.end() : later->peers.find(to);
+    if (peer != later->peers.end() && peer->second.is_using) return later;
   }
+  if (keys != &next) return keys;
   const bool is_lacked = is_multicast ? !next.lacking.empty() : next.lacking.contains(to);
   return is_lacked && header.second - next.credentials.from_second < kGraceS ? &old : keys;
 }
@@ -204,6 +205,12 @@ std::optional<Opened> Sealer::open(const Sealed& sealed) {
   std::optional<Opened> opened = open_with(is_due ? next : old, sealed);
   const bool by_stamp = opened.has_value();
   if (!by_stamp) opened = open_with(is_due ? old : next, sealed);
+  // A peer that lacks the keys in force starts early on the last generation's.
+  if (Keys& last = generations_.back(); &last != &next) {
+    std::optional<Opened> early = opened ? std::nullopt : open_with(last, sealed);
+    if (Peer* peer = opened || early ? find_peer(last, from) : nullptr) peer->is_using = early.has_value();
+    if (early) return early;
+  }
   Peer* peer = find_peer(next, from);
   if (peer == nullptr) return opened;
   if (opened) peer->is_using = by_stamp == is_due;
