@@ -46,7 +46,7 @@ encrypted under a key that every key file of that device holds. That key follows
 
 ## What the simulation found
 
-`Revocation.IsFinalAndListsKeepOneOrderInAnyHistory` drives the real commands and three real watchers. All that it found was in the first version of `reconcile`:
+`Revocation.IsFinalAndListsKeepOneOrderInAnyHistory` drives the real commands and three real watchers. It found these in the first version. The histories' numbers are of that time:
 
 | History | Fault | Fix |
 |---|---|---|
@@ -54,8 +54,12 @@ encrypted under a key that every key file of that device holds. That key follows
 | 335 | A record's notices hid that its list had given a pending roll to the revoked id | An account keeps the list's own members |
 | 1238 | A lost first generation's key was given the highest term | It gets one below its successor's |
 | 1295 | A device had heard of its key's end, from a successor that nobody kept. It stayed cut off | `reconcile` replaces such a key |
+| 11 | A running watcher and a restarted one disagreed on whether the earlier list's group key was exposed | Only the list in use can be. The earlier one's keys end at the roll, as after any revocation |
 
 Two failures were the simulation's own. It expected a device to prefer the true folder to a given-up folder's key file of a higher term, and a `revoke` under a fast clock to know that the roll had not started. The manual states the first limit.
+
+A tester, a model, then found on real daemons that a peer with only the next roll's keys was not heard for ten minutes after the last roll, since the sealer tried only two generations
+(`Generations.APeerThatStartsEarly…`).
 
 ## What is left
 

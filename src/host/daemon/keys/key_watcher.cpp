@@ -246,7 +246,7 @@ void KeyWatcher::use(const Loaded& taken) {
   } else if (!forgotten.members.empty()) {
     listed_ = with_members_of(earlier_.keyring, listed_);
   } else {
-    earlier_ = {listed_, generations};
+    earlier_ = {taken.keyring, generations};
     keeper_.keep_beside(earlier_list_file_, taken.list);
   }
   starts_early_ = listed_.size() == 1 && (forgotten.roll || generations.front().is_lost);
