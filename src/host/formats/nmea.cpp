@@ -188,8 +188,9 @@ class FixWriter {
   const char* talker_;
 };
 
-// What follows GGA in an epoch without a fix.
+// What follows ZDA in an epoch without a fix.
 void append_invalid(std::string& out, const std::string& time, const std::tm& date) {
+  sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
   sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, date);
   sentence(out, "GPGSA,A,1,,,,,,,,,,,,,,,");
   // gpsd reports at every sentence that has ever ended an epoch. Were that not always GBS, it would report
@@ -208,18 +209,15 @@ void append_nmea(std::string& out, const hal::Output& output) {
   sentence(out, "GPZDA,{},{:%d,%m,%Y},00,00", time, utc);
   if (output.status == hal::Status::kFix && fits_dilutions(output.fix))
     return FixWriter(out, output.fix).write(time, utc);
-  sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
   append_invalid(out, time, utc);
 }
 
-// gpsd believes the time of any whole GGA, valid or not. After an empty time it forgets for good where an
-// epoch ends, and reports later fixes before their bounds. So this GGA stops short, and gpsd passes over it.
-// The first GBS, whose time gpsd only compares, begins the epoch in its place.
+// gpsd tells its readers of an epoch only if that has a time of day, and believes it whether or not the epoch
+// is valid. But it takes the year 1900 for no date, and then passes on no time.
 void append_undated_nmea(std::string& out, Epoch count) {
   const std::tm utc = client::utc_of_fix(hal::no_fix(0, count, hal::Reason::kStarting));
   const std::string time = time_of_day(utc);
-  sentence(out, "GPGBS,{},,,,,,,", time);
-  sentence(out, "GPGGA,{},,,,,0,00", time);
+  sentence(out, "GPZDA,{},01,01,1900,00,00", time);
   append_invalid(out, time, utc);
 }
 

@@ -128,6 +128,15 @@ TEST_F(Gpsd, KeepsTheFixOfAnySourceUntilADatagramTakesItBack) {
   EXPECT_TRUE(eventually([&] { return !has_position(); }));
 }
 
+// Most readers never ask. They keep the last report that they were sent.
+TEST_F(Gpsd, TellsAWatchingReaderThatTheFixIsTakenBack) {
+  for (Epoch k = 0; k < 3; ++k) ASSERT_TRUE(send(testing::some_fix(kSomeEpoch + k)));
+  ASSERT_TRUE(gpspipe_->prints("\"lat\":47."));
+  ASSERT_TRUE(send_undated());
+  EXPECT_TRUE(eventually([&] { return reports("TPV").back()["mode"] == 1; }));
+  EXPECT_FALSE(reports("TPV").back().contains("time"));
+}
+
 TEST_F(Gpsd, StatesOnlyTrueTimesAcrossRestartsAndGapsOfDays) {
   constexpr Epoch kHour = 3600;
   std::vector<std::int64_t> sent_s;

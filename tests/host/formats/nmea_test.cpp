@@ -49,9 +49,10 @@ TEST(Nmea, EveryEpochBeginsWithItsDate) {
 TEST(Nmea, UndatedSentencesAreInvalidAndStateNoDateAsTrue) {
   std::string text;
   append_undated_nmea(text, 1);
-  EXPECT_THAT(bodies_of(text), ElementsAre("GPGBS,000002.00,,,,,,,", "GPGGA,000002.00,,,,,0,00",
-                                           "GPRMC,000002.00,V,,,,,,,060180,,,N", "GPGSA,A,1,,,,,,,,,,,,,,,",
-                                           "GPGBS,000002.00,,,,,,,"));
+  EXPECT_THAT(bodies_of(text),
+              ElementsAre("GPZDA,000002.00,01,01,1900,00,00", "GPGGA,000002.00,,,,,0,00,,,,,,,",
+                          "GPRMC,000002.00,V,,,,,,,060180,,,N", "GPGSA,A,1,,,,,,,,,,,,,,,",
+                          "GPGBS,000002.00,,,,,,,"));
 }
 
 TEST(Nmea, Fix) {
