@@ -145,7 +145,8 @@ void Faults::overlap() {
 void Faults::faint_repeater() {
   Venue& hall = scenario_.venues.front();
   const bool is_group = genome_.chance("repeater is over a small group", 0.3);
-  if (is_group) hall.devices.low = hall.devices.high = genome_.integer("group", 7, 12);
+  hall.devices.low = hall.devices.high =
+      is_group ? genome_.integer("group", 7, 12) : std::round(genome_.scale("compact crowd", 13, 45));
   hall.copies = 1;
   hall.radius_m =
       is_group ? genome_.uniform("group radius", 110, 200) : genome_.uniform("crowd radius", 65, 130);
