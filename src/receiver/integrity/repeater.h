@@ -40,6 +40,7 @@ struct RepeaterVerdict {
   std::size_t strays = 0;  // how many other peers have suspect places, which can turn the layout wrongly
 
   bool is_possible() const { return reason > Reason::kSignalsApart; }
+  bool follows_layout() const { return reason == Reason::kSignalsApart || reason == Reason::kOnLayout; }
   bool trusts_no_peer() const { return reason > Reason::kOnLayout; }
   // Whether a peer's grid must stay out of a pool that the bound rests on.
   bool leaves_out(DeviceId peer) const {

@@ -14,6 +14,8 @@ constexpr double kAssistanceAgeS = 2;
 
 // In single epochs, a sound signal near a repeater agrees with its antenna, or cannot be compared with it.
 constexpr int kRepeatedInARow = 3;
+// Lost grids can hide a repeater that has been shown, so the row outlasts this many epochs that show nothing.
+constexpr int kShownForEpochs = integrity::kEnvelope.witness_s;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -207,15 +209,15 @@ integrity::Place Monitor::assisted_place() const {
 
 integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integrity::Place>& own) const {
   integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
-  moved.is_open = moved.is_open || repeater_.is_possible();
+  moved.is_open = moved.is_open || may_be_repeated();
   // The track holds the device only if a jump is all that can have moved its signal.
-  if (repeater_.is_possible()) moved.before_jump.reset();
+  if (may_be_repeated()) moved.before_jump.reset();
   // Those who placed the device earlier may have been under the repeater before its five came.
-  if (repeater_.trusts_no_peer()) {
+  if (repeater_.trusts_no_peer() || unshown_epochs_ > 0) {
     moved.wrong_peers = std::max(moved.wrong_peers, witnesses_.neighbours);
     moved.device.reset();
   }
-  moved.is_displaced = moved.is_displaced || repeater_.is_own_shown;
+  moved.is_displaced = moved.is_displaced || repeated_epochs_ > 0;
   moved.is_refused = moved.is_refused || repeated_epochs_ == kRepeatedInARow;
   return moved;
 }
@@ -239,7 +241,7 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
   const bool is_waiting =
       (witnesses_.is_crowd && witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
       witnesses_.withholding >= witnesses_.needed;
-  if (!is_waiting || repeater_.is_possible()) places.push_back({"assistance", assisted_place()});
+  if (!is_waiting || may_be_repeated()) places.push_back({"assistance", assisted_place()});
   return places;
 }
 
@@ -254,12 +256,20 @@ void Monitor::test_for_repeater(const Observation& observation) {
   add_signals(devices, grids, observation.reference, observation.sky, observation.places);
   repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.latecomers : 0);
 
-  repeated_epochs_ = repeater_.is_own_shown ? std::min(repeated_epochs_ + 1, kRepeatedInARow) : 0;
+  follow_shown_repeater();
   if (repeater_.is_shown) own_signal_.forget_peers();
   strong_peers_.clear();
   for (const integrity::Observed& peer : std::span(devices).subspan(1)) {
     if (peer.is_strong && !peer.is_late) strong_peers_.push_back(peer.ranged.device);
   }
+}
+
+// This memory only ever widens a bound or refuses a fix.
+void Monitor::follow_shown_repeater() {
+  const bool shows_nothing = !repeater_.is_shown && !repeater_.follows_layout();
+  if (repeated_epochs_ > 0 && shows_nothing && ++unshown_epochs_ <= kShownForEpochs) return;
+  unshown_epochs_ = 0;
+  repeated_epochs_ = repeater_.is_own_shown ? std::min(repeated_epochs_ + 1, kRepeatedInARow) : 0;
 }
 
 // A repeater that is merely possible leaves the pool its count, so that the pool may still say where to look.

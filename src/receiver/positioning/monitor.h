@@ -72,7 +72,7 @@ class Monitor {
   // Whether it is, but for a jump that its places are too vague to exclude.
   bool has_nothing_against_own_signal() const {
     const integrity::OwnSignal::Hypothesis moved = hypothesis(own_);
-    return !moved.is_open || (moved.before_jump && !repeater_.is_possible());
+    return !moved.is_open || (moved.before_jump && !may_be_repeated());
   }
   bool has_own_place() const { return own_.has_value(); }
   double most_confidence(Epoch epoch, int peers) const { return recent_.most_confidence(epoch, peers); }
@@ -97,6 +97,8 @@ class Monitor {
  private:
   void count_witnesses(const Observation& observation);
   void test_for_repeater(const Observation& observation);
+  void follow_shown_repeater();
+  bool may_be_repeated() const { return repeater_.is_possible() || repeated_epochs_ > 0; }
   std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnSignal::Hypothesis hypothesis(const std::optional<integrity::Place>& own) const;
@@ -117,7 +119,8 @@ class Monitor {
   integrity::VenueNoise venue_noise_;
   integrity::VenueNoise own_harshness_;
   RecentFixes recent_;
-  int repeated_epochs_ = 0;  // in a row
+  int repeated_epochs_ = 0;  // in a row that have shown a wide repeater at the own signal's place
+  int unshown_epochs_ = 0;   // since the last of those
   hal::Assistance assistance_;
   bool list_is_exact_ = false;
   std::optional<double> last_s_;      // the last epoch, on the oscillator

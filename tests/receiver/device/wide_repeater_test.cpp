@@ -86,6 +86,26 @@ TEST(WideRepeater, FiveArriveOnALossyLink) {
                {kind = "kill", at_s = 0.1, for_s = 23.32, share = 0.83}])");
 }
 
+// The twin of open/unlisted_fifth_under_a_repeater: five that hear only one another, have no ranges, and
+// whose signals share a place. Each owes the bound that it has alone.
+TEST(WideRepeater, ASoundHuddleThatNoOneJoinsKeepsItsBounds) {
+  world::Scenario twin =
+      world::load_scenario(CANOPY_SOURCE_DIR "/tests/verify/sweep/open/unlisted_fifth_under_a_repeater.toml");
+  std::erase_if(twin.events, [](const world::Event& event) { return event.kind != world::EventKind::kKill; });
+  twin.events.front().for_s = twin.duration_s;
+  twin.venues.front().radius_m = 8;
+  const world::World world(twin);
+  std::size_t narrow = 0;
+  const auto count = [&](DeviceId, const check::Seconds& seconds) {
+    const check::Second& second = seconds.at(world.first_epoch() + 27);
+    narrow += second.covered && second.fix && second.bound_h_m < 1000 ? 1 : 0;
+  };
+  const check::Verdict verdict = check::conclude(
+      sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}, count));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_EQ(narrow, 5U);
+}
+
 TEST(WideRepeater, ShortRangingFoldsTheFirstLayout) {
   expect_true_claims(kDaemonsAssistance + R"(seed = 100029
       duration_s = 12
@@ -117,6 +137,28 @@ TEST(WideRepeater, IsNotSuspectedInACrowdThatFades) {
     EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
     EXPECT_GE(verdict.tally.available.value(), 0.99) << seed;
   }
+}
+
+// Five devices are too few for the envelope, so only what they show protects them. Lost grids hide that.
+TEST(WideRepeater, ThatIsShownIsRefusedThroughEpochsThatShowNothing) {
+  const world::World world(world::parse_scenario(R"(seed = 48
+      duration_s = 40
+      systems = ["G"]
+      link = {fixed_list = true, loss = 0.2}
+      venue = [{devices = 5, radius_m = 140, walking = 0, churn_per_min = 0, cn0_dbhz = [30, 33]}]
+      event = [{kind = "repeater", at_s = 0, for_s = 100, offset_m = 200, db = 0}])"));
+  std::size_t fixes = 0;
+  std::size_t refused = 0;
+  const auto count = [&](DeviceId, const check::Seconds& seconds) {
+    for (const auto& [epoch, second] : seconds) {
+      if (epoch < world.first_epoch() + 20) continue;
+      fixes += second.fix ? 1 : 0;
+      refused += second.reason.ends_with("own_signal_suspect") ? 1 : 0;
+    }
+  };
+  sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}, count);
+  EXPECT_EQ(fixes, 0U);
+  EXPECT_GE(refused, 20U);
 }
 
 TEST(WideRepeater, BeginsOverAGroupThatCannotBeRanged) {

@@ -59,7 +59,7 @@ TEST(Latecomers, AListedFifthThatComesByItselfAndLosesItsFirstDatagramsCounts) {
   EXPECT_EQ(exposing(kListed, {}, false), 5) << "and so do five of whom none is heard";
 }
 
-// A group of five that no one joins gives the same inputs: see UnlistedFifth in the tests of the device.
+// A group of five that no one joins gives the same inputs: WideRepeater.ASoundHuddleThatNoOneJoins...
 TEST(Latecomers, OpenAFifthThatNoBeaconHasListedCounts) {
   const auto four = std::span(kListed).first(4);
   const std::size_t count = exposing(four, four, true);
