@@ -9,4 +9,7 @@ namespace canopy::relative_nav {
 // If `biased`, some devices range badly. Otherwise none does.
 Trial hostile_trial(std::uint64_t seed, bool biased);
 
+// Some devices of a crowd with short ranging ride 15 to 120 m, and stay there.
+Trial hop_trial(std::uint64_t seed);
+
 }  // namespace canopy::relative_nav

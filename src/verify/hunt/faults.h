@@ -28,6 +28,7 @@ class Faults {
   void partition();
   void channel();
   void short_ranging();
+  void hop();
   void restart();
   void overlap();
   void faint_repeater();

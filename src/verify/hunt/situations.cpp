@@ -79,6 +79,26 @@ void Faults::short_ranging() {
   wrong_fifth("short ranging", 10);
 }
 
+// A short ride under short ranging. The riders lose some partners, whose old ranges still hold the old place.
+// The lever is claimed again only 10 s after a ride, so a scenario has one, and runs on past that.
+void Faults::hop() {
+  constexpr double kAfterS = 16;
+  if (std::ranges::count(scenario_.events, EventKind::kCarry, &Event::kind) > 0) return;
+  const double range_m = genome_.scale("hop ranging", 15, 80);
+  scenario_.ranging.range_m = range_m;
+  Venue& hall = scenario_.venues.front();
+  if (genome_.chance("hop is in a loose hall", 0.7))
+    hall.radius_m = std::round(range_m * std::sqrt(hall.devices.high / genome_.uniform("partners", 4, 10)));
+  Event carry = event(EventKind::kCarry, "hop", {1, 0, 0, 5});
+  const double speed_m_s = genome_.scale("hop speed", 10, world::kMaxCarryMS);
+  carry.speed_m_s = genome_.chance("hop is east", 0.5) ? speed_m_s : -speed_m_s;
+  carry.at_s = std::max(carry.at_s, 12.0);
+  carry.for_s = std::round(100 * genome_.scale("hop length", 15, 120) / speed_m_s) / 100;
+  scenario_.duration_s = std::max(scenario_.duration_s, std::ceil(carry.end_s() + kAfterS));
+  add(carry);
+  wrong_fifth("hop", 30);
+}
+
 // A restart, with any damage to the disk, shortly before or after a jump of the signal.
 void Faults::restart() {
   Event kill = event(EventKind::kKill, "restart", {6, 1, 2, 1});

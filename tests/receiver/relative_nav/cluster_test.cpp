@@ -112,6 +112,25 @@ TEST(ShortRanging, SkyVelocitiesLetTheLayoutFollowScatteredRiders) {
   EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.95), 10);
 }
 
+// Ten seconds after a ride the lever's own bound must hold again, whether the sky positions are sharp or
+// vague.
+TEST(ShortRanging, RangesFromBeforeAShortRideDoNotHoldTheOldPlace) {
+  const std::string scenario =
+      "duration_s = 36\n[ranging]\ntimestamps = false\nrange_m = 50.8\nsigma_m = 0.55\nblocked_excess_m = "
+      "6.71\n" +
+      venue(27, "radius_m = 90.86\nwalking = 0.672") +
+      "[[event]]\nat_s = 18\nfor_s = 0.99\nkind = 'carry'\nshare = 0.401\nspeed_m_s = 95.2\n";
+  for (const double sky_sigma_m : {8, 20}) {
+    Outcomes outcomes = run_trial({.scenario = scenario, .seed = 111, .sky_sigma_m = sky_sigma_m});
+    std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.rides; });
+    ASSERT_GT(outcomes.size(), 30);
+    EXPECT_LT(of_fixes(
+                  outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+              1)
+        << sky_sigma_m;
+  }
+}
+
 // The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.
 TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   const Outcomes outcomes = run("loose_room", 1, 8, 14);

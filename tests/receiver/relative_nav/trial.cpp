@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "hal/claims.h"
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/planar.h"
 #include "relative_nav/neighbourhood.h"
@@ -275,8 +276,11 @@ class Run {
     outcome.vertical_bound_m = kBoundSigmas * stated.vertical_sigma_m + stated.vertical_bias_m;
     outcome.ride_m = stated.ride_m;
     outcome.cause = stated.cause;
-    outcome.rides =
-        std::ranges::count(world_.scenario().events, world::EventKind::kCarry, &world::Event::kind) > 0;
+    outcome.rides = std::ranges::any_of(world_.scenario().events, [&](const world::Event& event) {
+      const double ramp_s = event.accel_m_s2 ? std::abs(event.speed_m_s) / *event.accel_m_s2 : 0;
+      return event.kind == world::EventKind::kCarry &&
+             event.end_s() + ramp_s + hal::Premise().ride_s >= outcome.second + 1;
+    });
   }
 
   const Trial& trial_;

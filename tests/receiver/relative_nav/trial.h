@@ -49,11 +49,11 @@ struct Outcome {
   double ambiguity_m = 0;
   double vertical_bound_m = 0;
   double ride_m = 0;
-  bool rides = false;  // whether anyone in the scenario is ever carried
+  bool rides = false;  // whether the lever's claim does not yet hold again after a ride
   GeometryCause cause = GeometryCause::kRanges;
   double cpu_s = 0;
 
-  // Only a scenario with a ride may draw on that hypothesis.
+  // Only an epoch up to 10 s after a ride may draw on that hypothesis.
   double allowed_m() const { return rides ? std::max(bound_m, ride_m) : bound_m; }
   double horizontal_m() const { return error_m.head<2>().norm(); }
 };

@@ -32,8 +32,15 @@ constexpr double kRemoteRadii = 2;
 constexpr int kRemoteRank = 128;
 // A drift and a bias are constant in the layout, which those of a real fault are only for some seconds.
 constexpr LocalNs kSuspectWindowNs = 6 * kNsPerSecond;
-// The lever's claim holds from 10 s after a ride, so no older range may be all that joins two groups.
-constexpr LocalNs kUnjoinedWindowNs = 8 * kNsPerSecond;
+// The lever's claim holds from 10 s after a ride, so an older range counts only on evidence that neither of
+// its devices has ridden since. New ranges are no such evidence: a loose layout bends until they fit too.
+constexpr LocalNs kUnconfirmedWindowNs = 8 * kNsPerSecond;
+// The evidence is a mean sky position that lies within this distance of the device's place, its noise
+// included. A ride that it can hide is within the lever's own level.
+constexpr double kConfirmingM = 30;
+constexpr double kConfirmingSigmas = 2;
+// It outlasts a few lost messages. The mean takes the rest of the window to follow a ride.
+constexpr LocalNs kConfirmedForNs = 4 * kNsPerSecond;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // The biases and noise of two barometers in one venue.
@@ -51,6 +58,12 @@ constexpr double kLooseShare = 0.05;
 // The variance of a step on each axis of the frame, over its squared length.
 double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_frame.squaredNorm() / 2) / 2; }
 
+bool confirms(const std::optional<SkyPlace>& seen, const Place& place) {
+  return seen &&
+         (seen->position_m - place.position_m).norm() + kConfirmingSigmas * std::sqrt(seen->variance_m2) <
+             kConfirmingM;
+}
+
 // How many of each device's newest ranges a solve uses.
 int wanted_rank(const Layout& layout) {
   const CentralCircle half = core_of(layout, 0.5);
@@ -67,7 +80,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   sky_ = inputs.sky;
   noise_ = inputs.clocks.noise();
   framed_sky_ = {};
-  const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnjoinedWindowNs));
+  const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
   sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
@@ -153,6 +166,7 @@ void LayoutTracker::assess() {
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
+    if (place.placed && confirms(framed_sky_[slot], place)) confirmed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }
@@ -166,12 +180,14 @@ void LayoutTracker::assess() {
 }
 
 // Old ranges hold only while nothing has moved their devices unseen. A group that no recent range joins to
-// this device may have ridden out of reach, and a rider or a suspect has changed since.
+// this device may have ridden out of reach, a device that its sky position does not confirm may have made a
+// short ride, and a rider or a suspect has changed since.
 void LayoutTracker::drop_stale_ranges(const SlotSet& joined) {
   for (int slot = 0; slot < kSlots; ++slot) {
     LocalNs& since = steady_since_[slot];
     since = std::max(since, sky_drifts_.steady_since(slot));
-    if (!joined[slot]) since = std::max(since, instant_ - kUnjoinedWindowNs);
+    if (!joined[slot] || confirmed_at_[slot] < instant_ - kConfirmedForNs)
+      since = std::max(since, instant_ - kUnconfirmedWindowNs);
     if (layout_.places[slot].suspect()) since = std::max(since, instant_ - kSuspectWindowNs);
   }
 }
@@ -201,7 +217,7 @@ void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalN
   for (int slot = 0; slot < kSlots; ++slot) {
     if (renewed[slot] || std::abs(dt_s) > kMostCoastS) {
       layout_.places[slot] = expected_[slot] = {};
-      steady_since_[slot] = kLongAgo;
+      steady_since_[slot] = confirmed_at_[slot] = kLongAgo;
       if (alternative_) alternative_->moves_m[slot].setZero();
     }
     // The last epoch's position on the track may have been extrapolated. This makes good what that got wrong.

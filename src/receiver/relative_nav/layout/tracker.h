@@ -92,8 +92,9 @@ class LayoutTracker {
   SkyDrifts sky_drifts_;
   BySlot<Vec2> walked_m_;  // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
-  BySlot<int> drifting_epochs_{};  // in a row
-  int most_rank_ = 0;              // of the edges in the graph
+  BySlot<LocalNs> confirmed_at_{};  // when its sky position last showed that it is at its place
+  BySlot<int> drifting_epochs_{};   // in a row
+  int most_rank_ = 0;               // of the edges in the graph
   bool new_misfit_ = false;
   bool fits_ = false;
   bool is_guided_ = false;  // sky places count as measurements in this epoch
