@@ -128,7 +128,6 @@ class Device::Core {
       inbox_.add(received);
       navigator_.hear(received);
     }
-    if (link_.take_greeting()) navigator_.hear_greeting();
   }
 
   void time_grid(Epoch epoch) {

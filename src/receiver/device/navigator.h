@@ -28,13 +28,10 @@ class Navigator {
     return state;
   }
   void restore(ByteView state) { monitor_.restore(steering_.restore(state)); }
-  void hear_greeting() { monitor_.hear_greeting(); }
   // Whether the open epoch's grid holds enough signal to make this device a witness.
   bool is_witness() const {
     return parts_.count() > 0 && Monitor::is_witness(parts_.sum(parts_.count())->grid);
   }
-  // Whether the bounds rest on the silence of a crowd.
-  bool relies_on_silence() const { return monitor_.witnesses().relies_on_silence; }
   // Whether the own window has lately left a ride so long a reach that fresh ranges would do better.
   bool needs_ranges() const;
   // Whether the last epoch brought grids with signal from several peers, in time or not.

@@ -127,7 +127,6 @@ void Publisher::publish() {
   const bool is_witness = context_.navigator.is_witness();
   message.withholds_grid = !durable && is_witness;
   context_.link->note_signal(is_witness);
-  context_.link->seek_witnesses(context_.navigator.relies_on_silence());
   context_.link->publish(message, context_.link_time());
 }
 

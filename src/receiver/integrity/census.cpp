@@ -9,10 +9,6 @@ namespace {
 // In a small sample of a crowd, one peer who disagrees stands for many.
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
-// Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
-constexpr int kSilenceEpochs = 10;
-// The first inquiry, stretched by the envelope's loss: the time in which a witness is heard once.
-constexpr double kLossyInquiryEpochs = kFirstInquiryEpochs / (1 - kEnvelope.witness_loss);
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
@@ -49,7 +45,6 @@ void Census::note_link(double kbit_s) {
 void Census::hear(const link::Received& received) {
   if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(received.from)) return;
   NeighbourRecord& record = neighbours_[received.from].record;
-  loss_.hear(record.silent_epochs());
   record.hear(received);
 }
 
@@ -98,15 +93,6 @@ int Census::least_timely_messages() const {
   return late == 0 ? 1 : 2 * late < heard ? 2 : kEnvelope.later_inquiry_s;
 }
 
-// Whether one who is not heard may be a witness that has only lost its last messages.
-bool Census::may_be_unlucky(const Neighbour& neighbour) const {
-  // Until it has had ten, a device greets the silent every second, and takes any voice of theirs for ten.
-  const double inquiry_epochs = had_ten_ ? kLossyInquiryEpochs : kFirstInquiryEpochs;
-  const NeighbourRecord& record = neighbour.record;
-  const bool is_overdue = !record.silent_epochs() && neighbour.known_epochs > inquiry_epochs;
-  return !is_overdue && !record.was_late();
-}
-
 // The neighbours that have sent a late datagram of any kind in the last 4 s, which no witness has.
 std::size_t Census::count_proven_late(const link::Sample& sample, bool knows_time) {
   for (const link::Voice& voice : sample.voices) {
@@ -137,11 +123,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   former_crowds_.note(sample.is_discovered ? neighbours() : std::vector<DeviceId>());
   witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
-  const bool is_lossy = loss_.end_epoch(sample.places < witnesses.neighbours);
   std::size_t heard = 0;
-  std::size_t voices = 0;  // that are new
-  std::size_t unheard = 0;
-  std::size_t newly_listed = 0;
   const std::size_t proven_late = count_proven_late(sample, knows_time);
   const int least_timely = least_timely_messages();
   for (auto& [id, neighbour] : neighbours_) {
@@ -150,28 +132,14 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
       witnesses.present.push_back(id);
     if (neighbour.record.is_heard()) {
       ++heard;
-      voices += neighbour.was_heard ? 0 : 1;
       add_heard(neighbour.record, least_timely, witnesses);
-    } else {
-      if (is_lossy && may_be_unlucky(neighbour)) ++witnesses.undecided;
-      ++unheard;
-      newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
+    } else if (!neighbour.sent_late_s) {
+      // All of a witness's datagrams may be lost, so silence excludes no one.
+      ++witnesses.undecided;
     }
-    neighbour.was_heard = neighbour.record.is_heard();
     neighbour.record.end_epoch();
-    ++neighbour.known_epochs;
   }
-  // The first few voices after a silence may be followed by everybody's. Greetings come a round trip sooner.
-  const bool is_first_greeting = is_greeted_ && heard == 0 && ungreeted_epochs_ == kSilenceEpochs;
-  ungreeted_epochs_ = std::exchange(is_greeted_, false) ? 0 : std::min(ungreeted_epochs_ + 1, kSilenceEpochs);
-  // A link whose budget has grown takes some seconds to fill its new places.
-  const bool has_widened = 2 * sample.places > 3 * std::exchange(places_, sample.places);
-  reopened_epochs_ = 2 * voices > heard || is_first_greeting || has_widened
-                         ? kEnvelope.later_inquiry_s
-                         : std::max(reopened_epochs_ - 1, 0);
-  const bool inquiring = witnesses.is_first_inquiry || reopened_epochs_ > 0;
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
-  witnesses.undecided += real(inquiring ? unheard : newly_listed);
 
   // Beacons get lost as messages do, so a list that is made from them needs the same room.
   witnesses.is_crowd = real(witnesses.neighbours) >=
@@ -182,8 +150,6 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   witnesses.needed =
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
-  // A sample can miss all ten witnesses. `needed` is for the sample, so the others are counted on its scale.
-  witnesses.undecided += witnesses.needed / kNeededWitnesses * real(sample.left_out);
   // The hardware's list has every witness, so the count needs no room for more than it leaves.
   if (!sample.is_discovered && proven_late > 0 &&
       witnesses.neighbours < proven_late + kEnvelope.sound_neighbours)
@@ -211,15 +177,11 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   };
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
   if (!had_ten_) {
-    const PastWitnesses::Verdict past =
-        past_.add(sample, witnesses.is_crowd, is_budget_wide,
-                  sample.is_discovered ? std::nullopt : std::optional(neighbours()));
+    const PastWitnesses::Verdict past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours());
     // Neighbours that have been forgotten can no longer exclude themselves.
     had_ten_ = past == PastWitnesses::Verdict::kPossible ||
                (past == PastWitnesses::Verdict::kUndecided && sample.is_discovered && was_crowd_ &&
                 !witnesses.is_crowd);
-    witnesses.relies_on_silence = past == PastWitnesses::Verdict::kExcluded && is_budget_wide &&
-                                  witnesses.is_crowd && epochs_ >= kEnvelope.witness_s;
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   witnesses.latecomers = latecomers_.count(sample);

@@ -6,7 +6,6 @@
 #include "base/types.h"
 #include "integrity/former_crowds.h"
 #include "integrity/latecomers.h"
-#include "integrity/loss_meter.h"
 #include "integrity/neighbour_record.h"
 #include "integrity/past_witnesses.h"
 #include "link/sample.h"
@@ -20,7 +19,7 @@ struct Witnesses {
   bool is_crowd = false;   // the envelope can cover this device under a repeater
   double known = 0;        // with signal, whether or not their grids have come
   double withholding = 0;  // those of them whose logs fail
-  double undecided = 0;    // who may have a signal that they do not show, or be heard again
+  double undecided = 0;    // who may have a signal that they do not show, or whose datagrams may be lost
   double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
   double deaf = 0;         // heard, and with no signal where they look
   double late = 0;         // heard, on a link that is too slow for a witness
@@ -29,8 +28,7 @@ struct Witnesses {
   bool is_discovered =
       false;                 // the list is made from beacons, so it forgets a crowd whose datagrams are lost
   bool is_link_wide = true;  // enough for witnesses
-  bool relies_on_silence = false;  // in a crowd, only what the link has heard excludes ten witnesses
-  bool may_have_had_ten = false;   // at some time since the process started; it never falls
+  bool may_have_had_ten = false;  // at some time since the process started; it never falls
 
   // The neighbours that no late datagram excludes as witnesses, whether or not they are heard. Sorted.
   std::vector<DeviceId> present{};
@@ -53,8 +51,6 @@ class Census {
   void note_link(double kbit_s);
   // A message has come.
   void hear(const link::Received& received);
-  // A datagram without a message has come from anyone.
-  void hear_greeting() { is_greeted_ = true; }
   // Its grid has this mean C/N0, in Hz, where its sender looked.
   void measure(DeviceId peer, double cn0_hz, double sigma_hz, bool knows_time);
 
@@ -67,20 +63,16 @@ class Census {
  private:
   struct Neighbour {
     bool is_listed = false;
-    int known_epochs = 0;  // since it was listed or first heard
-    bool was_heard = false;
     std::optional<double> sent_late_s;  // the age of this process when it last sent a late datagram
     NeighbourRecord record;
   };
 
   WrongPeers count_wrong(std::size_t neighbours, const link::Sample& sample) const;
   int least_timely_messages() const;
-  bool may_be_unlucky(const Neighbour& neighbour) const;
   std::size_t count_proven_late(const link::Sample& sample, bool knows_time);
 
   std::map<DeviceId, Neighbour> neighbours_;
   FormerCrowds former_crowds_;
-  LossMeter loss_;
   Latecomers latecomers_;
   PastWitnesses past_;
   bool had_ten_ = false;
@@ -88,11 +80,7 @@ class Census {
   int epochs_ = 0;
   double last_kbit_s_ = 0;
   std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs
-  std::size_t places_ = 0;                          // that the link had in the last epoch
   bool was_wide_at_start_ = false;                  // the link, and never since
-  bool is_greeted_ = false;                         // in this epoch
-  int ungreeted_epochs_ = 0;
-  int reopened_epochs_ = 0;  // for which the unheard may be witnesses again
 };
 
 }  // namespace canopy::integrity

@@ -39,7 +39,6 @@ void NeighbourRecord::measure(double cn0_hz, double sigma_hz, bool knows_time) {
 }
 
 void NeighbourRecord::end_epoch() {
-  if (silent_epochs_ == 0) was_late_ = link() == Link::kLate;
   if (silent_epochs_) ++*silent_epochs_;
   std::shift_right(arrivals_.begin(), arrivals_.end(), 1);
   arrivals_.front() = {};

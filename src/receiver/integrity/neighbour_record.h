@@ -22,8 +22,6 @@ class NeighbourRecord {
   void doubt_clock();
   void end_epoch();
 
-  // Epochs since its last message, if there was one.
-  std::optional<int> silent_epochs() const { return silent_epochs_; }
   bool is_heard() const { return silent_epochs_ && *silent_epochs_ < kEnvelope.later_inquiry_s; }
   bool withholds_grid() const { return withholds_grid_; }
 
@@ -38,8 +36,6 @@ class NeighbourRecord {
   Link link() const;
   // Whether one of its messages of the last 4 s was late, which no witness's is.
   bool is_proven_late() const;
-  // Whether the last message that came from it was proven late.
-  bool was_late() const { return was_late_; }
   // Whether any of its latest messages seemed late.
   bool seems_late() const;
   // How many of them came in time.
@@ -55,9 +51,8 @@ class NeighbourRecord {
   };
   int count(int Arrivals::*kind) const;
 
-  std::optional<int> silent_epochs_;
+  std::optional<int> silent_epochs_;  // since its last message
   std::array<Arrivals, kEnvelope.later_inquiry_s> arrivals_{};  // the present epoch first
-  bool was_late_ = false;
   bool withholds_grid_ = false;
   double cn0_hz_ = 0;
   double variance_hz2_ = 0;

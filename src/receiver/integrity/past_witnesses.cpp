@@ -57,7 +57,13 @@ bool is_lasting(std::span<const Voice> voices, double within_s, double gap_s) {
   return last_s - first_s >= kSteadyS;
 }
 
-// How many witnesses one neighbour may stand for in a window.
+bool is_late_within(std::span<const Voice> voices, double from_s) {
+  return std::ranges::any_of(voices, [&](const Voice& voice) {
+    return is_late(voice) && sent_s(voice) >= from_s && sent_s(voice) <= from_s + kWindowS;
+  });
+}
+
+// How many witnesses one sender may stand for in a window, where the list may lack some.
 double weight(std::span<const Voice> voices, double from_s) {
   const double to_s = from_s + kWindowS;
   double first_s = to_s;
@@ -101,41 +107,33 @@ void PastWitnesses::hear(const Voice& voice) {
   std::erase_if(voices, [](const Voice& each) { return is_late(each) && !each.is_fresh; });
 }
 
-// Whether the lists of a window hold fewer than ten, once those that were late in it are taken out.
-bool PastWitnesses::leaves_too_few(double from_s) const {
-  const double to_s = from_s + kWindowS;
-  std::set<DeviceId> candidates;
-  for (const Span& epoch : epochs_) {
-    if (epoch.to_s < from_s || epoch.from_s > to_s + kOldestListS) continue;
-    if (!epoch.listed) return false;
-    candidates.insert(epoch.listed->begin(), epoch.listed->end());
-  }
-  const auto is_late_within = [&](const Voice& voice) {
-    return is_late(voice) && sent_s(voice) >= from_s && sent_s(voice) <= to_s;
-  };
-  std::size_t late = 0;
-  for (const auto& [id, voices] : voices_)
-    late += std::ranges::any_of(voices, is_late_within) ? candidates.erase(id) : 0;
-  return late > 0 && candidates.size() < kEnvelope.sound_neighbours;
-}
-
 bool PastWitnesses::may_have_held_ten(double from_s) const {
   const double to_s = from_s + kWindowS;
   bool is_crowd = false;
   bool was_ever_wide = false;
+  bool is_discovered = false;
+  std::set<DeviceId> listed;
   std::optional<std::size_t> left_out;
   for (const Span& epoch : epochs_) {
     if (epoch.to_s < from_s || epoch.from_s > to_s + kOldestListS) continue;
+    if (epoch.to_s <= to_s && !epoch.is_link_wide) return false;
     is_crowd = is_crowd || epoch.is_crowd;
     was_ever_wide = was_ever_wide || epoch.is_link_wide;
-    if (epoch.to_s > to_s) continue;
-    if (!epoch.is_link_wide) return false;
-    left_out = std::min(left_out.value_or(epoch.left_out), epoch.left_out);
+    is_discovered = is_discovered || epoch.is_discovered;
+    listed.insert(epoch.listed.begin(), epoch.listed.end());
+    if (epoch.to_s <= to_s) left_out = std::min(left_out.value_or(epoch.left_out), epoch.left_out);
   }
   if (!is_crowd || !was_ever_wide) return false;
+  std::size_t late = 0;
   auto count = static_cast<double>(left_out.value_or(0));
-  for (const auto& [id, voices] : voices_) count += weight(voices, from_s);
-  return count >= kNeededWitnesses && !leaves_too_few(from_s);
+  for (const auto& [id, voices] : voices_) {
+    late += is_late_within(voices, from_s) ? listed.erase(id) : 0;
+    count += weight(voices, from_s);
+  }
+  // All of a witness's datagrams may be lost, so only a late one takes it off the list.
+  if (listed.size() >= kEnvelope.sound_neighbours) return true;
+  // Beacons may not have listed all, and nor has a list that strangers show to be short.
+  return (is_discovered || late == 0) && count >= kNeededWitnesses;
 }
 
 void PastWitnesses::forget_before(double time_s) {
@@ -146,12 +144,12 @@ void PastWitnesses::forget_before(double time_s) {
 }
 
 PastWitnesses::Verdict PastWitnesses::add(const link::Sample& sample, bool is_crowd, bool is_link_wide,
-                                          std::optional<std::vector<DeviceId>> listed) {
+                                          std::vector<DeviceId> listed) {
   if (is_possible_) return Verdict::kPossible;
   for (const Voice& voice : sample.voices) hear(voice);
   const double now_s = sample.age_s;
   epochs_.push_back({epochs_.empty() ? 0 : epochs_.back().to_s, now_s, is_crowd, is_link_wide,
-                     sample.left_out, std::move(listed)});
+                     sample.left_out, sample.is_discovered, std::move(listed)});
   // A step of the oscillator can make any interval.
   if (!may_have_held_ten(excluded_s_))
     excluded_s_ = std::min(std::max(excluded_s_, now_s - kLongestPauseS), std::max(now_s, 0.0));

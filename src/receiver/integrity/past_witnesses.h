@@ -26,9 +26,8 @@ class PastWitnesses {
     kPossible,   // for good
   };
   // Ends an epoch, in which the device may have been in a crowd, and its own budget was that of a witness.
-  // `listed` is the hardware's list, which has all who have been in reach for 3 s.
-  Verdict add(const link::Sample& sample, bool is_crowd, bool is_link_wide,
-              std::optional<std::vector<DeviceId>> listed = {});
+  // Unless beacons made it, `listed` has all who have been in reach for 3 s.
+  Verdict add(const link::Sample& sample, bool is_crowd, bool is_link_wide, std::vector<DeviceId> listed);
 
  private:
   struct Span {
@@ -37,11 +36,11 @@ class PastWitnesses {
     bool is_crowd = false;
     bool is_link_wide = false;
     std::size_t left_out = 0;
-    std::optional<std::vector<DeviceId>> listed{};
+    bool is_discovered = false;
+    std::vector<DeviceId> listed{};
   };
 
   void hear(const link::Voice& voice);
-  bool leaves_too_few(double from_s) const;
   bool may_have_held_ten(double from_s) const;
   void forget_before(double time_s);
 

@@ -218,7 +218,6 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     greeter_.hear(*contact, header, now.local);
     unicast_.take_terms(*contact, header, overdue_s, now.local);
   }
-  is_greeted_ = is_greeted_ || !opened->message;
   if (opened->message && !is_new) ++end_.counters.stale;
   if (!opened->message || !is_new || !is_usable(*contact, *opened, now.local)) return std::nullopt;
   contact->message_at = now.local;

@@ -24,7 +24,6 @@ class Admission {
   std::size_t strangers(LocalNs now) const;
   // Whether a peer has just said that it has met a crowd.
   bool is_warned(LocalNs now) const { return now - warned_at_ < kOldestListNs; }
-  bool take_greeting() { return std::exchange(is_greeted_, false); }
   std::vector<Voice> take_voices() { return std::exchange(voices_, {}); }
 
  private:
@@ -40,7 +39,6 @@ class Admission {
   Greeter& greeter_;
   Multicast& multicast_;
   Discovery& discovery_;
-  bool is_greeted_ = false;
   std::vector<Voice> voices_;
   std::array<std::pair<DeviceId, LocalNs>, 2> strangers_{{{0, kLongAgo}, {0, kLongAgo}}};  // the latest first
   LocalNs warned_at_ = kLongAgo;

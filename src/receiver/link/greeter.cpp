@@ -187,14 +187,10 @@ double Greeter::spread_s(std::size_t most) const {
   return neighbours / std::max(2 * end_.budget.probes_per_second(), 0.1);
 }
 
-// Where every neighbour has a place, the places of the silent pay for a greeting a second.
-bool Greeter::is_seeking() const { return seeks_ && end_.roster.listed().size() <= unicast_.places(); }
-
 // While a long list leaves a device nearly alone, it greets as many untried neighbours in every window of the
 // budget as it did at its start.
 double Greeter::hurried_probes_per_second() const {
   const std::span<Contact* const> listed = end_.roster.listed();
-  if (is_seeking()) return static_cast<double>(listed.size());
   const auto is_untried = [](const Contact* contact) { return contact->sent_at == kLongAgo; };
   const std::size_t places = unicast_.places();
   const bool is_sparse = listed.size() > places && 4 * end_.roster.chosen().size() < places;
@@ -214,8 +210,6 @@ void Greeter::probe(const LinkTime& now) {
   const int freed = roster.free_places() - std::exchange(free_places_, roster.free_places());
   if (freed >= kLeastFreedPlaces)
     probes_.set(std::max(probes_.available(), (unicast_.is_short_of_bytes() ? 1 : 2) * freed));
-  const bool was_seeking = std::exchange(was_seeking_, is_seeking());
-  if (was_seeking_ && !was_seeking) probe_afresh(now.local);
   const double rate = std::max(end_.budget.probes_per_second(), hurried_probes_per_second());
   probes_.refill(now.local, rate, std::max(rate, 1.0));
   if (probes_.available() == 0) return;
@@ -223,8 +217,7 @@ void Greeter::probe(const LinkTime& now) {
     if (!unicast_.channel().is_idle(now.local) || !send(*contact, true, now)) break;
     probes_.take();
     contact->next_probe =
-        now.local +
-        to_ns(contact->unanswered == 0 || is_seeking() ? 1 : std::max(spread_s(kMostProbers), 1.0));
+        now.local + to_ns(contact->unanswered == 0 ? 1 : std::max(spread_s(kMostProbers), 1.0));
     contact->unanswered = std::min(contact->unanswered + 1, 2);
   }
 }

@@ -24,8 +24,6 @@ class Greeter {
 
   // Whether the device's first greetings take the place of this second's message.
   bool replaces_message(LocalNs now) const;
-  // As in PeerLink.
-  void seek_witnesses(bool seeks) { seeks_ = seeks; }
 
  private:
   bool start(const LinkTime& now);
@@ -37,7 +35,6 @@ class Greeter {
   void owe_reply(const Contact& contact);
   void reply(const LinkTime& now);
   void answer(const LinkTime& now);
-  bool is_seeking() const;
   double hurried_probes_per_second() const;
   void probe(const LinkTime& now);
   void probe_afresh(LocalNs now);
@@ -49,9 +46,7 @@ class Greeter {
   std::optional<LocalNs> probed_at_;   // when it began its first round of probes
   TokenBucket first_greetings_;
   TokenBucket probes_;
-  bool seeks_ = false;
-  bool was_seeking_ = false;  // at the last step
-  int free_places_ = 0;       // at the last step
+  int free_places_ = 0;  // at the last step
   LocalNs healed_at_ = kLongAgo;
   std::vector<DeviceId> owed_replies_;  // an echo or a challenge, whether or not they become peers
 };

@@ -282,15 +282,11 @@ std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
 const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
 
-bool PeerLink::take_greeting() { return state_->admission.take_greeting(); }
-
 void PeerLink::note_signal(bool shows_signal) {
   state_->signal_epochs <<= 1;
   state_->signal_epochs[0] = shows_signal;
   state_->end.has_signal = state_->signal_epochs.count() >= kLeastEpochsWithSignal;
 }
-
-void PeerLink::seek_witnesses(bool seeks) { state_->greeter.seek_witnesses(seeks); }
 
 void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
   State& state = *state_;

@@ -77,15 +77,10 @@ class PeerLink {
   int rangings_per_second() const;
   // Once an epoch: whether this device's own grid shows signal.
   void note_signal(bool shows_signal);
-  // Once an epoch: whether the device's bounds rest on having heard no ten witnesses. If the link has a place
-  // for every neighbour, it then greets each silent one every second.
-  void seek_witnesses(bool seeks);
   // Once an epoch: rough distances to the neighbours, by which a full link may choose its peers.
   void note_distances(const DistanceOf& distance_m, double ranging_reach_m);
   // Once an epoch.
   Sample sample(LocalNs now);
-  // Whether a datagram without a message has come since the last call. Links begin with those.
-  bool take_greeting();
   const LinkCounters& counters() const;
 
   static constexpr std::size_t kMaxPeers = 127;

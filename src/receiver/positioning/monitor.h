@@ -24,7 +24,6 @@ class Monitor {
   // As it comes, without the barometer's height.
   void assist(const hal::Assistance& assistance);
   void hear(const link::Received& received);
-  void hear_greeting() { census_.hear_greeting(); }
 
   // The device's own grid, and what it takes to read it on its own axes.
   struct Own {

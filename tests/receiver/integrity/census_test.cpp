@@ -65,42 +65,21 @@ TEST(Census, NeighboursThatShowNoSignalMayBeWitnessesForAnyLengthOfTime) {
   }
 }
 
-TEST(Census, TenWitnessesCanAlwaysObjectAndAreMissedWithinTheLaterInquiry) {
+// Ten witnesses can lose all their datagrams: see BriefWitnesses in the link's tests.
+TEST(Census, SilenceExcludesNoListedNeighbour) {
+  for (const DeviceId heard : {0, 1, 2, 5}) {
+    Census census;
+    for (int epoch = 0; epoch < 100; ++epoch)
+      ASSERT_TRUE(run_census(census, 1, 10, heard, heard).can_object()) << heard << " " << epoch;
+  }
+}
+
+TEST(Census, WitnessesThatFallSilentCanObjectUntilTheListDropsThem) {
   Census census;
   EXPECT_TRUE(run_census(census, 100, 33, 33, 10).can_object());
-  EXPECT_FALSE(run_census(census, kEnvelope.later_inquiry_s, 33, 0, 0).can_object());
-}
-
-TEST(Census, TheFirstVoicesAfterASilenceStandForAll) {
-  Census census;
-  EXPECT_FALSE(run_census(census, 30, 20, 0, 0).can_object());
-  EXPECT_TRUE(run_census(census, 1, 20, 2, 2).can_object());
-}
-
-TEST(Census, OnlyADeviceWhoseCrowdHasBeenSilentReliesOnThat) {
-  Census silent;
-  EXPECT_TRUE(run_census(silent, 5, 20, 0, 0).relies_on_silence);
-  Census small;
-  EXPECT_FALSE(run_census(small, 5, 9, 0, 0).relies_on_silence);
-  Census heard;
-  EXPECT_FALSE(run_census(heard, 5, 20, 20, 20).relies_on_silence);
-}
-
-TEST(Census, OneLossyNeighbourKeepsNoneThatWereNeverHeardPastTheFirstInquiry) {
-  Census census;
-  for (int epoch = 1; epoch < 60; ++epoch) {
-    const bool can_object = run_census(census, 1, 11, epoch % 2, 1).can_object();
-    EXPECT_TRUE(epoch < kEnvelope.first_inquiry_s || !can_object) << epoch;
-  }
-}
-
-TEST(Census, AGreetingEndsASilenceButEndlessGreetingsDoNotKeepTheInquiryOpen) {
-  Census census;
-  run_census(census, 30, 20, 0, 0);
-  for (int epoch = 0; epoch < 30; ++epoch) {
-    census.hear_greeting();
-    EXPECT_EQ(run_census(census, 1, 20, 0, 0).can_object(), epoch < kEnvelope.later_inquiry_s) << epoch;
-  }
+  for (int epoch = 0; epoch < 100; ++epoch)
+    ASSERT_TRUE(run_census(census, 1, 33, 0, 0).can_object()) << epoch;
+  EXPECT_FALSE(run_census(census, 1, 9, 0, 0).can_object());
 }
 
 TEST(Census, WitnessesThatLoseTheirSignalAreNoLongerKnownButStayPossible) {
@@ -150,16 +129,22 @@ TEST(Census, DeafPeersExcludeNoneOfTheOtherNeighbours) {
   EXPECT_TRUE(witnesses.may_have_had_ten);
 }
 
-// A sound device owes its solo bound in each of the next six cases. Witnesses can send what these neighbours
-// send, so the census keeps the hypothesis open.
+// A sound device owes its solo bound in each of the next seven cases. Witnesses can send what these
+// neighbours send, so the census keeps the hypothesis open.
 void expect_failure_to_exclude(const Witnesses& witnesses) {
-  testing::expect_failure([&] { EXPECT_FALSE(witnesses.can_object()); });
+  testing::expect_failure("can_object", [&] { EXPECT_FALSE(witnesses.can_object()); });
 }
 
 TEST(Census, OpenDeafNeighboursAreFoundOutWithinTheFirstInquiry) {
   Census census;
   EXPECT_TRUE(run_census(census, 10, 33, 33, 3).can_object());
   expect_failure_to_exclude(run_census(census, kEnvelope.first_inquiry_s - 12, 33, 33, 3));
+}
+
+TEST(Census, OpenNeighboursThatFallSilentAreMissedWithinTheLaterInquiry) {
+  Census census;
+  run_census(census, 100, 33, 33, 10);
+  expect_failure_to_exclude(run_census(census, kEnvelope.later_inquiry_s, 33, 0, 0));
 }
 
 TEST(Census, OpenDeafNeighboursWithoutAClockAreFoundOut) {
@@ -266,9 +251,9 @@ TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
 }
 
 TEST(Census, LatePeersExcludeNoNeighbourThatTheLinkHasNoRoomFor) {
-  std::vector<DeviceId> ids(60);
-  std::iota(ids.begin(), ids.end(), 1);
-  for (const std::size_t left_out : {0, 52}) {
+  for (const std::size_t left_out : {2, 52}) {
+    std::vector<DeviceId> ids(8 + left_out);
+    std::iota(ids.begin(), ids.end(), 1);
     Census census;
     census.list(ids);
     Witnesses witnesses;
@@ -279,7 +264,7 @@ TEST(Census, LatePeersExcludeNoNeighbourThatTheLinkHasNoRoomFor) {
       }
       witnesses = census.count(40, {.places = 8, .drawn = {}, .left_out = left_out}, kKnowsTime);
     }
-    EXPECT_EQ(witnesses.can_object(), left_out > 0);
+    EXPECT_EQ(witnesses.can_object(), left_out >= kEnvelope.sound_neighbours);
   }
 }
 
@@ -333,7 +318,7 @@ TEST(Census, TenWitnessesOnTheLossiestLinkAreNeverMissed) {
     }
     ASSERT_TRUE(run_census(census, 1, 10, 0, 0).can_object()) << epoch;
   }
-  EXPECT_FALSE(run_census(census, kEnvelope.later_inquiry_s, 10, 0, 0).can_object());
+  EXPECT_FALSE(run_census(census, kEnvelope.later_inquiry_s, 0, 0, 0).can_object());
 }
 
 TEST(Census, AListThatShrinksForAMomentKeepsItsFifth) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <numeric>
 #include <random>
 
 namespace canopy::integrity {
@@ -14,7 +15,8 @@ constexpr int kRunS = 100;
 constexpr double kQuickS = 0.2;
 constexpr double kLateS = 1.5;
 
-// Neighbours that each send a datagram a second, to a device that lists a crowd.
+// Neighbours that each send a datagram a second, to a device that lists them and takes itself to be in a
+// crowd.
 struct Past {
   DeviceId neighbours = 10;
   // Of a datagram that is sent at this time, unless it is lost.
@@ -24,6 +26,8 @@ struct Past {
   double wide_until_s = kRunS;
   std::size_t left_out = 0;
   bool is_fresh = true;
+  DeviceId silent = 0;  // that are listed besides
+  bool is_discovered = false;
 
   std::vector<Verdict> verdicts() const {
     std::vector<link::Sample> samples(kRunS + 10);
@@ -39,13 +43,16 @@ struct Past {
              is_fresh});
       }
     }
+    std::vector<DeviceId> listed(neighbours + silent);
+    std::iota(listed.begin(), listed.end(), 1);
     PastWitnesses past;
     std::vector<Verdict> verdicts;
     for (int second = 1; second <= kRunS; ++second) {
       link::Sample& sample = samples[second - 1];
       sample.age_s = second;
       sample.left_out = left_out;
-      verdicts.push_back(past.add(sample, true, second <= wide_until_s));
+      sample.is_discovered = is_discovered;
+      verdicts.push_back(past.add(sample, true, second <= wide_until_s, listed));
     }
     return verdicts;
   }
@@ -87,10 +94,27 @@ TEST(PastWitnesses, OneNeighbourThatStaysOnALossyLinkIsNoSignOfTen) {
   EXPECT_EQ((Past{.neighbours = 2, .delay_s = lossy}.verdict()), Verdict::kPossible);
 }
 
-TEST(PastWitnesses, AFewSteadyNeighboursSayNothingForTheSilentOnes) {
+TEST(PastWitnesses, AFewSteadyNeighboursAreNoSignOfTen) {
   const std::vector verdicts = Past{.neighbours = 5}.verdicts();
   EXPECT_EQ(std::count(verdicts.begin() + 8, verdicts.end(), Verdict::kExcluded), kRunS - 8);
   EXPECT_EQ((Past{.neighbours = 5, .left_out = 5}.verdict()), Verdict::kPossible);
+}
+
+TEST(PastWitnesses, TenThatAreListedMayHaveBeenWitnessesThoughNoneWasEverHeard) {
+  for (const bool is_discovered : {false, true}) {
+    for (const DeviceId heard : {0, 5}) {
+      EXPECT_EQ((Past{.neighbours = heard, .silent = 10 - heard, .is_discovered = is_discovered}.verdict()),
+                Verdict::kPossible);
+      EXPECT_EQ((Past{.neighbours = heard, .silent = 9 - heard, .is_discovered = is_discovered}.verdict()),
+                Verdict::kExcluded);
+    }
+  }
+}
+
+TEST(PastWitnesses, OnlyItsOwnLateDatagramExcludesAListedNeighbour) {
+  const auto late = [](double) { return kLateS; };
+  EXPECT_EQ((Past{.delay_s = late, .silent = 9}.verdict()), Verdict::kExcluded);
+  EXPECT_EQ((Past{.delay_s = late, .silent = 10}.verdict()), Verdict::kPossible);
 }
 
 TEST(PastWitnesses, AThinLinkMakesNone) {
@@ -117,7 +141,11 @@ TEST(PastWitnesses, EarlyStampsShowALateLinkOnlyOnceTheyHaveTurnedOutRight) {
 TEST(PastWitnesses, RefusedDatagramsCountUnlessTheyAreKnownToBeOld) {
   EXPECT_EQ((Past{.dated_from_s = kRunS, .stamp_error_s = 30, .is_fresh = false}.verdict()),
             Verdict::kPossible);
-  EXPECT_EQ((Past{.delay_s = [](double) { return 8.0; }, .is_fresh = false}.verdict()), Verdict::kExcluded);
+  Past old{.neighbours = 9, .delay_s = [](double) { return 8.0; }, .is_fresh = false};
+  EXPECT_EQ(old.verdict(), Verdict::kExcluded);
+  // Anyone can replay a datagram, so it does not take its sender off the list either.
+  old.neighbours = 10;
+  EXPECT_EQ(old.verdict(), Verdict::kPossible);
 }
 
 }  // namespace

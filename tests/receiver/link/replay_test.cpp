@@ -89,8 +89,9 @@ TEST_P(LinkReplay, CannotMakeALoneDeviceBelieveInACrowd) {
   restart();
   for (const Bytes& datagram : recorded) {
     deliver({datagram});
-    EXPECT_FALSE(link->sample(now().local).has_stranger);
-    EXPECT_FALSE(link->take_greeting());
+    const Sample sample = link->sample(now().local);
+    EXPECT_FALSE(sample.has_stranger);
+    EXPECT_TRUE(std::ranges::none_of(sample.voices, &Voice::is_fresh));
   }
 }
 

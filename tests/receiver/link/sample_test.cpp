@@ -130,75 +130,44 @@ TEST_F(LinkSample, NeighboursThatAFullLinkDoesNotHearAreLeftOut) {
   }
 }
 
-TEST_F(LinkSample, ADeviceThatReliesOnSilenceHearsTenWitnessesAmongTheDeadWithinTheirFourSeconds) {
-  cluster.loss = 0.6;
-  const std::vector<Node*> nodes = cluster.add(55);
-  const std::span<Node* const> alive = std::span(nodes).first(11);
-  for (Node* node : std::span(nodes).subspan(11)) node->link.reset();
-  for (Node* node : alive) {
-    node->side = static_cast<int>(node->id);
-    node->link->seek_witnesses(true);
-  }
-  cluster.run(20);
-  for (Node* node : alive) node->side = 0;
-  cluster.run(2);
-  for (Node* node : alive) {
-    std::set<DeviceId> heard;
-    for (const Voice& voice : sample_of(*node).voices) heard.insert(voice.from);
-    EXPECT_GE(heard.size(), 2) << "within half of their time";
-  }
-}
-
-// The chance that a device which relies on silence hears none of ten witnesses that stay for 4 s at a loss of
-// 60%. They have witnesses of their own, and so seek none. Their links lose datagrams independently.
+// The chance that a device hears none of ten listed witnesses that stay for 4 s at a loss of 60%. Their links
+// lose datagrams independently.
 double chance_to_miss_ten(double witness_kbit_s) {
   constexpr int kStays = 40;
   double unheard = 0;
   for (int stay = 0; stay < kStays; ++stay) {
     MockCluster cluster(stay);
     cluster.loss = 0.6;
-    Node& seeker = *cluster.add(1).front();
-    seeker.link->seek_witnesses(true);
+    Node& device = *cluster.add(1).front();
     cluster.kbit_s = witness_kbit_s;
     cluster.add(10);
-    seeker.side = 1;
+    device.side = 1;
     cluster.run(6 + 0.1 * stay);
-    seeker.side = 0;
+    device.side = 0;
     cluster.run(4);
-    seeker.side = 1;
+    device.side = 1;
     cluster.run(0.5);
     std::set<DeviceId> heard;
-    for (const Voice& voice : seeker.link->sample(cluster.time_of(seeker).local).voices)
+    for (const Voice& voice : device.link->sample(cluster.time_of(device).local).voices)
       heard.insert(voice.from);
     unheard += (1 - static_cast<double>(heard.size()) / 10) / kStays;
   }
   return std::pow(unheard, 10);
 }
 
-constexpr double kRiskOfAFix = 1e-7;
-
-TEST(BriefWitnesses, OnWideLinksAreMissedWithLessThanTheRiskOfAFix) {
-  EXPECT_LE(chance_to_miss_ten(300), kRiskOfAFix);
+// Neighbours that are switched off give the same silence, which is why the census cannot take it for
+// evidence.
+TEST(BriefWitnesses, OnThinLinksGoUnheardWithMoreThanTheRiskOfAFix) {
+  EXPECT_GT(chance_to_miss_ten(30), 1e-7);
 }
 
-TEST(BriefWitnesses, OpenOnThinLinksAreMissedWithLessThanTheRiskOfAFix) {
-  const double chance = chance_to_miss_ten(30);
-  EXPECT_LE(chance, 1e-3);
-  canopy::testing::expect_failure([&] { EXPECT_LE(chance, kRiskOfAFix); });
-}
-
-// Its neighbours have never heard it, so they cannot know that it is too thin to be a witness.
-TEST(SeekingCrowd, OpenKeepsTheBudgetOfANeighbourWithAThinnerLink) {
+TEST(CutOffCrowd, KeepsTheBudgetOfANeighbourWithAThinnerLink) {
   MockCluster cluster(0);
-  for (Node* node : cluster.add(30)) {
-    node->side = static_cast<int>(node->id);
-    node->link->seek_witnesses(true);
-  }
+  for (Node* node : cluster.add(30)) node->side = static_cast<int>(node->id);
   cluster.kbit_s = 10;
   cluster.add(1);
   cluster.run(15);
-  EXPECT_LE(cluster.peak_load(5), 1.8);
-  canopy::testing::expect_failure([&] { EXPECT_LE(cluster.peak_load(5), 1.0); });
+  EXPECT_LE(cluster.peak_load(5), 1.0);
 }
 
 TEST(StartingCrowd, OpenKeepsTheBudgetOfANeighbourWithAThinnerLink) {
@@ -226,10 +195,9 @@ TEST(HealingCrowd, OpenKeepsTheBudgetOfNeighboursWithThinnerLinks) {
   canopy::testing::expect_failure([&] { EXPECT_LE(cluster.peak_load(14), 1.0); });
 }
 
-TEST_F(LinkSample, ACrowdThatIsCutOffAndSeeksWitnessesKeepsItsBudget) {
+TEST_F(LinkSample, ACrowdThatIsCutOffKeepsItsBudget) {
   for (Node* node : cluster.add(55)) {
     node->side = static_cast<int>(node->id);
-    node->link->seek_witnesses(true);
   }
   cluster.run(12);
   EXPECT_EQ(sample_of(cluster.node(1)).left_out, 0);
