@@ -15,6 +15,13 @@ constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this, peaks that may be noise say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
+// A storm that the ranges plainly show has slopes of so many times the usual storm's deviation, which holds
+// over 7 m a degree. A calm sky favours a storm in one fit of twenty, and gives it these log odds in one of a
+// thousand.
+constexpr double kMostSteepness = 2;
+constexpr double kPlainStorm = 3;
+// A typical venue's variance counts as this many residuals in the scale of that evidence.
+constexpr int kTypicalFreedom = 6;
 
 Misfit misfit_of(const Subset& subset) { return {subset.chi2, static_cast<double>(subset.freedom)}; }
 
@@ -132,27 +139,42 @@ void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const 
   Regions(question, venue, subset.freedom, risk, threat).cover(subset, separation);
 }
 
-// The fit that estimates a storm, and weighs the ranges against it as if they had this share of their
-// variances.
-Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double time_limit_s) {
+// The fit that estimates a storm with slopes of `steepness` times the usual storm's, and weighs the ranges
+// against it as if they had this share of their variances.
+Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double time_limit_s,
+                    double steepness) {
   std::vector<Pseudorange> stormy(ranges.begin(), ranges.end());
-  for (Pseudorange& range : stormy)
+  for (Pseudorange& range : stormy) {
     range.ionosphere_errors_m = gnss::storm_errors_m(range.direction) / std::sqrt(share);
+    range.ionosphere_errors_m.tail<2>() *= steepness;
+  }
   const NormalEquations equations(stormy, time_limit_s);
   Downdates fit(stormy, equations);
   fit.free_ionosphere(equations.solve());
   return fit;
 }
 
-// A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
-// Wrong satellites are no rarer in a storm, and can hide it. `calm` is the fit that does without a storm.
-void cover_storm(std::span<const Pseudorange> ranges, const Subset& calm, const SeparationInput& question,
-                 const Venue& venue, Separation& separation) {
+// The logarithm of Akaike's weight for a storm. The residuals give the scale, since a mild venue shows a
+// storm that a typical one would hide.
+double evidence_for(const Subset& stormy, const Subset& calm, const Venue& venue) {
+  const double scale = (stormy.chi2 + kTypicalFreedom * venue.expected_share) /
+                       (std::max(stormy.freedom, 0) + kTypicalFreedom);
+  return (calm.chi2 - stormy.chi2) / scale / 2 - (calm.freedom - stormy.freedom);
+}
+
+// A wrong satellite can hide a storm, and leaving out the two lowest can too. So both comparisons count.
+double storm_evidence(const Downdates& stormy, const Downdates& calm, int wrong, const Venue& venue) {
+  return std::max(evidence_for(stormy.all(), calm.all(), venue),
+                  evidence_for(stormy.best_without(wrong), calm.best_without(wrong), venue));
+}
+
+// `fit` is storm_fit() for a typical venue, and `calm` is the fit that does without a storm.
+void cover_storm(std::span<const Pseudorange> ranges, Downdates fit, double steepness, const Subset& calm,
+                 const SeparationInput& question, const Venue& venue, Separation& separation) {
   constexpr Threat kStorm = Threat::kIonosphere;
   // Any share keeps the risk. A large one leaves much of the storm, and a small one magnifies the ranges'
   // errors. So it is a typical venue's, or what the region of a harsher one rests on.
   double share = venue.expected_share;
-  Downdates fit = storm_fit(ranges, share, question.time_limit_s);
   const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, fit.all(), calm, venue);
   if (risk >= 1) return;
   const Subset best = fit.best_without(question.wrong_satellites);
@@ -160,10 +182,27 @@ void cover_storm(std::span<const Pseudorange> ranges, const Subset& calm, const 
   if (best.freedom > 3 && best.chi2 > share * best.freedom) {
     const VenueQuantiles quantiles(venue, question.earlier, best.freedom, risk);
     share = quantiles.at(best.chi2).plane / quantiles.known().plane;
-    fit = storm_fit(ranges, share, question.time_limit_s);
+    fit = storm_fit(ranges, share, question.time_limit_s, steepness);
   }
   Regions(question, venue, best.freedom, risk, kStorm, share)
       .cover_each(fit, question.wrong_satellites, separation);
+}
+
+// A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
+// Wrong satellites are no rarer in a storm, and can hide it. A storm that shows may be far steeper than the
+// fit says, since the fit's prior holds it back. It is therefore covered again with steeper slopes.
+void cover_storms(std::span<const Pseudorange> ranges, const Downdates& calm, const SeparationInput& question,
+                  const Venue& venue, Separation& separation) {
+  const auto fit_of = [&](double steepness) {
+    return storm_fit(ranges, venue.expected_share, question.time_limit_s, steepness);
+  };
+  Downdates usual = fit_of(1);
+  const double evidence =
+      std::max(storm_evidence(usual, calm, question.wrong_satellites, venue), question.earlier.storm);
+  cover_storm(ranges, std::move(usual), 1, calm.all(), question, venue, separation);
+  if (!(evidence > 0)) return;
+  const double steepness = std::lerp(1, kMostSteepness, std::min(evidence / kPlainStorm, 1.0));
+  cover_storm(ranges, fit_of(steepness), steepness, calm.all(), question, venue, separation);
 }
 
 // The allowance is an error of the step from the grids to the device, which moves no peak within its image.
@@ -193,6 +232,17 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
   return all.freedom > 0 ? misfit_of(all) : Misfit{};
 }
 
+double storm_evidence(std::span<const Pseudorange> ranges, double time_limit_s) {
+  gnss::SystemSet systems;
+  for (const Pseudorange& range : ranges) systems.insert(range.system);
+  const int wrong_satellites = venue_limits(systems).wrong_satellites;
+  if (std::ssize(ranges) <= kTime + wrong_satellites) return 0;
+  const Downdates calm(ranges, NormalEquations(ranges, time_limit_s));
+  const Venue venue = venue_of(ranges, misfit_of(calm.best_without(wrong_satellites)));
+  return storm_evidence(storm_fit(ranges, venue.expected_share, time_limit_s, 1), calm, wrong_satellites,
+                        venue);
+}
+
 void Separator::add(std::span<const Pseudorange> ranges) {
   const SeparationInput& question = question_;
   Separation& separation = widest_;
@@ -215,7 +265,7 @@ void Separator::add(std::span<const Pseudorange> ranges) {
           Threat::kSatellites)
       .cover_each(fit, question.wrong_satellites, separation);
 
-  cover_storm(ranges, fit.all(), question, venue, separation);
+  cover_storms(ranges, fit, question, venue, separation);
 
   const Subset stepped = fit.without(fit.time());
   // One system has no hypothesis of a wrong system, and tells the time least well, so the time takes that

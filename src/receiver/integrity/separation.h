@@ -13,6 +13,7 @@ namespace canopy::integrity {
 // The residuals of earlier epochs in the same venue.
 struct Earlier : MisfitHistory {  // under the envelope's variances, for the bound
   Scatter scatter{};              // under the expected variances, for the accuracy
+  double storm = 0;               // as StormMemory has it
 };
 
 struct SeparationInput {
@@ -33,6 +34,9 @@ struct Separation {
 };
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
+
+// The log odds by which the ranges favour an ionospheric storm over a calm sky.
+double storm_evidence(std::span<const Pseudorange> ranges, double time_limit_s);
 
 // Covers the threats from satellites, from one whole system and from a step of the time, for each set of
 // ranges that is added. Any one of those sets may be the sound one.

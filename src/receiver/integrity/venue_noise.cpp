@@ -13,6 +13,12 @@ constexpr double kUnlikeMemoryEpochs = 3;
 // The accuracy follows a change of the venue sooner, and noise renews a part of its residuals in every epoch.
 constexpr double kScatterMemoryEpochs = 60;
 constexpr double kScatterWanderEpochs = 10;
+// An epoch whose ranges are vague speaks against a storm though it could not show one, so the evidence falls
+// more slowly than it rises.
+constexpr double kStormRiseEpochs = 2;
+constexpr double kStormFallEpochs = 16;
+// One epoch of false peaks must not widen the bounds of many.
+constexpr double kMostStormEvidence = 10;
 
 double typical_overbound_m2(std::span<const Pseudorange> ranges) {
   double information = 0;
@@ -54,6 +60,19 @@ void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s)
 
 Earlier VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
   return is_like(ranges) ? earlier_ : Earlier{{}, earlier_.scatter};
+}
+
+void StormMemory::learn(std::span<const Pseudorange> ranges, double time_limit_s) {
+  const double evidence =
+      std::clamp(storm_evidence(ranges, time_limit_s), -kMostStormEvidence, kMostStormEvidence);
+  if (std::isnan(evidence)) return;
+  evidence_ =
+      std::lerp(evidence_, evidence, 1 / (evidence > evidence_ ? kStormRiseEpochs : kStormFallEpochs));
+}
+
+Earlier StormMemory::added_to(Earlier earlier) const {
+  earlier.storm = evidence_;
+  return earlier;
 }
 
 }  // namespace canopy::integrity

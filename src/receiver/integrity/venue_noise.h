@@ -1,4 +1,5 @@
-// Measures how harsh the venue is, from the residuals of earlier epochs.
+// Measures how harsh the venue is, and whether the ionosphere has a storm, from the residuals of earlier
+// epochs.
 #pragma once
 
 #include "integrity/separation.h"
@@ -18,6 +19,18 @@ class VenueNoise {
 
   Earlier earlier_;
   double overbound_m2_ = 0;  // of the typical range that it was measured on
+};
+
+// A storm lasts, and noise hides it in single epochs. The pool shows one that the own grid alone does not.
+class StormMemory {
+ public:
+  // Once an epoch, with the best ranges that it had.
+  void learn(std::span<const Pseudorange> ranges, double time_limit_s);
+  // With the storm_evidence() of the last epochs.
+  Earlier added_to(Earlier earlier) const;
+
+ private:
+  double evidence_ = 0;
 };
 
 }  // namespace canopy::integrity

@@ -112,8 +112,11 @@ void Monitor::count_witnesses(const Observation& observation) {
 }
 
 integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {
-  const integrity::SeparationInput question{
-      own.position_m, own.time_limit_s, own.wrong_satellites, {}, own_harshness_.earlier(own.ranges)};
+  const integrity::SeparationInput question{own.position_m,
+                                            own.time_limit_s,
+                                            own.wrong_satellites,
+                                            {},
+                                            storm_.added_to(own_harshness_.earlier(own.ranges))};
   const integrity::ProtectionLevels levels = integrity::separate(own.ranges, question).levels;
   return {reference.moved(own.position_m).ecef, levels.horizontal.metres, levels.vertical.metres};
 }
@@ -157,8 +160,8 @@ void Monitor::follow_unlogged(const Own& own) {
 void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) const {
   setting.wrong_peers = trusts_no_peer ? witnesses_.wrong_peers : wrong_peers();
   setting.usual_power = power_.usual();
-  if (sums.pool) setting.earlier = venue_noise_.earlier(sums.pool->solution.ranges);
-  if (sums.own) setting.own_earlier = own_harshness_.earlier(sums.own->solution.ranges);
+  if (sums.pool) setting.earlier = storm_.added_to(venue_noise_.earlier(sums.pool->solution.ranges));
+  if (sums.own) setting.own_earlier = storm_.added_to(own_harshness_.earlier(sums.own->solution.ranges));
 
   // The bound may rest on a solution that is sharper than the sighting, and must then show its jumps.
   std::optional<integrity::Place> own = own_;
@@ -304,6 +307,7 @@ void Monitor::learn(const Findings& findings) {
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);
+  storm_.learn(findings.ranges.empty() ? own_ranges_ : findings.ranges, findings.time_limit_s);
 }
 
 }  // namespace canopy::device

@@ -117,6 +117,7 @@ class Monitor {
   integrity::PowerMonitor power_;
   integrity::VenueNoise venue_noise_;
   integrity::VenueNoise own_harshness_;
+  integrity::StormMemory storm_;
   RecentFixes recent_;
   int repeated_epochs_ = 0;  // in a row that have shown a wide repeater at the own signal's place
   int unshown_epochs_ = 0;   // since the last of those

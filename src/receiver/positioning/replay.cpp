@@ -56,7 +56,7 @@ void visit_record(Archive& archive, Record& record) {
          setting.most_confidence, setting.peers.lever_m, setting.peers.range_m, setting.sighted_m_s);
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
-           e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share);
+           e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share, e->storm);
   }
   for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
     archive.length(*regions);

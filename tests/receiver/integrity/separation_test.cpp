@@ -169,6 +169,29 @@ TEST(Separation, AStormIsCoveredAloneAndBesideTwoReflections) {
   }
 }
 
+// No delay is negative, so a steep storm leaves one side of the sky calm, which no plane fits.
+std::vector<Pseudorange> in_a_storm(std::vector<Pseudorange> ranges, const Vec3& deviations) {
+  for (Pseudorange& range : ranges)
+    range.advance_m -= std::max(gnss::storm_errors_m(range.direction).dot(deviations), 0.0);
+  return ranges;
+}
+
+TEST(StormMemory, AStormThatEarlierRangesShowedWidensTheLevelsOfRangesThatHideIt) {
+  const std::vector<Pseudorange> calm = some_ranges(28, 3, 3, 10);
+  const std::vector<Pseudorange> few = some_ranges(8, 1, 1, 4);
+  const auto level_m = [&](const StormMemory& memory) {
+    return separate_at_fit(few, 1, memory.added_to({})).levels.horizontal.metres;
+  };
+  StormMemory memory;
+  const double usual_m = level_m(memory);
+  for (int epoch = 0; epoch < 30; ++epoch) memory.learn(calm, 0);
+  EXPECT_EQ(level_m(memory), usual_m);
+  for (int epoch = 0; epoch < 2; ++epoch) memory.learn(in_a_storm(calm, {3.5, 5, 5}), 0);
+  EXPECT_GT(level_m(memory), 1.3 * usual_m);
+  for (int epoch = 0; epoch < 60; ++epoch) memory.learn(calm, 0);
+  EXPECT_EQ(level_m(memory), usual_m);
+}
+
 TEST(Separation, DowndatesInAStormGiveTheStormsFitWithoutThoseRanges) {
   std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
   for (Pseudorange& range : ranges) {
