@@ -176,8 +176,9 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     return voice.least_transit_s > kEnvelope.witness_delay_s;
   };
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
+  PastWitnesses::Verdict past = PastWitnesses::Verdict::kPossible;
   if (!had_ten_) {
-    const PastWitnesses::Verdict past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours());
+    past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours());
     // Neighbours that have been forgotten can no longer exclude themselves.
     had_ten_ = past == PastWitnesses::Verdict::kPossible ||
                (past == PastWitnesses::Verdict::kUndecided && sample.is_discovered && was_crowd_ &&
@@ -185,6 +186,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   witnesses.latecomers = latecomers_.count(sample);
+  witnesses.may_hide_crowd = sample.is_discovered && !was_crowd_ && past != PastWitnesses::Verdict::kExcluded;
   witnesses.may_have_had_ten = had_ten_;
   witnesses.is_discovered = sample.is_discovered;
   was_crowd_ = was_crowd_ || witnesses.neighbours >= kEnvelope.sound_neighbours;

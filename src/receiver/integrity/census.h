@@ -28,6 +28,7 @@ struct Witnesses {
   bool is_discovered =
       false;                 // the list is made from beacons, so it forgets a crowd whose datagrams are lost
   bool is_link_wide = true;  // enough for witnesses
+  bool may_hide_crowd = false;    // beacons have never listed ten, though ten may have been witnesses
   bool may_have_had_ten = false;  // at some time since the process started; it never falls
 
   // The neighbours that no late datagram excludes as witnesses, whether or not they are heard. Sorted.

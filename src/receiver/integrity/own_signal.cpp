@@ -249,10 +249,11 @@ bool OwnSignal::is_astray() const {
 }
 
 // A small group may all be under one liar, and be the wrong fifth of a crowd that no list shows yet. Clause
-// (b) covers it there after a jump. While it is still finding out, it owes no bound of its own.
+// (b) covers it there after a jump, and clause (a) after witnesses that beacons missed. While it is still
+// finding out, it owes no bound of its own.
 bool OwnSignal::may_be_edge_of_crowd(bool may_show_jump) const {
   return input_.list_may_lag && !input_.witnesses.is_crowd &&
-         (input_.is_finding_out || may_have_jumped() || may_show_jump);
+         (input_.is_finding_out || may_have_jumped() || may_show_jump || input_.witnesses.may_hide_crowd);
 }
 
 // A device that has left a crowd may be back in it before its list shows that. If clause (a) has left it

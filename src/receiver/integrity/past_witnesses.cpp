@@ -123,7 +123,15 @@ bool PastWitnesses::may_have_held_ten(double from_s) const {
     listed.insert(epoch.listed.begin(), epoch.listed.end());
     if (epoch.to_s <= to_s) left_out = std::min(left_out.value_or(epoch.left_out), epoch.left_out);
   }
-  if (!is_crowd || !was_ever_wide) return false;
+  if ((!is_crowd && !is_discovered) || !was_ever_wide) return false;
+  // Beacons take longer to list ten than those need stay. All that shows of them may be a sender that soon
+  // goes.
+  if (is_discovered && static_cast<double>(listed.size()) < kNeededWitnesses) {
+    return std::ranges::any_of(voices_, [&](const auto& sender) {
+      return std::ranges::any_of(sender.second, &Voice::is_fresh) &&
+             weight(sender.second, from_s) >= kBriefWeight;
+    });
+  }
   std::size_t late = 0;
   auto count = static_cast<double>(left_out.value_or(0));
   for (const auto& [id, voices] : voices_) {

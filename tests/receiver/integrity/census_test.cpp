@@ -299,6 +299,23 @@ TEST(Census, UndecidedNeighboursThatAListOfBeaconsForgetsMayHaveBeenWitnesses) {
   }
 }
 
+TEST(Census, ByBeaconsOneThatIsHeardBrieflyMayBeAllThatShowsOfTen) {
+  for (const std::uint32_t stay_s : {0, 1, 4, 20}) {
+    Census census;
+    Witnesses witnesses;
+    for (std::uint32_t second = 1; second < 100; ++second) {
+      const bool is_there = second >= 10 && second < 10 + stay_s;
+      link::Sample sample{.places = 60, .drawn = {}, .is_discovered = true, .age_s = second + 0.2};
+      if (is_there) sample.voices.push_back({.from = 1, .counter = second, .read_s = second - 0.1});
+      census.list(std::vector<DeviceId>(is_there ? 1 : 0, 1));
+      witnesses = census.count(300, sample, kKnowsTime);
+      if (second >= 20) {
+        ASSERT_EQ(witnesses.may_hide_crowd, stay_s == 1 || stay_s == 4) << stay_s << " " << second;
+      }
+    }
+  }
+}
+
 TEST(Census, AListThatIsMadeFromBeaconsMayLackSomeOfTen) {
   for (const auto& [count, is_crowd] : {std::pair<DeviceId, bool>(5, false), {6, true}}) {
     Census census;
