@@ -1,6 +1,7 @@
 #include "integrity/separation.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "gnss/atmosphere.h"
 #include "gnss/signal.h"
@@ -15,11 +16,11 @@ constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this, peaks that may be noise say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
-// A storm that the ranges plainly show has slopes of so many times the usual storm's deviation, which holds
-// over 7 m a degree. A calm sky favours a storm in one fit of twenty, and gives it these log odds in one of a
-// thousand.
+// Between these log odds for a sloping ionosphere, the deviation of a storm's slopes grows to twice the usual
+// storm's, which holds over 7 m a degree. The excess paths of a harsh venue often give the lower odds.
+constexpr double kLeastStormEvidence = 1;
+constexpr double kPlainStormEvidence = 4;
 constexpr double kMostSteepness = 2;
-constexpr double kPlainStorm = 3;
 // A typical venue's variance counts as this many residuals in the scale of that evidence.
 constexpr int kTypicalFreedom = 6;
 
@@ -154,27 +155,14 @@ Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double ti
   return fit;
 }
 
-// The logarithm of Akaike's weight for a storm. The residuals give the scale, since a mild venue shows a
-// storm that a typical one would hide.
-double evidence_for(const Subset& stormy, const Subset& calm, const Venue& venue) {
-  const double scale = (stormy.chi2 + kTypicalFreedom * venue.expected_share) /
-                       (std::max(stormy.freedom, 0) + kTypicalFreedom);
-  return (calm.chi2 - stormy.chi2) / scale / 2 - (calm.freedom - stormy.freedom);
-}
-
-// A wrong satellite can hide a storm, and leaving out the two lowest can too. So both comparisons count.
-double storm_evidence(const Downdates& stormy, const Downdates& calm, int wrong, const Venue& venue) {
-  return std::max(evidence_for(stormy.all(), calm.all(), venue),
-                  evidence_for(stormy.best_without(wrong), calm.best_without(wrong), venue));
-}
-
-// `fit` is storm_fit() for a typical venue, and `calm` is the fit that does without a storm.
-void cover_storm(std::span<const Pseudorange> ranges, Downdates fit, double steepness, const Subset& calm,
+// `calm` is the fit that does without a storm.
+void cover_storm(std::span<const Pseudorange> ranges, double steepness, const Subset& calm,
                  const SeparationInput& question, const Venue& venue, Separation& separation) {
   constexpr Threat kStorm = Threat::kIonosphere;
   // Any share keeps the risk. A large one leaves much of the storm, and a small one magnifies the ranges'
   // errors. So it is a typical venue's, or what the region of a harsher one rests on.
   double share = venue.expected_share;
+  Downdates fit = storm_fit(ranges, share, question.time_limit_s, steepness);
   const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, fit.all(), calm, venue);
   if (risk >= 1) return;
   const Subset best = fit.best_without(question.wrong_satellites);
@@ -191,18 +179,14 @@ void cover_storm(std::span<const Pseudorange> ranges, Downdates fit, double stee
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
 // Wrong satellites are no rarer in a storm, and can hide it. A storm that shows may be far steeper than the
 // fit says, since the fit's prior holds it back. It is therefore covered again with steeper slopes.
-void cover_storms(std::span<const Pseudorange> ranges, const Downdates& calm, const SeparationInput& question,
+void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const SeparationInput& question,
                   const Venue& venue, Separation& separation) {
-  const auto fit_of = [&](double steepness) {
-    return storm_fit(ranges, venue.expected_share, question.time_limit_s, steepness);
-  };
-  Downdates usual = fit_of(1);
-  const double evidence =
-      std::max(storm_evidence(usual, calm, question.wrong_satellites, venue), question.earlier.storm);
-  cover_storm(ranges, std::move(usual), 1, calm.all(), question, venue, separation);
-  if (!(evidence > 0)) return;
-  const double steepness = std::lerp(1, kMostSteepness, std::min(evidence / kPlainStorm, 1.0));
-  cover_storm(ranges, fit_of(steepness), steepness, calm.all(), question, venue, separation);
+  cover_storm(ranges, 1, calm, question, venue, separation);
+  const double shown =
+      (question.earlier.storm - kLeastStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
+  if (shown > 0)
+    cover_storm(ranges, std::lerp(1, kMostSteepness, std::min(shown, 1.0)), calm, question, venue,
+                separation);
 }
 
 // The allowance is an error of the step from the grids to the device, which moves no peak within its image.
@@ -232,15 +216,25 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
   return all.freedom > 0 ? misfit_of(all) : Misfit{};
 }
 
+// Akaike's weight for two slopes, against a storm that has only a level. The residuals give the scale, since
+// a mild venue shows what a typical one hides.
 double storm_evidence(std::span<const Pseudorange> ranges, double time_limit_s) {
   gnss::SystemSet systems;
   for (const Pseudorange& range : ranges) systems.insert(range.system);
-  const int wrong_satellites = venue_limits(systems).wrong_satellites;
-  if (std::ssize(ranges) <= kTime + wrong_satellites) return 0;
-  const Downdates calm(ranges, NormalEquations(ranges, time_limit_s));
-  const Venue venue = venue_of(ranges, misfit_of(calm.best_without(wrong_satellites)));
-  return storm_evidence(storm_fit(ranges, venue.expected_share, time_limit_s, 1), calm, wrong_satellites,
-                        venue);
+  const int wrong = venue_limits(systems).wrong_satellites;
+  if (std::ssize(ranges) <= kTime + wrong) return 0;
+  const Subset calm = Downdates(ranges, NormalEquations(ranges, time_limit_s)).best_without(wrong);
+  const double share = venue_of(ranges, misfit_of(calm)).expected_share;
+  const auto evidence = [&](const Subset& sloping, const Subset& level) {
+    const double scale =
+        (sloping.chi2 + kTypicalFreedom * share) / (std::max(sloping.freedom, 0) + kTypicalFreedom);
+    return (level.chi2 - sloping.chi2) / scale / 2 - 2;
+  };
+  const Downdates sloping = storm_fit(ranges, share, time_limit_s, 1);
+  const Downdates level = storm_fit(ranges, share, time_limit_s, 0);
+  // A wrong satellite can hide a slope, and so can leaving out the lowest sound ones.
+  return std::max(evidence(sloping.all(), level.all()),
+                  evidence(sloping.best_without(wrong), level.best_without(wrong)));
 }
 
 void Separator::add(std::span<const Pseudorange> ranges) {
@@ -258,6 +252,9 @@ void Separator::add(std::span<const Pseudorange> ranges) {
   const Downdates fit(ranges, equations);
   Subset best = fit.best_without(question.wrong_satellites);
   const Venue venue = venue_of(ranges, misfit_of(best));
+  // All sets have one sky, so the first speaks for them.
+  if (!std::exchange(has_sought_storm_, true))
+    question_.earlier.storm = std::max(question.earlier.storm, storm_evidence(ranges, question.time_limit_s));
   separation.centre_m = question.centre_m.value_or(best.position_m);
   question_.centre_m = separation.centre_m;
 
@@ -265,7 +262,7 @@ void Separator::add(std::span<const Pseudorange> ranges) {
           Threat::kSatellites)
       .cover_each(fit, question.wrong_satellites, separation);
 
-  cover_storms(ranges, fit, question, venue, separation);
+  cover_storms(ranges, fit.all(), question, venue, separation);
 
   const Subset stepped = fit.without(fit.time());
   // One system has no hypothesis of a wrong system, and tells the time least well, so the time takes that

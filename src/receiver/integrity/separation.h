@@ -35,7 +35,7 @@ struct Separation {
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 
-// The log odds by which the ranges favour an ionospheric storm over a calm sky.
+// The log odds by which the ranges favour the slopes of an ionospheric storm.
 double storm_evidence(std::span<const Pseudorange> ranges, double time_limit_s);
 
 // Covers the threats from satellites, from one whole system and from a step of the time, for each set of
@@ -50,6 +50,7 @@ class Separator {
  private:
   SeparationInput question_;
   Separation widest_;
+  bool has_sought_storm_ = false;
   bool are_sure_ = true;  // no peak of any set can be noise
 };
 

@@ -187,7 +187,7 @@ TEST(StormMemory, AStormThatEarlierRangesShowedWidensTheLevelsOfRangesThatHideIt
   for (int epoch = 0; epoch < 30; ++epoch) memory.learn(calm, 0);
   EXPECT_EQ(level_m(memory), usual_m);
   for (int epoch = 0; epoch < 2; ++epoch) memory.learn(in_a_storm(calm, {3.5, 5, 5}), 0);
-  EXPECT_GT(level_m(memory), 1.3 * usual_m);
+  EXPECT_GT(level_m(memory), 1.2 * usual_m);
   for (int epoch = 0; epoch < 60; ++epoch) memory.learn(calm, 0);
   EXPECT_EQ(level_m(memory), usual_m);
 }

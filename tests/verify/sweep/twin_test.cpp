@@ -158,8 +158,7 @@ INSTANTIATE_TEST_SUITE_P(
 #endif
 
 TEST(FalseTwin, IsSeenThrough) {
-  world::Scenario faulty = world::load_scenario(kRegressions / "twins/witnesses_for_a_millisecond.toml");
-  faulty.duration_s = 25;
+  world::Scenario faulty = world::load_scenario(kRegressions / "twins/pair_meets_a_crowd_later.toml");
   EXPECT_THAT(objections(faulty, faulty), Contains(HasSubstr("has a fault")));
   world::Scenario without_liar = faulty;
   std::erase_if(without_liar.events, world::corrupts);
