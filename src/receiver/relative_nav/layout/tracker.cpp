@@ -64,6 +64,16 @@ bool confirms(const std::optional<SkyPlace>& seen, const Place& place) {
              kConfirmingM;
 }
 
+// Such a device cannot ride unseen either, since every pair that a ride parts is measured before and after it.
+bool ranges_with_all(int slot, const RangeGraph& graph) {
+  SlotSet partners = SlotSet().set(slot);
+  for (const int i : graph.at(slot)) {
+    const Range& range = graph.ranges()[i];
+    if (range.dt_s > -seconds(kChangeNs)) partners.set(range.other(slot));
+  }
+  return partners == graph.connected();
+}
+
 // How many of each device's newest ranges a solve uses.
 int wanted_rank(const Layout& layout) {
   const CentralCircle half = core_of(layout, 0.5);
@@ -166,7 +176,7 @@ void LayoutTracker::assess() {
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
-    if (place.placed && confirms(framed_sky_[slot], place)) confirmed_at_[slot] = instant_;
+    if (place.placed && (confirms(framed_sky_[slot], place) || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }

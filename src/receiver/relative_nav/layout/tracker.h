@@ -92,7 +92,7 @@ class LayoutTracker {
   SkyDrifts sky_drifts_;
   BySlot<Vec2> walked_m_;  // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
-  BySlot<LocalNs> confirmed_at_{};  // when its sky position last showed that it is at its place
+  BySlot<LocalNs> confirmed_at_{};  // when it last showed that it has made no unseen ride
   BySlot<int> drifting_epochs_{};   // in a row
   int most_rank_ = 0;               // of the edges in the graph
   bool new_misfit_ = false;
