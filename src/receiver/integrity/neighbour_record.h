@@ -51,7 +51,7 @@ class NeighbourRecord {
   };
   int count(int Arrivals::*kind) const;
 
-  std::optional<int> silent_epochs_;  // since its last message
+  std::optional<int> silent_epochs_;                            // since its last message
   std::array<Arrivals, kEnvelope.later_inquiry_s> arrivals_{};  // the present epoch first
   bool withholds_grid_ = false;
   double cn0_hz_ = 0;

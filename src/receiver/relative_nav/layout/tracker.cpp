@@ -64,7 +64,8 @@ bool confirms(const std::optional<SkyPlace>& seen, const Place& place) {
              kConfirmingM;
 }
 
-// Such a device cannot ride unseen either, since every pair that a ride parts is measured before and after it.
+// Such a device cannot ride unseen either, since every pair that a ride parts is measured before and after
+// it.
 bool ranges_with_all(int slot, const RangeGraph& graph) {
   SlotSet partners = SlotSet().set(slot);
   for (const int i : graph.at(slot)) {
@@ -176,7 +177,8 @@ void LayoutTracker::assess() {
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
-    if (place.placed && (confirms(framed_sky_[slot], place) || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
+    if (place.placed && (confirms(framed_sky_[slot], place) || ranges_with_all(slot, graph_)))
+      confirmed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }
