@@ -20,7 +20,7 @@ What a backup has forgotten is mended where the knowledge and the keys are, by `
 | Generations draw their numbers, and a list names its past ones | A wrong clock cannot repeat keys, "has forgotten a roll" is exact, and `roll` no longer waits out its second |
 | The device locks its keys beside its record | Ends the row of the restart on a restored list |
 
-The record's logic went from 427 lines to about 190. The whole part did not shrink, since reconciling and reading two earlier formats are new.
+The record's logic went from 427 lines to 204. The whole part grew by about 600 lines, since reconciling and reading two earlier formats are new.
 
 ## Options
 
@@ -56,7 +56,7 @@ encrypted under a key that every key file of that device holds. That key follows
 | 1295 | A device had heard of its key's end, from a successor that nobody kept. It stayed cut off | `reconcile` replaces such a key |
 | 11 | A running watcher and a restarted one disagreed on whether the earlier list's group key was exposed | Only the list in use can be. The earlier one's keys end at the roll, as after any revocation |
 
-Two failures were the simulation's own. It expected a device to prefer the true folder to a given-up folder's key file of a higher term, and a `revoke` under a fast clock to know that the roll had not started. The manual states the first limit.
+Three failures were the simulation's own. It overlooked that a refused list of the same revision teaches its revocations. It also expected a device to prefer the true folder to a given-up folder's key file of a higher term, and a `revoke` under a fast clock to know that the roll had not started. The manual states the first limit.
 
 A tester, a model, then found on real daemons that a peer with only the next roll's keys was not heard for ten minutes after the last roll, since the sealer tried only two generations
 (`Generations.APeerThatStartsEarly…`).

@@ -478,6 +478,7 @@ class Simulation {
 
   bool observe(Device& device, bool is_taken) {
     const bool is_behind = device.noted.find("older than revision") != std::string::npos ||
+                           device.noted.find("is not the list of revision") != std::string::npos ||
                            device.noted.find("members has forgotten") != std::string::npos;
     reached_["a rival key is refused"] +=
         device.noted.find("another operator's key of term") != std::string::npos ? 1 : 0;
