@@ -34,7 +34,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are near their end: renew the navigation data"},
     {kTimeWrong, "time_wrong",
-     "the wall clock or the given time is wrong: it is further from the signal's than its limit"},
+     "the wall clock or the given time is wrong: it is further from the signal's than its limit. Or live "
+     "samples are later than --sample-delay-s"},
     {kDeadlineEarly, "deadline_early",
      "outputs must leave early, which loses peers' signal: state no more --sample-delay-s than the radio "
      "needs"},

@@ -17,6 +17,8 @@ constexpr std::int64_t kMostSlowNs = 100'000;
 constexpr std::int64_t kMostFastNs = 500'000;
 // A driver that dates samples by their arrival takes a smaller loss for jitter, for some seconds.
 constexpr std::int64_t kUnseenLossNs = 20 * kNsPerMs;
+// From a radio's last buffer to the deadline. A slew is taken to go on for so long.
+constexpr std::int64_t kSlewAheadNs = 400 * kNsPerMs;
 constexpr std::int64_t kFarNs = std::int64_t{1} << 61;
 constexpr std::int64_t kWindowToDeadlineNs = 1250 * kNsPerMs;
 
@@ -71,16 +73,18 @@ void TimeKeeper::remember_origin(std::int64_t monotonic_ns) {
   seconds_.pop_front();
 }
 
-// While a time service runs the host's clock fast, a driver that goes by arrivals moves the origin on only
-// some seconds later.
 TimeKeeper::Interval TimeKeeper::origins_since(LocalNs since) const {
   Interval origins{origin_ns_, origin_ns_ + overdue_ns_};
-  std::int64_t slewed_ns = host_.slewed_ns;
-  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second) {
+  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second)
     origins = origins.hull(second->origins);
-    slewed_ns = std::min(slewed_ns, second->slewed_ns);
-  }
-  return {origins.least_ns, origins.most_ns + host_.slewed_ns - slewed_ns};
+  return origins;
+}
+
+TimeKeeper::Interval TimeKeeper::slews_since(LocalNs since) const {
+  Interval slews{0, 0};
+  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second)
+    slews = slews.hull({host_.slewed_ns - second->slewed_ns, host_.slewed_ns - second->slewed_ns});
+  return slews;
 }
 
 // A time service may have slewed the host's clock towards the truth or away from it.
@@ -106,10 +110,14 @@ TimeKeeper::Interval TimeKeeper::narrow(const Interval& old, const Interval& sho
 }
 
 Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
-  const std::int64_t by_count_ns = monotonic_ns_at(due) + host_.suspended_ns;
+  const std::int64_t read_ns = monotonic_ns_at(due) + host_.suspended_ns;
+  // While a time service runs the host's clock slow, the deadline comes sooner on it than the last reading
+  // says. While it runs it fast, a driver that goes by arrivals moves the origin on only seconds later.
+  const std::int64_t by_count_ns = read_ns + slews_since(due - kSlewAheadNs).least_ns;
   const Interval origins = origins_since(output.time_shown_at);
   const Interval shown{by_count_ns + origins.least_ns - origin_ns_,
-                       by_count_ns + origins.most_ns - origin_ns_ + output.due_doubt_ns};
+                       read_ns + origins.most_ns - origin_ns_ + slews_since(output.time_shown_at).most_ns +
+                           output.due_doubt_ns};
 
   const bool slept_through = wake_ && monotonic_ns_at(due) - kWindowToDeadlineNs < wake_->monotonic_ns;
   const auto is_of_older_generation = [&] { return held_ && held_->host.suspended_ns != host_.suspended_ns; };

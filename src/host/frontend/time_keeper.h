@@ -112,6 +112,8 @@ class TimeKeeper {
   LocalNs extrapolated(std::int64_t monotonic_ns) const;
   void remember_origin(std::int64_t monotonic_ns);
   Interval origins_since(LocalNs since) const;
+  // The least and the most by which the host's clock has been slewed since any second from then on.
+  Interval slews_since(LocalNs since) const;
   Interval counted_on(const Held& held, Epoch epoch) const;
   // The intersection, which it then holds.
   Interval narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,

@@ -22,7 +22,9 @@ class FrontEnd : public ::testing::Test {
   FrontEnd() { feeder_.set_clock(0, 0); }
 
   Receiver start() {
-    return Receiver(feeder_.path(), [this] { return host_ns_; });
+    const auto never = [] { return std::int64_t{0}; };
+    return Receiver(
+        feeder_.path(), [this] { return host_ns_; }, never, never);
   }
   void feed(std::int64_t from, std::int64_t to) {
     for (std::int64_t index = from; index < to; ++index) {

@@ -114,6 +114,16 @@ TEST_F(Keeping, AFixDuringAFastSlewMakesNoLaterSamplesSeemLate) {
   EXPECT_EQ(fix(19, 20250 * kMs, 14 * kS).monotonic_ns, 20450 * kMs);
 }
 
+// At 8%, the host's clock loses 8 ms more in the 100 ms from the last reading to the deadline.
+TEST_F(Keeping, AllowsForASlowClockToGoOnLosingUntilTheDeadline) {
+  for (LocalNs local = 0; local <= 3150 * kMs; local += 50 * kMs) {
+    const std::int64_t host_ns = local * 92 / 100;
+    keeper_.watch({host_ns, 0, host_ns - local});
+    keeper_.follow({host_ns, local, 0}, host_ns);
+  }
+  EXPECT_LE(fix(2, 3250 * kMs).monotonic_ns, 3250 * kMs * 92 / 100);
+}
+
 TEST_F(Keeping, TheDeadlinesOfARecordingMoveEitherWay) {
   fix(0, 1250 * kMs);
   EXPECT_EQ(fix(1, 2050 * kMs).monotonic_ns, 2050 * kMs);
