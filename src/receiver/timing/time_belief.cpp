@@ -26,13 +26,14 @@ void TimeBelief::add_step(double step_s, Epoch epoch, double jitter_s) {
   constexpr std::size_t kMostSteps = 64;
   constexpr Epoch kReturnEpochs = 2;
   if (!steps_.empty() && epoch - steps_.back().epoch <= kReturnEpochs && step_s * steps_.back().seconds < 0 &&
-      std::max(std::abs(step_s), std::abs(steps_.back().seconds)) <= jitter_s) {
+      std::max(std::abs(step_s), std::abs(steps_.back().seconds)) <=
+          std::min(jitter_s, steps_.back().jitter_s)) {
     uncover(steps_.back().seconds);
     step_s += steps_.back().seconds;
     steps_.pop_back();
   }
   if (steps_.size() == kMostSteps) steps_.erase(steps_.begin());
-  steps_.push_back({epoch, step_s});
+  steps_.push_back({epoch, step_s, jitter_s});
   cover(step_s);
 }
 

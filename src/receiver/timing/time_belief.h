@@ -37,7 +37,7 @@ class TimeBelief {
   // Evidence from this epoch on puts the time within so much. It says nothing of steps since then.
   void establish(double within_s, Epoch evidence_from);
   // The assistance's time has stepped against the oscillator's, and either may be the wrong one. A step of up
-  // to `jitter_s` that soon comes back leaves only what remains of it.
+  // to `jitter_s` that soon comes back leaves only what remains of it. With no jitter, it cannot come back.
   void add_step(double step_s, Epoch epoch, double jitter_s);
   void doubt(Epoch epoch);
   // Makes the range cover this much around the clock too.
@@ -50,6 +50,7 @@ class TimeBelief {
   struct Step {
     Epoch epoch;
     double seconds;
+    double jitter_s;
   };
 
   void cover(double step_s);

@@ -483,5 +483,14 @@ TEST(WordSync, FindsTheTimeAndRefutesAnother) {
   }
 }
 
+// The first step is a suspend, or a step of the assistance that the clock has followed.
+TEST(TimeBelief, JitterOfTheAssistanceTakesBackNoStepOfAnotherKind) {
+  TimeBelief belief;
+  belief.establish(0.001, 10);
+  belief.add_step(0.038, 11, 0);
+  belief.add_step(-0.026, 12, 0.4);
+  EXPECT_TRUE(belief.range().value_or(TimeRange{}).holds(0.038, 0));
+}
+
 }  // namespace
 }  // namespace canopy::device
