@@ -142,6 +142,19 @@ TEST_F(KeyUpgrade, AListWithoutNoticesIsNotUsedButItsRevocationsAreFinal) {
   EXPECT_EQ(parse_record(testing::read_text(record_), {}).revoked, Ids({5, 6}));
 }
 
+TEST_F(KeyUpgrade, AnyCommandGivesAPendingRollOfRelease020NewKeysOnce) {
+  for (const auto& [command, id] : {std::pair("revoke", "5"), std::pair("certify", "1")}) {
+    put("0.2.0/latest-folder", folder_);
+    const link::Generation before = read_member_list(members_).membership().generations.back();
+    EXPECT_THAT(keys(command, {id}).out, HasSubstr("the roll at that time has new keys")) << command;
+    const link::Generation roll = read_member_list(members_).membership().generations.back();
+    EXPECT_NE(roll.number, before.number) << command;
+    EXPECT_EQ(roll.from_second, before.from_second);
+    keys(command, {id});
+    EXPECT_EQ(read_member_list(members_).membership().generations.back(), roll) << command;
+  }
+}
+
 TEST_F(KeyUpgrade, ReconcilingGivesAPendingRollOfRelease020KeysThatItsRevokedDevicesNeverHad) {
   put("0.2.0/latest-folder", folder_);
   fs::rename(members_, dir_ / "devices-list");

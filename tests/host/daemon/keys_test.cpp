@@ -645,6 +645,22 @@ TEST_F(Keys, ANewOperatorsKeyReplacesThoseThatTheBackupLacks) {
   }
 }
 
+// Two copies of a folder each make a key of term 2, and nothing but a clock could say which is the later. In
+// ALostOperatorsKeyThatADeviceNeverSawIsIgnoredEvenWithItsKeyFile, the twin, the second to arrive is the lost
+// one.
+TEST_F(Keys, OpenANewOperatorsKeyReplacesOneThatTheBackupLacksWithoutReconciling) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-3"});
+  const auto backup = folder_content();
+  at(kNow).roll(kNow + 10, true);
+  KeyWatcher device = watcher(1);
+  for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+  at(kNow + 3600).roll(kNow + 3610, true);
+  const std::string note = next_note(device);
+  testing::expect_failure("another operator's key of term 2",
+                          [&] { EXPECT_THAT(note, HasSubstr("using revision 2")); });
+}
+
 // The operator's clock was fast, so the dates do not tell which key is the later.
 TEST_F(Keys, ALostOperatorsKeyWithALaterDateYieldsToTheKeyFile) {
   constexpr std::uint32_t kNow = 4'000'000'000;  // the device's clock has not come so far
