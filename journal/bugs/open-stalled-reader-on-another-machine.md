@@ -10,7 +10,8 @@ every line since, where one on the same machine finds two at most.
 **Fix:** None is possible in the daemon while the reader says nothing, and readers of NMEA say nothing. The default is loopback, and each line has its UTC.
 
 **Test:** `RemoteReaders.OpenOneThatStallsIsDroppedWithTwoEpochsAtMost`, an expected failure. Its twin, `RemoteReaders.OneThatKeepsUpLooksTheSameAsOneThatStalls`, reads the
-port's own sockets: after each epoch both readers have acknowledged the same bytes, sent nothing, and offered the same window. Only a reader that answers, or checks `utc` itself, ends it.
+port's own sockets: after each epoch both readers have acknowledged the same bytes, sent nothing, and offered the same window. Its epochs have 900 bytes, as NMEA's do. It is no twin for JSON lines of 4,200 bytes,
+where a stalled Linux reader's window fell by 3 to 4 kB with each line after the first, and a prompt one's stayed. Only a reader that answers, or checks `utc` itself, ends it.
 
 **What failed:**
 

@@ -218,10 +218,13 @@ TEST_F(RemoteReaders, OpenOneThatStallsIsDroppedWithTwoEpochsAtMost) {
   testing::expect_failure("\"1234\"", [&] { EXPECT_EQ(drain(stalled_), "12"); });
 }
 
-// The twin of the test above: any rule that drops the stalled reader drops the prompt one too.
+// The twin of the test above: any rule that drops the stalled reader drops the prompt one too. It holds for
+// epochs of NMEA's size. Lines of several kilobytes do shrink the window that a stalled reader on Linux
+// offers.
 TEST_F(RemoteReaders, OneThatKeepsUpLooksTheSameAsOneThatStalls) {
-  for (const char* epoch : {"1", "2", "3", "4"}) {
-    send(epoch);
+  constexpr std::size_t kNmeaEpochBytes = 900;
+  for (const char epoch : {'1', '2', '3', '4'}) {
+    send(std::string(kNmeaEpochBytes, epoch));
     EXPECT_TRUE(eventually([&] { return heard_from(prompt_) == heard_from(stalled_); }))
         << heard_from(prompt_) << " against " << heard_from(stalled_);
   }
