@@ -225,7 +225,7 @@ class Device::Core {
     health_.reason_code = answer.output.reason_code;
     if (present > guard_.deadline(clock_.epoch)) cpu_.note_late_output(present - step_began_);
     const std::optional<LocalNs> due = guard_.due(clock_.epoch, present);
-    if (!due) return;
+    if (!due) return outputs_.withhold();
     const bool is_fix = answer.output.status == hal::Status::kFix;
     if (outputs_.emit(std::move(answer.output), now(), *due) && is_fix && settings_.audit) {
       ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);

@@ -14,8 +14,9 @@ bool OutputSequencer::emit(hal::Output output, LocalNs now, LocalNs due) {
   if (last_ && output.epoch <= *last_) return false;
   for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
        epoch < output.epoch; ++epoch) {
-    send(hal::missed(self_, epoch, hal::Reason::kLate), due - (output.epoch - epoch) * kNsPerSecond);
+    send(hal::missed(self_, epoch, why_skipped_), due - (output.epoch - epoch) * kNsPerSecond);
   }
+  why_skipped_ = hal::Reason::kLate;
   output.device = self_;
   const bool late = now > due;
   if (late) output = hal::missed(self_, output.epoch, hal::Reason::kLate);

@@ -14,6 +14,8 @@ class OutputSequencer {
   // Drops an epoch that has had its output, and reports skipped and late ones as missed. True if `output`
   // went out as it is.
   bool emit(hal::Output output, LocalNs now, LocalNs due);
+  // The device cannot place an epoch's deadline, so the CPU is not to blame for the gap that follows.
+  void withhold() { why_skipped_ = hal::Reason::kSilent; }
 
   bool has_sent() const { return last_.has_value(); }
   // After a fix, clients give the next epoch up a second after that fix's deadline.
@@ -28,6 +30,7 @@ class OutputSequencer {
   hal::OutputSink& sink_;
   std::optional<Epoch> last_;
   std::optional<LocalNs> fix_due_;  // if the last output was a fix
+  hal::Reason why_skipped_ = hal::Reason::kLate;
   Health counts_;
 };
 

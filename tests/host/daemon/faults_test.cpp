@@ -134,9 +134,9 @@ class LiveCluster : public ::testing::Test {
   }
 
   // From the start of the window, under any wall clock. It is later only by as much as a starved radio has
-  // broken the limit that its daemon was given.
+  // broken the limit that its daemon was given, for half a second on end.
   static std::int64_t deadline_ns(Device& device) {
-    if (device.radio) device.most_lag_ms = std::max(device.most_lag_ms, device.radio->take_most_lag_ms());
+    if (device.radio) device.most_lag_ms = std::max(device.most_lag_ms, device.radio->lasting_lag_ms());
     return kDeadlineNs + std::max<std::int64_t>(device.most_lag_ms - kStatedLagMs, 0) * kNsPerMs;
   }
 

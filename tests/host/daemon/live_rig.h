@@ -55,8 +55,9 @@ class Radio {
   // Without a sign of it in the stream.
   void lose(int ms) { lose_ms_ = ms; }
   void lose_samples(std::size_t count) { lose_samples_ = count; }
-  // The most by which a slow machine has added to the samples' delay, since the last call.
-  std::int64_t take_most_lag_ms() { return most_lag_ms_.exchange(0); }
+  // The most by which a slow machine has added to the samples' delay for half a second on end. A daemon
+  // must see through any shorter lag.
+  std::int64_t lasting_lag_ms() const { return lasting_lag_ms_; }
 
  private:
   static constexpr std::int64_t kBufferMs = 64;  // as `rtl_sdr` has them
@@ -86,8 +87,17 @@ class Radio {
     return venue_.world.device(id_).oscillator().local_ns(venue_.now_s() - Venue::delay_s(id_)) / kNsPerMs;
   }
 
-  // Before a write too, since the daemon may answer before this thread runs again.
-  void note_lag(std::int64_t frame) { most_lag_ms_ = std::max(most_lag_ms_.load(), present_frame() - frame); }
+  // After a write. Its last samples may still wait in the pipe.
+  void note_lag(std::int64_t frame) {
+    constexpr std::int64_t kPipeMs = 16;
+    const std::int64_t present = present_frame();
+    const std::int64_t lag_ms = present - frame + kPipeMs;
+    if (!span_) span_ = {present, lag_ms};
+    span_->least_lag_ms = std::min(span_->least_lag_ms, lag_ms);
+    if (present - span_->from < 500) return;
+    lasting_lag_ms_ = std::max(lasting_lag_ms_.load(), span_->least_lag_ms);
+    span_.reset();
+  }
 
   void run(const std::stop_token& stop) {
     generator::IqGenerator generator(venue_.world, id_, 0);
@@ -103,7 +113,6 @@ class Radio {
         generator.fill(frame + k, std::span(buffer).subspan(k * size, size));
       frame += kBufferMs;
       while (present_frame() < frame) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-      note_lag(frame);
       write_all(samples, std::as_bytes(std::span(buffer).subspan(lose_samples_.exchange(0))), stop);
       note_lag(frame);
       send_lines(sensors, (frame - zero) * kNsPerMs);
@@ -154,7 +163,12 @@ class Radio {
   std::string boot_id_ = standalone::Boot::present().id;
   std::atomic<int> lose_ms_ = 0;
   std::atomic<std::size_t> lose_samples_ = 0;
-  std::atomic<std::int64_t> most_lag_ms_ = 0;
+  struct Span {
+    std::int64_t from;
+    std::int64_t least_lag_ms;
+  };
+  std::optional<Span> span_;
+  std::atomic<std::int64_t> lasting_lag_ms_ = 0;
   std::jthread thread_;
 };
 

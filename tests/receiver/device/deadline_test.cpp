@@ -283,6 +283,16 @@ TEST_F(DeafDevice, DoesNotVouchForTimestampsThatOnlyItsPeersSee) {
   EXPECT_EQ(tracker_.stamps(false), kAnyTime);
 }
 
+// Its assistance would allow less, but would also hide an offset if it were wrong.
+TEST_F(DeafDevice, StillAnswersBesideAPeerThatStatesALongDelay) {
+  asks_ = true;
+  join(0);
+  strongest_peers_stamps_.most_s = 0.44;
+  run(2);
+  EXPECT_NEAR(guard_.lead_s(), 0.442, 0.002);
+  EXPECT_NEAR(due_s().value_or(1), 0.25 - 0.442, 0.002);
+}
+
 // The peer's timestamps are behind, and the wall clock is as slow. The parameters are by how much, whether
 // the peer's radio echoes requests, and whether the device's own does.
 class DeviceWithASlowWallClock : public DeafDevice,

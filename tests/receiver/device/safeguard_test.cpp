@@ -171,10 +171,25 @@ TEST(EpochGuard, NoticesALeapDuringAStepUntilNewerAssistanceComes) {
 struct FakeSink : hal::OutputSink {
   void emit(const hal::Output& output, LocalNs /*due*/) override {
     seen.emplace_back(output.epoch, output.status);
+    reasons.push_back(output.reason_code);
   }
   void keep_alignment(Epoch /*epoch*/, ByteView /*alignment*/) override {}
   std::vector<std::pair<Epoch, hal::Status>> seen;
+  std::vector<hal::Reason> reasons;
 };
+
+TEST(OutputSequencer, DoesNotBlameTheCpuForEpochsWhoseDeadlineTheDeviceCouldNotPlace) {
+  using enum hal::Reason;
+  FakeSink sink;
+  const Tracker tracker;
+  const EpochGuard guard(tracker, 0);
+  OutputSequencer outlet(1, guard, sink);
+  for (const Epoch epoch : {5, 7, 9}) {
+    if (epoch == 7) outlet.withhold();
+    outlet.emit({1, epoch, hal::Status::kFix, "", {}}, 0, 100);
+  }
+  EXPECT_EQ(sink.reasons, (std::vector{kNone, kSilent, kNone, kLate, kNone}));
+}
 
 TEST(OutputSequencer, KeepsOrderAndReportsSkippedAndLateEpochsAsMissed) {
   using enum hal::Status;

@@ -71,6 +71,11 @@ class LiveHost : hal::Network, hal::OutputSink {
   void slew(double rate) { slew_ = rate; }
   // Beyond what the daemon was told.
   void lag(double seconds) { lag_s_ = seconds; }
+  // The growth of the delay that the keeper cannot see: the delay so far, a loss that passes for jitter, the
+  // doubt of a subframe, and the drift of the host's clock over half a minute.
+  void forgive_unseen_lag() {
+    deadline_s_ = kDeadlineS + std::min(lag_s_, delay_s_ + jitter_s_ + 0.02 + 0.013 + 0.015);
+  }
   // The radio takes no samples meanwhile.
   void suspend(double seconds) {
     now_s_ += seconds;
@@ -143,7 +148,7 @@ class LiveHost : hal::Network, hal::OutputSink {
     if (goes_out && output.status != hal::Status::kMissed) {
       const double stated_s =
           now_s_ + static_cast<double>(deadline.boottime_ns - boottime_ns()) * 1e-9 / (host_rate_ + slew_);
-      EXPECT_LE(stated_s - window_s(output.epoch), kDeadlineS) << "at " << now_s_;
+      EXPECT_LE(stated_s - window_s(output.epoch), deadline_s_) << "at " << now_s_;
     }
     client_.receive(goes_out ? output : hal::missed_instead(output, deadline.why_missed),
                     {deadline.boottime_ns, deadline.doubt_ns}, [this] { return boottime_ns(); });
@@ -158,7 +163,7 @@ class LiveHost : hal::Network, hal::OutputSink {
                   ? 'L'
                   : hal::reason_code(output.reason_code).front();
     if (output.status != hal::Status::kFix) return;
-    EXPECT_LE(now_s_ - window_s(output.epoch), kDeadlineS) << "at " << now_s_;
+    EXPECT_LE(now_s_ - window_s(output.epoch), deadline_s_) << "at " << now_s_;
     const gnss::Geodetic place = world::truth_at(world_, 1, output.epoch - world_.first_epoch(), 0).position;
     const Vec3 error_m =
         gnss::enu_from_ecef(place) * (gnss::to_ecef(output.fix.position) - gnss::to_ecef(place));
@@ -175,6 +180,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   std::mt19937_64 random_;
   world::World world_;
   double now_s_ = 1;
+  double deadline_s_ = kDeadlineS;
 
   // The radio.
   generator::IqGenerator generator_{world_, 1};
@@ -277,6 +283,15 @@ TEST_P(LiveHosts, StateNoLateDeadlineWhileTheSamplesGrowLaterThanWasStated) {
   EXPECT_GT(host_.count(hal::Reason::kSamplesLate), 0);
   host_.lag(0);
   EXPECT_TRUE(host_.recovers());
+}
+
+TEST_P(LiveHosts, LetNoLagInSmallStepsAddUpPastWhatTheManualAllows) {
+  ASSERT_TRUE(host_.recovers());
+  for (const double lag_s : {0.015, 0.03, 0.06, 0.12, 0.24}) {
+    host_.lag(lag_s);
+    host_.forgive_unseen_lag();
+    host_.run(6);
+  }
 }
 
 TEST_P(LiveHosts, LoseNoMoreFixesAsSmallLossesGoOn) {
