@@ -29,3 +29,5 @@ deadline to each reader that had asked for such lines. Six live daemons that wer
 - Within one process the deadline moved during a fusion too, in both cases that 24 live starts showed. That line leaves by the early timetable and states the later deadline, so no fix is lost. In 23 tests of starts and offset timestamps, no notice moved a deadline by 40 ms.
 
 What is left would need every starting device to answer as early as any earlier process may have, up to 0.5 s, and so to start without most of its peers' grids. The epoch is reported as `missed`, as the promise allows.
+
+**Since [one keeper of time](../system/one-keeper-of-time.md):** Each line now gives its deadline's doubt, and the library waits that out except after a fix. Both open tests pass, and the count of 60 epochs is gone.

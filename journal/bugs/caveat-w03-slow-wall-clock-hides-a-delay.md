@@ -13,8 +13,8 @@ under any wall clock for every radio that is at most 200 ms late.
 
 **Test:** `DeviceBehindARadio.StatesATrueDeadlineWhenTheWallClockIsJustSlowerThanItsLimit` failed at 347 ms before the fix, and passes.
 
-**Still open:** A radio that is later than the limit, under a wall clock that is slower than the limit. A delay of 300 ms and a clock that is 300 ms slow give the very inputs of prompt
-samples and a right clock, so no fix is possible without the option. `DeviceBehindARadio.OpenStatesATrueDeadline…` is the expected failure.
+**What that left:** A delay of 300 ms and a clock that is 300 ms slow give the very inputs of prompt samples and a right clock. [The delay must now be stated](../system/one-keeper-of-time.md),
+and the rule above is gone. `DeafDevice.BehindARadioStatesATrueDeadlineUnderAnyWallClock` replaces its tests.
 
 **Cost:** A device whose wall clock is slow answers as early as one whose clock is right, which is up to the limit earlier than before. Not measured otherwise.
 

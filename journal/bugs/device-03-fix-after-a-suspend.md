@@ -22,3 +22,5 @@ tried.
 read `CLOCK_MONOTONIC`, as the manual told them to. Subtracting the sleep from each deadline counts it twice once the device has
 allowed for it, and the library would then run ten minutes ahead. Waiting for `time_shown_at` alone never ends on a recording,
 which goes on where it stopped and keeps its lock.
+
+**Since [one keeper of time](../system/one-keeper-of-time.md):** `TimeKeeper` has taken over this rule, and `Keeping.AfterASuspend…` its test.

@@ -14,3 +14,5 @@ This was read from the code and shown on the deadline's guard alone. The failing
 **Test.** `DeafDevice.AllowsForADelayThatGrowsWhileItsTimeIsInDoubt`, whose deadline was 47 ms late.
 
 **Cost.** None on a known time. Not measured otherwise.
+
+**Since [one keeper of time](../system/one-keeper-of-time.md):** The delay is now stated and never measured. `LiveHosts.StateNoLateDeadlineWhileTheSamplesGrowLaterThanWasStated` replaces the test.

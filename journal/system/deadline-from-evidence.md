@@ -63,3 +63,5 @@ An independent hunt found a lone strong device that gave two fixes 40 ms wrong, 
 neighbouring blocks to have a mean of zero at a wrong time. But neighbouring blocks share one chip of that code, which gives a mean of up to a sixth of a block's power.
 The test of a held time already took that off, and the search did not. In a weak signal noise hides it. In a strong one, three epochs of it were over half of certainty. The search
 takes it off too, which costs a tenth of the true peak.
+
+**Since [one keeper of time](one-keeper-of-time.md):** The delay of live samples must now be stated, and results that echo their requests bracket the timestamps.
