@@ -11,8 +11,8 @@ constexpr Epoch kMaxGapEpochs = 3600;
 constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
 // A device answers further ahead of its deadline than this, so a smaller doubt is not worth waiting for.
 constexpr std::int64_t kLeastMarginNs = 30 * kNsPerMs;
-// No epoch is awaited for longer than this past its earliest deadline.
-constexpr std::int64_t kMostWaitNs = 900 * kNsPerMs;
+// No device answers earlier than this for its doubt, so a longer wait would save no fix.
+constexpr std::int64_t kMostWaitNs = 500 * kNsPerMs;
 
 }  // namespace
 

@@ -30,7 +30,8 @@ TimeKeeper::Interval TimeKeeper::Interval::hull(const Interval& other) const {
 
 void TimeKeeper::follow(const ClockReading& reading, std::int64_t monotonic_ns) {
   if (reading_) {
-    remember_origin(monotonic_ns);
+    // A driver that waits for its first sample holds the count at zero, by an origin that is yet to come.
+    if (extrapolated(monotonic_ns) >= 0) remember_origin(monotonic_ns);
     origin_ns_ += reading.monotonic_ns - reading_->monotonic_ns_at(reading.local);
   }
   reading_ = reading;

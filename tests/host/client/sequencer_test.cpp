@@ -167,6 +167,11 @@ TEST_F(VagueDeadline, KeepsNoFixStandingPastTheNextDeadline) {
   EXPECT_THAT(lines_, ElementsAre("1 fix", "2 missed"));
 }
 
+TEST_F(VagueDeadline, IsAwaitedForAtMostHalfASecond) {
+  sequencer_.receive(no_fix(1), {due_ns(1), 60 * kNsPerSecond}, [] { return due_ns(1); });
+  EXPECT_EQ(sequencer_.next_deadline_ns(), due_ns(2) + 500 * kNsPerMs + 1);
+}
+
 TEST_F(VagueDeadline, HandsOnNoOutputPastItsEarliest) {
   sequencer_.receive(some_fix(1), {due_ns(1), kDoubtNs}, [] { return due_ns(1) + 1; });
   EXPECT_THAT(lines_, ElementsAre("1 missed"));

@@ -124,6 +124,13 @@ TEST_F(Keeping, AllowsForASlowClockToGoOnLosingUntilTheDeadline) {
   EXPECT_LE(fix(2, 3250 * kMs).monotonic_ns, 3250 * kMs * 92 / 100);
 }
 
+TEST_F(Keeping, TheWaitForTheFirstSampleLeavesNoDoubt) {
+  keeper_ = TimeKeeper();
+  keeper_.follow({std::int64_t{1} << 61, 0, 0}, 0);
+  fall_behind(kS, kS);
+  EXPECT_EQ(fix(0, 1250 * kMs, -5 * kS).doubt_ns, 0);
+}
+
 TEST_F(Keeping, TheDeadlinesOfARecordingMoveEitherWay) {
   fix(0, 1250 * kMs);
   EXPECT_EQ(fix(1, 2050 * kMs).monotonic_ns, 2050 * kMs);
