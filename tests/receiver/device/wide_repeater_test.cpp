@@ -5,6 +5,7 @@
 
 #include "check/verdict.h"
 #include "sweep/checked_run.h"
+#include "world/envelope.h"
 
 namespace canopy::device {
 namespace {
@@ -104,6 +105,32 @@ TEST(WideRepeater, ASoundHuddleThatNoOneJoinsKeepsItsBounds) {
       sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}, count));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   EXPECT_EQ(narrow, 5U);
+}
+
+// The twin of open/five_listed_neighbours_are_switched_off. The five start at 25 s. To lose all their
+// datagrams for the next 6 s is one outcome of a loss of 60%, and the run takes that outcome.
+TEST(WideRepeater, FiveWhoseDatagramsAreAllLostLeaveNoNarrowerBoundTrue) {
+  const std::string five_come = R"(seed = 48
+      duration_s = 32
+      systems = ["G"]
+      link = {fixed_list = true, loss = 0.6}
+      ranging = {range_m = 1}
+      venue = [{devices = 6, radius_m = 140, walking = 0, churn_per_min = 0, cn0_dbhz = [36, 39]}]
+      event = [{kind = "kill", at_s = 0, for_s = 25, share = 0.83},
+               {kind = "repeater", at_s = 0, for_s = 100, offset_m = 1000, db = 0})";
+  const world::World lossy(world::parse_scenario(five_come + "]"));
+  const world::World unlucky(
+      world::parse_scenario(five_come + ", {kind = 'link', at_s = 0, for_s = 31, loss = 1}]"));
+  std::size_t needed = 0;
+  const auto count = [&](DeviceId id, const check::Seconds& seconds) {
+    const check::Second& second = seconds.at(unlucky.first_epoch() + 29);
+    if (lossy.device(id).started_s(29) > 1) return;
+    ASSERT_TRUE(second.fix && world::covered(lossy, id, 29));
+    EXPECT_LT(second.error_h_m, second.bound_h_m);
+    needed += second.error_h_m > 2 * second.sound_bound_h_m ? 1 : 0;
+  };
+  sweep::simulate_and_check(unlucky, {.signal = run::Signal::kCorrelator}, count);
+  EXPECT_EQ(needed, 1U);
 }
 
 TEST(WideRepeater, ShortRangingFoldsTheFirstLayout) {

@@ -1,0 +1,54 @@
+# One test for a wide repeater in each epoch
+
+All runs are in virtual time on the correlator signal. "Before" is commit b367a66. [The manual](../../docs/integrity.md#one-repeater-over-many) has the test as it stands.
+
+## The problem
+
+The [watch](repeaters.md) had grown to about 920 lines. It kept 14 facts about each neighbour and 15 about itself, and each of a dozen bugs had added a rule. Four rows of the README's wrong answers were still its own,
+and all four had one cause: it cleared a neighbour on evidence that a repeater can also produce.
+
+| It cleared a neighbour by | But |
+|---|---|
+| Faint power | A strong signal reads as faint when it is sought at the wrong place or velocity, as a rider's is. |
+| An earlier epoch, until something changed | A repeater that adds no power and moves its devices little shows no change. |
+| Silence | A witness may lose 60% of its datagrams. |
+
+So the new test reads one epoch, and only a place that follows the ranges clears a device.
+
+## What each part gains
+
+The rates are good fixes on one sky (8101), in runs of 55 s. They served to choose between designs, and the table further down has the cost of the result.
+
+| Design | `abyss` | `concrete` | `thin-link` | `corridor` | `library-worn-flash` |
+|---|---|---|---|---|---|
+| Before | 52% | 98% | 98% | 70% | 96% |
+| A. Every group of agreeing places must prove itself at 4e-9, or count as wrong on top of the fifth | 0%* | 69%* | | | |
+| B. Groups of up to a fifth are left to the fifth, and only a majority needs the full proof | 30% | 86% | 87% | 3% | 67% |
+| C. Odds of 6 for every group, a minority shares the fifth, and loosely ranged peers are tested together | 42% | 97% | 98% | 57% | 96% |
+
+\* In runs of 36 s.
+
+A is the commit "Test for a wide repeater afresh in each epoch" (af2382b8), and C is what stands. A prototype had no step for the device near the antenna. It passes a huddle of 30 under an antenna
+350 m away, if one far device stands at the right distance from both: the layout turns about that device, and the odds are over 50. `NearAntenna.AHuddleCountsAsWrong…` is that case.
+
+A is not rigorous either, since a repeater may be over any part of a group that passes. In a crowd of *n* whose places have a deviation σ, a share *f* that passes unseen pulls the pool by about 6 σ √(*f* / *n*),
+which is 7 to 10 m in `abyss` beside a bound of 75 m. What can be large is the pull of a majority, because the fit follows it. So C counts a majority in full and lets a minority share the fifth.
+That leaves a minority near the antenna, together with a full fifth of other faults that also lie on the layout, outside what is proven. The manual lists it.
+
+Five more parts each came from a failure:
+
+| Part | Without it |
+|---|---|
+| If the cleared peers give no fix, all peers give one with the assistance's bound | A faint device has no place until it has had a fix. In `skylight`, the shops then alternated between 10 km and no fix, and 3% of seconds had a bound under 250 m. With this and C, 64% do, against 93% before. |
+| The places by GPS alone must not be drawn together | For two epochs after a repeater began, eight of 13 devices still read their old places from their pilots' side peaks, and passed at odds of 23 to 27. `repeater_excluded_too_soon` had 7 false claims. One device's place by GPS was too noisy to object, but the slope of all of them is not. |
+| A grid that has faded is placed with its present power | Levels take 4 to 7 s to follow a fade, and a grid had no place until then. A fade of 8 dB gave twelve sound devices 10 km for 5 s, and 53 to 62% availability. It is over 99% again. |
+| Two whose fresh places differ by more than their protection levels are not both among the five | This needs no ranges. It took the devices that are worse than alone in `open/timely_by_chance_*` from 11, 12 and 8 to 9, 12 and 6. |
+| A shown repeater is refused through 4 s that show nothing | Five devices at 20% loss saw their repeater in most epochs, and gave the antenna's place with bounds under 250 m in the others. The watch had a state for this. It is now a counter in the monitor, which can only widen or refuse. |
+
+## What failed
+
+- **Summing the grids of faint peers** was the plan for `abyss`. It was not needed: 48 of 59 places there are sharp, and the odds are 95 where 20 are needed. The other eleven are tested together by their places.
+  The loss in `abyss` came from the count of wrong peers, and is a loss of 1 m in a median bound that lies at the limit of 75 m.
+- **Lower odds for the vague places,** 3.5 in place of 6, gained nothing in `skylight`: 60% against 64%.
+- **Deleting the second fusion for deaf devices** beside strong finders. It still serves an epoch in which too few finders are heard to confirm one another.
+- **Clearing neighbours by late grids.** That would keep `open/timely_by_chance_*` at 7, 7 and 4, but a repeater may have begun since those windows. The own track would usually show that, so a narrower true bound may exist. It would need memory, and was not built.
