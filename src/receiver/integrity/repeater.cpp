@@ -133,8 +133,12 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   const std::optional<std::size_t> near = most_near_an_antenna(all, sharp, cleared, unlisted);
   if (!near && !antenna) return {.reason = Reason::kSignalsApart};
 
+  // A few vague places are too few to be tested. They weigh little, so they share the fifth as a minority
+  // near an antenna does, unless something else already points to one.
   const Group vague = without(compared, sharp);
-  const bool has_vague = follow_together(*fit, vague);
+  const bool are_few =
+      vague.size() <= fifth_of(compared.size()) && !antenna && off_layout.empty() && near == 0U;
+  const bool has_vague = are_few || follow_together(*fit, vague);
   if (has_vague) cleared = joined(cleared, clear(vague));
   verdict.reason = Reason::kOnLayout;
   verdict.near_antenna = near.value_or(0);

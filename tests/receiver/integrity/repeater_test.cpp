@@ -354,6 +354,14 @@ TEST(VaguePlaces, AreClearedOnlyIfTogetherTheyFollowTheLayout) {
   }
 }
 
+TEST(VaguePlaces, TooFewToTestShareTheFifthUnlessASignalIsOffTheLayout) {
+  Devices crowd = with_silent(disc(20, 120, kEchoM), 5);
+  crowd[4].signal->sigma_m = crowd[9].signal->sigma_m = 50;
+  EXPECT_THAT(left_out(crowd), ::testing::ElementsAre(100, 101, 102, 103, 104));
+  put_under(crowd[19], {0, 0});
+  EXPECT_THAT(left_out(crowd), ::testing::ElementsAre(5, 10, 20, 100, 101, 102, 103, 104));
+}
+
 TEST(VaguePlaces, ProveNoLayoutByThemselves) { EXPECT_EQ(outcome(disc(60, 300, 40)), "few_places"); }
 
 TEST(Shown, ByOneSignalAtSeveralPlaces) {
