@@ -37,8 +37,9 @@ void Greeter::hear(Contact& contact, const Header& header, LocalNs now) {
   const bool answer_is_on_its_way = contact.told.hearing && now - contact.sent_at < kRoundTripNs;
   if (!contact.is_served() || (!terms.hearing && !answer_is_on_its_way)) contact.owed_answer = true;
   if (!wanted) contact.owed_answer = false;
-  contact.echo = header.challenge;
-  contact.owed_echo = header.challenge.has_value();
+  // The sender does not repeat its challenge in every datagram, so it stands until it has been echoed.
+  contact.owed_echo = contact.owed_echo || header.challenge;
+  if (header.challenge || !contact.owed_echo) contact.echo = header.challenge;
   if (contact.owed_echo && !wanted) owe_reply(contact);
   contact.next_probe = wanted || needless ? now : now + kRefusedBackoffNs;
   if (terms.hearing) contact.unanswered = 0;

@@ -11,6 +11,23 @@ namespace {
 
 using LinkGuard = LoneLink;
 
+// A peer that cannot date this device's datagrams sends its challenge once a second, and other datagrams
+// between. If one of those always comes before this device's turn to send, the echo is its only way in.
+TEST_F(LinkGuard, AChallengeIsEchoedThoughADatagramWithoutOneFollowsIt) {
+  befriend({kPeer});
+  Header challenging = header_of();
+  challenging.challenge = 4711;
+  sent.clear();
+  deliver({greeting(challenging), greeting(header_of())});
+  for (int tenth = 0; tenth < 30 && sent.empty(); ++tenth) deliver({greeting(header_of())});
+  EXPECT_EQ(last_sent_to(kPeer).echo, 4711U);
+
+  sent.clear();
+  for (int tenth = 0; tenth < 30 && sent.empty(); ++tenth) deliver({greeting(header_of())});
+  ASSERT_FALSE(sent.empty());
+  EXPECT_EQ(last_sent_to(kPeer).echo, std::nullopt);
+}
+
 TEST_F(LinkGuard, AMessageArrivesWholeAndUnreadableOnTheWay) {
   befriend({kPeer});
   const Bytes datagram = sealed(header_of());
