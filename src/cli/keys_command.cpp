@@ -64,7 +64,7 @@ std::uint32_t roll_second(const Arguments& arguments) {
 
 void ask_for_copies_before_roll(const KeyFolder& folder) {
   fmt::print("Before {}, copy {} to every device{}. A revoked device can read multicasts until then.\n",
-             utc(folder.membership().generations.back().from_second), folder.member_list().string(),
+             utc(folder.needed_by_second()), folder.member_list().string(),
              folder.has_renewed_roll() ? ": the roll at that time has new keys" : "");
 }
 
@@ -111,7 +111,7 @@ void roll(const Arguments& arguments) {
     fmt::print("operator.key has changed: back it up again.\n");
   }
   fmt::print(
-      "Before {}, copy {} to every device{}.\n", utc(folder.membership().generations.back().from_second),
+      "Before {}, copy {} to every device{}.\n", utc(folder.needed_by_second()),
       folder.member_list().string(),
       was_pending || arguments.operator_key ? ", with its new file from " + folder.devices().string() : "");
 }
@@ -135,7 +135,7 @@ void reconcile(const Arguments& arguments) {
       fmt::format("{} to every device{}", folder.member_list().string(),
                   folder.has_new_terms() ? ", with its new file from " + folder.devices().string() : "");
   if (folder.has_pending_roll()) {
-    fmt::print("Before {}, copy {}.\n", utc(folder.membership().generations.back().from_second), files);
+    fmt::print("Before {}, copy {}.\n", utc(folder.needed_by_second()), files);
   } else {
     fmt::print("Copy {}.\n", files);
   }

@@ -814,6 +814,41 @@ TEST_F(Keys, ADeviceThatMissedARollsPostponementUsesTheKeysOfTheRest) {
   EXPECT_EQ(device.keyring()[0].group_key, others.at(0).group_key);
 }
 
+// A device that lacks the new list still changes over at the first time.
+TEST_F(Keys, AListThatPostponesARollIsAskedForByTheFirstTime) {
+  keys("certify", {"1-3"});
+  keys("roll", {"--at", "2090-01-01T00:00:00Z"});
+  const std::string first_list = testing::read_text(members_);
+  EXPECT_THAT(keys("roll", {"--at", "2091-01-01T00:00:00Z"}).out, HasSubstr("Before 2090-01-01"));
+  EXPECT_THAT(keys("roll", {"--at", "2089-01-01T00:00:00Z"}).out, HasSubstr("Before 2089-01-01"));
+
+  const std::string devices_list = dir_.write("devices-list", testing::read_text(members_));
+  dir_.write(members_, first_list);
+  keys("roll", {"--at", "2092-01-01T00:00:00Z"});
+  EXPECT_THAT(keys("reconcile", {devices_list, "--at", "2093-01-01T00:00:00Z"}).out,
+              HasSubstr("Before 2089-01-01"));
+}
+
+TEST_F(Keys, ADeviceKeepsALostKeysGenerationThoughItsSuccessorIsLostBeforeItsRoll) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-3"});
+  const auto backup = folder_content();
+  at(kNow).roll(kNow + 10, true);
+  KeyWatcher device = watcher(1);
+  device.wait();
+  const link::Credentials in_force = device.keyring().back();
+  for (const std::uint32_t second : {kNow + 1000, kNow + 2000}) {
+    for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+    reconcile(second, second + 86400);
+    ASSERT_THAT(next_note(device), HasSubstr("using revision"));
+    for (const link::Keyring& keyring : {device.keyring(), watcher(1).keyring()}) {
+      ASSERT_GE(keyring.size(), 2) << second << ": " << noted_;
+      EXPECT_EQ(keyring.at(keyring.size() - 2).group_key, in_force.group_key);
+      EXPECT_EQ(keyring.at(keyring.size() - 2).until_second, second + 86400);
+    }
+  }
+}
+
 TEST_F(Keys, ADeviceThatHasLostItsRecordObeysItsNeighboursNoticesForGood) {
   keys("certify", {"1-3"});
   const std::string old_list = testing::read_text(members_);

@@ -146,13 +146,20 @@ void KeyFolder::remember(const link::Membership& list) {
   // Only a thief's list has so many.
   if (past.numbers.size() + list.past.numbers.size() <= link::kMaxPastGenerations / 2)
     past.numbers = united(past.numbers, list.past.numbers);
-  for (const link::Generation& generation : list.generations)
+  for (const link::Generation& generation : list.generations) {
     past.numbers = united(past.numbers, {&generation.number, 1});
+    if (generation.from_second > now_second_)
+      first_roll_second_ = std::min(first_roll_second_, generation.from_second);
+  }
   std::erase_if(past.numbers, [&](std::uint32_t number) { return number <= past.up_to; });
 }
 
 bool KeyFolder::has_pending_roll() const {
   return membership_.generations.size() > 1 && membership_.generations.back().from_second > now_second_;
+}
+
+std::uint32_t KeyFolder::needed_by_second() const {
+  return std::min(first_roll_second_, membership_.generations.back().from_second);
 }
 
 link::Generation KeyFolder::current_generation() const {

@@ -37,6 +37,8 @@ class KeyFolder {
 
   bool has_pending_roll() const;
   bool has_pending_operator_key() const;
+  // When devices need the list of a pending roll. One that lacks it changes over at the time of its own list.
+  std::uint32_t needed_by_second() const;
   // Whether a command has given the pending roll other keys, which every device needs by its time.
   bool has_renewed_roll() const { return has_renewed_roll_; }
   // Whether a command has changed what every member's key file says.
@@ -78,6 +80,7 @@ class KeyFolder {
   std::filesystem::path folder_;
   std::uint32_t now_second_;
   os::Descriptor lock_;
+  std::uint32_t first_roll_second_ = link::kNever;  // of those still to come in the lists that it has read
   bool is_key_new_ = false;
   bool adopts_key_ = false;
   bool is_of_earlier_release_ = false;

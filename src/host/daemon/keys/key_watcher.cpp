@@ -236,11 +236,14 @@ void KeyWatcher::use(const Loaded& taken) {
 
   if (earlier_.generations.empty()) earlier_ = taken.earlier;
   if (forgotten.roll || generations.front().is_lost) {
-    // An older list than the last of the term before would bring back keys that have ended.
+    // An older list than the last of the term before would bring back keys that have ended. A new list that
+    // has forgotten no roll says itself which are in force.
     const bool is_latest =
-        record.outgoing && !record.outgoing->generations.empty() &&
-        std::ranges::count(earlier_.generations, record.outgoing->generations.back().number,
-                           &link::Generation::number) > 0;
+        (record.outgoing && !record.outgoing->generations.empty() &&
+         std::ranges::count(earlier_.generations, record.outgoing->generations.back().number,
+                            &link::Generation::number) > 0) ||
+        (!forgotten.roll && !earlier_.generations.empty() &&
+         earlier_.generations.back().number == generations.front().number);
     listed_ =
         with_keys_before_roll(is_latest ? earlier_.keyring : link::Keyring(), listed_, generations.back());
   } else if (!forgotten.members.empty()) {
