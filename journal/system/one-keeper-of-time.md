@@ -19,7 +19,7 @@ and each vote's of the sender's timestamps. `TimeKeeper` adds the first two, int
 | Change | What it gains by itself |
 |---|---|
 | A stated delay | `DeviceBehindARadio`'s false deadline ends, and so does the client's rule for deadlines that a wrong wall clock had moved |
-| The doubt on the wire | The client loses no first fix, at a first start or a restart. `missed` can come up to the doubt, less 30 ms, after the earliest deadline, but never late after a fix |
+| The doubt on the wire | The client loses no first fix, at a first start or a restart. `missed` can come up to the doubt, less 30 ms and at most 0.5 s, after the earliest deadline, but never late after a fix |
 | The old interval stands against a later one | Samples that grow 0.4 to 0.9 s later than stated give `samples_late`. Without it, stating the delay would have been less safe under overload than guessing it |
 | One interval in a vote | A peer's known lead delays the answer until the window has ended. A slow wall clock no longer hides timestamps that are 0.1 s behind |
 | Hidden losses add up against the host's clock | Not enough by itself: see [the bug](../bugs/track-19-hidden-steps-add-up.md) |
@@ -40,13 +40,18 @@ All on paper, except where a number is given.
 ## The simulation, and what it found
 
 `LiveHosts` runs the real feed, shared memory, keeper, device, correlator and sequencer on simulated clocks, at about 50 times real time. A seed draws buffers of 2 to 64 ms, a delay of up to 0.2 s,
-and losses, bursts, pauses, suspends, slews and steps of the wall clock. It found three faults within 75 seeds:
+and losses, bursts, pauses, suspends, slews and steps of the wall clock. It found four faults within 200 seeds:
 
 | Fault | Cause | Age |
 |---|---|---|
 | No fix for good after a fast slew and a loss | The origin lags a fast slew by seconds, so a fix's interval ended too early, and later samples seemed late | New |
 | A deadline 3 ms late | A clock that is slewed 3.6% slow goes on losing until the deadline | Old |
 | A deadline 22 ms late | A step back of the wall clock passed for jitter, and cancelled the allowance for a step that the clock had followed. It would have cancelled a short suspend's too | Old |
+| No line for over 40 s after a suspend, with GPS alone | The signal was found again 1.4 s off. Few satellites stayed in their slices, so their motion showed that too vaguely to move the clock. It now counts after 12 epochs in which the assistance agrees, and fixes returned after 23 s | Old |
+
+"Old" is read from the code, since the earlier release cannot run this simulation.
+
+A tester, a model, found one more on real daemons: the first lines stated a doubt of 73 years, from the origin that holds the count at zero before the first sample.
 
 A slew that begins after a deadline has been stated cannot be allowed for. At chrony's fastest that is 8% of the 40 to 70 ms that are left.
 

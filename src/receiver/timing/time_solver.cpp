@@ -30,6 +30,7 @@ constexpr Epoch kPeerDelayEpochs = 2;
 constexpr double kLeastMotionMoveS = 0.1;
 constexpr double kMotionMoveSigmas = 2.5;
 constexpr double kMostMotionBiasS = 0.2;
+constexpr int kMostUnreachedEpochs = 12;
 
 constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-3; }
 
@@ -455,7 +456,16 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   // Where Galileo's pilots show, the error is a whole number of their periods, so the nearest is the best
   // guess.
   const double least_s = is_exact() ? seconds(kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
-  if (std::abs(coarse.error_s) <= std::max(least_s, kMotionMoveSigmas * coarse.sigma_s)) return 0;
+  // Far from the true time, few satellites stay in their slices, and those give only a vague estimate. So it
+  // counts once two subframes have passed in which it and the assistance both put the time out of reach.
+  const double reach_s = seconds(kTimeReachMs);
+  const bool is_out_of_reach = std::min(coarse.error_s, assisted_.least_s) > reach_s ||
+                               std::max(coarse.error_s, assisted_.most_s) < -reach_s;
+  seen_.unreached_epochs = is_out_of_reach ? seen_.unreached_epochs + 1 : 0;
+  if (std::abs(coarse.error_s) <= std::max(least_s, kMotionMoveSigmas * coarse.sigma_s) &&
+      seen_.unreached_epochs <= kMostUnreachedEpochs)
+    return 0;
+  seen_.unreached_epochs = 0;
   // By whole periods of Galileo's secondary code, which keeps its pilots and the bit edges.
   return move(std::llround(coarse.error_s * 1e3 / kGalileoPeriodMs) * kGalileoPeriodMs);
 }

@@ -114,6 +114,7 @@ class TimeSolver {
     std::optional<Evidence>
         awaits_motion;  // by pilots, if this epoch's solution rules out their other periods
     bool reads_alone = false;
+    int unreached_epochs = 0;  // in a row, in which the time seemed too far off for any search
   };
 
   // Whether the pilots make all other evidence needless.

@@ -483,6 +483,15 @@ TEST(WordSync, FindsTheTimeAndRefutesAnother) {
   }
 }
 
+TEST(TimeSolver, FollowsAVagueMotionOutOfReachOnlyIfItLastsAndTheAssistanceAgrees) {
+  for (const auto& [assisted_s, expected_ms] : {std::pair{1.3, 1400}, {0.0, 0}, {-1.3, 0}}) {
+    TimeSolver solver;
+    solver.assist({assisted_s - 0.2, assisted_s + 0.2}, 0.01);
+    for (Epoch epoch = 600; epoch < 612; ++epoch) EXPECT_EQ(solver.observe_motion({1.4, 0.7}, epoch), 0);
+    EXPECT_EQ(solver.observe_motion({1.4, 0.7}, 612), expected_ms) << assisted_s;
+  }
+}
+
 // The first step is a suspend, or a step of the assistance that the clock has followed.
 TEST(TimeBelief, JitterOfTheAssistanceTakesBackNoStepOfAnotherKind) {
   TimeBelief belief;
