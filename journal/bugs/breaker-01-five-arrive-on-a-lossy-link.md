@@ -19,8 +19,12 @@
 | Four by `--multicast`, at 30% loss | 328 and 278 |
 | Three of a fixed list of seven | 317 and 305 |
 
-**Still open:** Nothing shows neighbours of whom no datagram has come. By calculation, five at 60% loss all go unheard for their first 4 s once in 30,000 arrivals, and a fifth that comes by itself once in eight.
-Allowing for that would give 10 km to every device that has five peers switched off. `Latecomers.OpenAFifth…` shows this, and `OpenOneWhoArrivesAlone…` the cost above.
+**Later:** That left neighbours of whom no datagram has come. Five at 60% loss all go unheard for their first 4 s once in 30,000 arrivals, and a fifth that comes by itself once in eight.
+Since [the test of one epoch](../position/repeater-test.md), every listed neighbour counts unless its link is proven late: `Latecomers.AListedFifth…`. A device with five peers switched off then states 10 km, which is
+`open/five_listed_neighbours_are_switched_off`. Its twin, `WideRepeater.FiveWhoseDatagramsAreAllLost…`, is 1 km off with the same inputs.
+
+**Still open:** Beacons do not list such a fifth. `open/unlisted_fifth_under_a_repeater` has one fix at 1.33 times its bound, which the third of three tried arrival times gave. Its twin is `WideRepeater.ASoundHuddleThatNoOneJoins…`.
+Only a list of neighbours, or an anchor, can end it. `Latecomers.OpenOneWhoArrivesAlone…` is the cost above, which remains by beacons.
 
 **What failed:** Counting only listed neighbours left a broken bound in one of 60 runs with `--multicast`, and false claims in three more.
 Counting neighbours that had just been late took an open scenario of late links from 4 allowed breaches of "never worse than alone" to 8. Counting on every full link, which greets its neighbours in turn, cost a regression a solo fix.

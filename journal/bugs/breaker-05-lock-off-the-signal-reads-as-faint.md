@@ -12,6 +12,7 @@
 
 **Cost:** None in two faint groups with satellites at 30 to 32 dB-Hz through a window, on two seeds each.
 
-**Still open:** Such a lock can also have a sharp place. In one of the tester's leads, riders who restart under a repeater have false claims for two epochs, and no broken bound: `RepeaterWatch.OpenALockOffTheSignal…`.
+**Later:** Such a lock could also have a sharp place, and riders who restarted under a repeater had false claims for two epochs. In [the test of one epoch](../position/repeater-test.md) it counts among the five whatever it reads:
+`FiveApart.NoPowerTakesANeighbourOutOfThem`.
 
 **What failed:** A threshold of 25 dB-Hz for the best satellite missed a lock whose best read 24.5. Dropping the condition on the place was set aside: the best satellite of an ordinary device at 15 to 20 dB-Hz can pass 22 dB-Hz, so it would never clear itself.

@@ -22,7 +22,8 @@ Faint neighbours clear themselves by the power in their grids, so they need no f
 
 Neighbours that are wholly deaf, and have only such a huddle to pool with, got no fix, and [now have 10 km](track-17-no-fix-beside-a-huddle.md): `RepeaterWatch.OpenDeafDevices…`.
 
-**Still open:** Finders under 19 dB-Hz are still trusted: `RepeaterWatch.OpenFaintFinders…`. One run with faded finders had six false claims of `wrong_peers`. Others gave bounds of under 2 km that rested on the antenna's signal. None broke a covered bound.
+**Later:** Finders under 19 dB-Hz were still trusted, and one run with faded finders had six false claims of `wrong_peers`. Since [the test of one epoch](../position/repeater-test.md) no power clears a finder:
+`OnLayout.FindersInAHuddle…`. The cost to deaf devices is now `OnLayout.OpenDeafDevices…`.
 
 **What failed:**
 

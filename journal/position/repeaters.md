@@ -1,5 +1,7 @@
 # One repeater over many: open until excluded
 
+The watch that this entry describes was replaced by [one test in each epoch](repeater-test.md). Its last version is in commit b367a66.
+
 All runs here are in virtual time, with the correlator signal.
 
 ## The problem
