@@ -15,6 +15,9 @@ constexpr double kMarginBytesS = 1120;
 constexpr double kUpkeepBytesS = 300;
 constexpr double kProbesPerSecond = 4;
 
+// Short enough to leave out the last second's messages, despite jitter.
+constexpr LocalNs kSameSecondNs = 750 * kNsPerMs;
+
 constexpr double kMaxKbitS = 1e5;
 // The most of the budget that ranging takes.
 constexpr double kRangingShare = 0.12;
@@ -52,7 +55,10 @@ int Budget::room(LocalNs now, LocalNs window_start) {
   }
   int granted = granted_.sum(now);
   if (now - shrunk_at_ < 2 * kWindowSeconds * kNsPerSecond) granted = std::min(granted, window_bytes_ / 2);
-  return window_bytes_ - granted - charged_.since(window_start);
+  // Greetings come in bursts that last some seconds. A thin link that spent its whole window on answering
+  // the first would have nothing left to pay for the rest, so no second may take more than its share.
+  return std::min(window_bytes_ - granted - charged_.since(window_start),
+                  window_bytes_ / kWindowSeconds - charged_.since(now - kSameSecondNs));
 }
 
 }  // namespace canopy::link

@@ -36,6 +36,8 @@ struct Held {
   double height = 0;
   // Of the fixes with a confidence from 0.6 to `most_confidence`: its mean, less their share within 15 m.
   double overclaim = 0;
+  // What the device sees of those, as means: its confidence, radius95_m, satellites and their C/N0.
+  Eigen::Array4d seen = Eigen::Array4d::Zero();
 };
 
 // Lone devices, each in a venue of its own.
@@ -62,11 +64,16 @@ Held run(const std::string& keys, const std::string& venue, int devices = 12, do
       ++fixes;
       if (fix.confidence < 0.6 || fix.confidence > most_confidence) continue;
       held.overclaim += fix.confidence - (error_m.head<2>().norm() <= 15 ? 1 : 0);
+      const auto satellites = static_cast<double>(fix.satellites.size());
+      double cn0_dbhz = 0;
+      for (const hal::SatelliteReading& reading : fix.satellites) cn0_dbhz += reading.cn0_dbhz / satellites;
+      held.seen += Eigen::Array4d(fix.confidence, fix.radius95_m, satellites, cn0_dbhz);
       ++confident;
     }
   }
   EXPECT_GT(fixes, 200);
-  return {held.radius / fixes, held.height / fixes, held.overclaim / std::max(confident, 1.0)};
+  return {held.radius / fixes, held.height / fixes, held.overclaim / std::max(confident, 1.0),
+          held.seen / std::max(confident, 1.0)};
 }
 
 TEST(LikelyError, AllowsForTheSlopeOfATropicalIonosphere) {
@@ -101,13 +108,18 @@ TEST(LikelyError, OpenConfidenceHoldsAloneInTheWorstConcrete) {
   testing::expect_failure("held.overclaim", [&] { EXPECT_LT(held.overclaim, 0.05); });
 }
 
-// The twin of the test above. Under the same sky, milder concrete gives residuals of the same size, and so
-// the same confidences. There they are too low, so lowering them would mend one venue and spoil the other.
+// The twin of the test above. Some devices in milder concrete see what those do: as many satellites, as
+// strong, and residuals that give the same likely error. Their confidence is too low, so lowering it would
+// mend one venue and spoil the other.
 TEST(LikelyError, TheSameConfidencesAreTooLowInMilderConcrete) {
-  const Held held =
-      run("start = 2024-03-01T04:00:00Z",
-          "cn0_dbhz = [30, 35]\nrician_k_db = -3\necho_delay_m = 30\nshared_excess_m = 6", 24, 0.9);
-  EXPECT_LT(held.overclaim, -0.03);
+  const auto run_in = [](const std::string& venue) {
+    return run("start = 2024-03-01T04:00:00Z", "cn0_dbhz = [30, 35]\n" + venue, 24, 0.8);
+  };
+  const Held worst = run_in("rician_k_db = -20\necho_delay_m = 50\nshared_excess_m = 10");
+  const Held milder = run_in("rician_k_db = -3\necho_delay_m = 30\nshared_excess_m = 6");
+  EXPECT_LT((milder.seen / worst.seen - 1).abs().maxCoeff(), 0.08) << milder.seen << '\n' << worst.seen;
+  EXPECT_GT(worst.overclaim, 0.05);
+  EXPECT_LT(milder.overclaim, -0.05);
 }
 
 }  // namespace

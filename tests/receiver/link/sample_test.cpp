@@ -170,29 +170,45 @@ TEST(CutOffCrowd, KeepsTheBudgetOfANeighbourWithAThinnerLink) {
   EXPECT_LE(cluster.peak_load(5), 1.0);
 }
 
-TEST(StartingCrowd, OpenKeepsTheBudgetOfANeighbourWithAThinnerLink) {
+double load_at_the_start(double thin_kbit_s) {
   MockCluster cluster(0);
   cluster.add(39);
-  cluster.kbit_s = 10;
+  cluster.kbit_s = thin_kbit_s;
   cluster.add(1);
   cluster.run(10);
-  EXPECT_LE(cluster.peak_load(), 2);
-  canopy::testing::expect_failure([&] { EXPECT_LE(cluster.peak_load(), 1.0); });
+  return cluster.peak_load();
 }
 
-TEST(HealingCrowd, OpenKeepsTheBudgetOfNeighboursWithThinnerLinks) {
+TEST(StartingCrowd, KeepsTheBudgetOfANeighbourWithAThinnerLink) { EXPECT_LE(load_at_the_start(10), 1.0); }
+
+// Its neighbours have never heard it, and two greetings from each are more than its whole budget.
+TEST(StartingCrowd, OpenKeepsTheBudgetOfANeighbourWithAVeryThinLink) {
+  const double load = load_at_the_start(5);
+  EXPECT_LE(load, 1.7);
+  canopy::testing::expect_failure("(load) <= (1.0)", [&] { EXPECT_LE(load, 1.0); });
+}
+
+double load_after_a_cut(double thin_kbit_s) {
   MockCluster cluster(0);
   const std::vector<Node*> nodes = cluster.add(60);
   cluster.run(5);
   for (Node* node : nodes) {
     node->side = static_cast<int>(node->id);
-    if (node->id % 5 == 0) node->kbit_s = 20;
+    if (node->id % 5 == 0) node->kbit_s = thin_kbit_s;
   }
   cluster.run(10);
   for (Node* node : nodes) node->side = 0;
   cluster.run(15);
-  EXPECT_LE(cluster.peak_load(14), 1.6);
-  canopy::testing::expect_failure([&] { EXPECT_LE(cluster.peak_load(14), 1.0); });
+  return cluster.peak_load(14);
+}
+
+TEST(HealingCrowd, KeepsTheBudgetOfNeighboursWithThinnerLinks) { EXPECT_LE(load_after_a_cut(20), 1.0); }
+
+// Their budgets fell during the cut, so no neighbour can know of them.
+TEST(HealingCrowd, OpenKeepsTheBudgetOfNeighboursWithVeryThinLinks) {
+  const double load = load_after_a_cut(10);
+  EXPECT_LE(load, 1.2);
+  canopy::testing::expect_failure("(load) <= (1.0)", [&] { EXPECT_LE(load, 1.0); });
 }
 
 TEST_F(LinkSample, ACrowdThatIsCutOffKeepsItsBudget) {
