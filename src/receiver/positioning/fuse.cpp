@@ -164,6 +164,22 @@ std::vector<const Contribution*> dissenting(Contributions candidates, const Gate
   return others;
 }
 
+// The pool's rate comes through the peers' clocks and tuners, and one that is wrong would steer this device
+// off its own signal. So it does not move a carrier that the own signal shows to be right. Without witnesses
+// the device owes what it has alone, and even a faint own solution counts.
+void keep_own_carrier(const Solution& own, double witnesses, Solution& pool) {
+  constexpr double kRightHz = 10;
+  constexpr double kApartHz = 8;
+  constexpr double kSigmaMS = 1;
+  constexpr double kLeastWitnesses = 3;
+  if ((witnesses >= kLeastWitnesses && !own.measures_velocity(kSigmaMS)) ||
+      std::abs(own.clock_rate) * gnss::kCarrierHz > kRightHz ||
+      std::abs(pool.clock_rate - own.clock_rate) * gnss::kCarrierHz < kApartHz)
+    return;
+  pool.clock_rate = own.clock_rate;
+  pool.velocity_m_s = own.velocity_m_s;
+}
+
 hal::Reason refusal(const Verdict& verdict, const Sum& sum) {
   const integrity::Bound& bound = verdict.bound;
   if (sum.solution.used.size() < kLeastSatellites) return hal::Reason::kWeakSignal;
@@ -226,6 +242,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   fusion.solution = sum.solution;
   if (!verdict.by_own) {
     solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(input.grids), *fusion.solution);
+    if (sums.own) keep_own_carrier(sums.own->solution, input.monitor.witnesses().known, *fusion.solution);
     // The pool's height comes to this device through the barometers, so it cannot show their differences.
     double& lasting_m = fusion.solution->lasting_up_sigma_m;
     lasting_m = std::sqrt(square(lasting_m) + setting.geometry().expected_up_m2);
