@@ -12,7 +12,8 @@ constexpr double kApartMS = 3;
 // A door or a tunnel can ramp the pressure at any rate, so a faster climb needs carriers that agree.
 constexpr double kMostSensedMS = 3;
 // Ranges that leave room for a longer ride than this do not say that the device still moves with its peers.
-constexpr double kMostUnseenRideM = 2 * integrity::kEnvelope.ride_m_s;
+// It is what the fastest ride covers in one second. A layout that has missed a ride leaves more.
+constexpr double kMostUnseenRideM = integrity::kEnvelope.ride_m_s;
 
 double sensed_climb_m_s(const Setting& setting) { return setting.travel_m.z() / kMiddleToFixS; }
 
