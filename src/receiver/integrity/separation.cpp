@@ -218,9 +218,14 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
 
 // Akaike's weight for two slopes, against a storm that has only a level. The residuals give the scale, since
 // a mild venue shows what a typical one hides.
-double storm_evidence(std::span<const Pseudorange> ranges, double time_limit_s) {
+double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s) {
   gnss::SystemSet systems;
-  for (const Pseudorange& range : ranges) systems.insert(range.system);
+  std::vector<Pseudorange> ranges(measured.begin(), measured.end());
+  for (Pseudorange& range : ranges) {
+    systems.insert(range.system);
+    // A storm's own misfit makes the pilots pass for side peaks, which would leave GPS alone to show it.
+    range.ambiguity_m2 = 0;
+  }
   const int wrong = venue_limits(systems).wrong_satellites;
   if (std::ssize(ranges) <= kTime + wrong) return 0;
   const Subset calm = Downdates(ranges, NormalEquations(ranges, time_limit_s)).best_without(wrong);

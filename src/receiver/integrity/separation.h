@@ -36,7 +36,7 @@ struct Separation {
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 
 // The log odds by which the ranges favour the slopes of an ionospheric storm.
-double storm_evidence(std::span<const Pseudorange> ranges, double time_limit_s);
+double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s);
 
 // Covers the threats from satellites, from one whole system and from a step of the time, for each set of
 // ranges that is added. Any one of those sets may be the sound one.
