@@ -57,9 +57,9 @@ bool is_lasting(std::span<const Voice> voices, double within_s, double gap_s) {
   return last_s - first_s >= kSteadyS;
 }
 
-bool is_late_within(std::span<const Voice> voices, double from_s) {
+bool is_late_within(std::span<const Voice> voices, double from_s, double to_s) {
   return std::ranges::any_of(voices, [&](const Voice& voice) {
-    return is_late(voice) && sent_s(voice) >= from_s && sent_s(voice) <= from_s + kWindowS;
+    return is_late(voice) && sent_s(voice) >= from_s && sent_s(voice) <= to_s;
   });
 }
 
@@ -132,10 +132,12 @@ bool PastWitnesses::may_have_held_ten(double from_s) const {
              weight(sender.second, from_s) >= kBriefWeight;
     });
   }
+  // Any 4 s that have ended by now began this early, and the newest late datagrams are still on their way.
+  const double began_s = std::min(from_s, epochs_.back().to_s - kEnvelope.witness_s);
   std::size_t late = 0;
   auto count = static_cast<double>(left_out.value_or(0));
   for (const auto& [id, voices] : voices_) {
-    late += is_late_within(voices, from_s) ? listed.erase(id) : 0;
+    late += is_late_within(voices, began_s, to_s) ? listed.erase(id) : 0;
     count += weight(voices, from_s);
   }
   // All of a witness's datagrams may be lost, so only a late one takes it off the list.

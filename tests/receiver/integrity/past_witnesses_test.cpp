@@ -117,6 +117,16 @@ TEST(PastWitnesses, OnlyItsOwnLateDatagramExcludesAListedNeighbour) {
   EXPECT_EQ((Past{.delay_s = late, .silent = 10}.verdict()), Verdict::kPossible);
 }
 
+TEST(PastWitnesses, ALateDatagramExcludesItsSenderForItsWholeFourSeconds) {
+  std::vector<DeviceId> listed(10);
+  std::iota(listed.begin(), listed.end(), 1);
+  PastWitnesses past;
+  link::Sample sample{.drawn = {}, .age_s = 4.2};
+  for (const DeviceId id : listed) sample.voices.push_back({id, 1, 0, 1.9, kLateS, kLateS, true});
+  EXPECT_EQ(past.add(sample, true, true, listed), Verdict::kExcluded);
+  EXPECT_EQ(past.add({.drawn = {}, .age_s = 5.2}, true, true, listed), Verdict::kUndecided);
+}
+
 TEST(PastWitnesses, AThinLinkMakesNone) {
   EXPECT_EQ(Past{.wide_until_s = 2}.verdict(), Verdict::kExcluded);
   EXPECT_EQ(Past{.wide_until_s = 4}.verdict(), Verdict::kPossible);
