@@ -73,22 +73,18 @@ TEST(MovedSignal, ARiderFarFromItsConstantAssistanceKeepsItsFixes) {
 
 // The truth counts the neighbours that a solo device cannot know of. To it, the liar's move is its own ride.
 TEST(MovedSignal, OpenASoloRunAllowsForALiarInACrowd) {
-  const world::World world(world::parse_scenario(R"(duration_s = 50
-      seed = 9
-      venue = [{name = "hall", devices = 11, cn0_dbhz = [25, 30], churn_per_min = 0, radius_m = 40},
-               {name = "room", devices = 1, cn0_dbhz = [25, 30], churn_per_min = 0, walking = 0}]
-      event = [{kind = "liar", venue = "room", at_s = 25, for_s = 100, offset_m = 420},
-               {kind = "fade", at_s = 25, for_s = 15, db = 99}])"));
+  const world::World world(
+      world::load_scenario(CANOPY_SOURCE_DIR "/tests/verify/sweep/twins/solo_under_a_liar.toml"));
   const check::Verdict verdict =
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = true}));
   EXPECT_GT(verdict.tally.fixes, 200U);
-  testing::expect_failure([&] { EXPECT_TRUE(verdict.passed()); });
+  testing::expect_failure("verdict.passed()", [&] { EXPECT_TRUE(verdict.passed()); });
 }
 
 // Only a refusal could keep this limit, and it would last for good.
 TEST(MovedSignal, OpenNoBoundPasses25Km) {
   const check::Tally tally = run_far_rider();
-  testing::expect_failure([&] { EXPECT_LE(tally.bound_h_m.percentile(99), 25'000); });
+  testing::expect_failure("bound_h_m", [&] { EXPECT_LE(tally.bound_h_m.percentile(99), 25'000); });
 }
 
 }  // namespace

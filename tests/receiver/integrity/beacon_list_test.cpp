@@ -37,14 +37,14 @@ TEST(BeaconList, SevenThatRemainOfACrowdLeaveTheWitnessedPlaceUnlessAStrangerCom
 }
 
 // Twelve more neighbours have been cut off since before the process started, so all three may be wrong. A
-// sound group of three gives the same inputs.
+// sound group of three gives the same inputs, as the test OpenTwin checks.
 TEST(BeaconList, OpenTheFifthCountsNeighboursThatWereNeverHeard) {
   const std::vector<DeviceId> near{1, 2, 3};
   Census census;
   census.list(near);
   for (const DeviceId id : near) census.hear({id, {}});
   const Witnesses witnesses = census.count(300, {.places = 60, .drawn = near, .is_discovered = true}, true);
-  testing::expect_failure([&] { EXPECT_EQ(witnesses.wrong_peers.most(), 3); });
+  testing::expect_failure("wrong_peers", [&] { EXPECT_EQ(witnesses.wrong_peers.most(), 3); });
 }
 
 }  // namespace

@@ -130,14 +130,15 @@ TEST_F(LinkSample, NeighboursThatAFullLinkDoesNotHearAreLeftOut) {
   }
 }
 
-// The chance that a device hears none of ten listed witnesses that stay for 4 s at a loss of 60%. Their links
+// The chance that a device hears none of ten witnesses that stay for 4 s at a loss of 60%. Their links
 // lose datagrams independently.
-double chance_to_miss_ten(double witness_kbit_s) {
+double chance_to_miss_ten(double witness_kbit_s, bool by_beacons) {
   constexpr int kStays = 40;
   double unheard = 0;
   for (int stay = 0; stay < kStays; ++stay) {
     MockCluster cluster(stay);
     cluster.loss = 0.6;
+    cluster.offer = {.multicast = by_beacons, .needs_discovery = by_beacons};
     Node& device = *cluster.add(1).front();
     cluster.kbit_s = witness_kbit_s;
     cluster.add(10);
@@ -158,7 +159,14 @@ double chance_to_miss_ten(double witness_kbit_s) {
 // Neighbours that are switched off give the same silence, which is why the census cannot take it for
 // evidence.
 TEST(BriefWitnesses, OnThinLinksGoUnheardWithMoreThanTheRiskOfAFix) {
-  EXPECT_GT(chance_to_miss_ten(30), 1e-7);
+  EXPECT_GT(chance_to_miss_ten(30, false), 1e-7);
+}
+
+// With no list, the device then has the inputs of one that is alone, and the census excludes ten witnesses.
+TEST(BriefWitnesses, OpenByBeaconsAreMissedWithLessThanTheRiskOfAFix) {
+  const double chance = chance_to_miss_ten(30, true);
+  EXPECT_LE(chance, 1e-2);
+  canopy::testing::expect_failure("chance", [&] { EXPECT_LE(chance, 1e-7); });
 }
 
 TEST(CutOffCrowd, KeepsTheBudgetOfANeighbourWithAThinnerLink) {

@@ -5,9 +5,8 @@
 
 #include <set>
 
-#include "sweep/alone.h"
-#include "sweep/checked_run.h"
 #include "truth/line.h"
+#include "twins.h"
 #include "world/envelope.h"
 #include "world/truth.h"
 
@@ -18,18 +17,8 @@ namespace fs = std::filesystem;
 using ::testing::Contains;
 using ::testing::HasSubstr;
 
-constexpr double kSameCn0Db = 1;
-// Two devices with the same inputs state the same bound, but for noise.
-constexpr double kSameBoundRatio = 1.5;
-
 SecondsByDevice seconds_of(const world::World& world, bool twin_rule) {
-  SecondsByDevice seconds;
-  simulate_and_check(world, {.signal = run::Signal::kCorrelator, .twin_rule = twin_rule}, keep_in(seconds));
-  return seconds;
-}
-
-bool is_wrong(const check::Second& second) {
-  return second.fix && (second.error_h_m > second.bound_h_m || second.error_v_m > second.bound_v_m);
+  return sweep::seconds_of(world, {.signal = run::Signal::kCorrelator, .twin_rule = twin_rule});
 }
 
 // Far quicker than a run.
@@ -47,17 +36,14 @@ bool has_second_of_twin_rule(const world::World& world) {
 
 // Why `twin` does not excuse the wrong fixes of `faulty`.
 std::set<std::string> objections(const world::Scenario& faulty, const world::Scenario& twin) {
-  if (std::ranges::any_of(twin.events, world::corrupts))
-    return {"the twin has a fault of the envelope's own"};
   const world::World faulty_world(faulty);
   const world::World twin_world(twin);
-  if (faulty.systems != twin.systems || faulty_world.first_epoch() != twin_world.first_epoch())
-    return {"the twin has another sky"};
+  if (const auto objection = objection_to_setting(faulty_world, twin_world)) return {*objection};
   if (!has_second_of_twin_rule(faulty_world)) return {};
   std::optional<SecondsByDevice> in_twin;
   std::set<std::string> found;
   for (const auto& [id, seconds] : seconds_of(faulty_world, true)) {
-    std::vector<double> ratios;
+    std::size_t alike = 0;
     std::size_t wrong = 0;
     for (const auto& [epoch, second] : seconds) {
       if (!second.covered || !is_wrong(second)) continue;
@@ -75,12 +61,9 @@ std::set<std::string> objections(const world::Scenario& faulty, const world::Sce
               "has another signal in the twin");
       require(faulty_world.neighbours(id, time_s).size() == twin_world.neighbours(id, time_s).size(),
               "has other neighbours in the twin");
-      if (sound.fix) ratios.push_back(std::abs(std::log(sound.bound_h_m / second.bound_h_m)));
+      alike += sound.fix && have_like_bounds(sound, second) ? 1 : 0;
     }
-    const auto alike =
-        std::ranges::count_if(ratios, [](double ratio) { return ratio < std::log(kSameBoundRatio); });
-    if (2 * static_cast<std::size_t>(alike) < wrong)
-      found.insert(fmt::format("device {} gives other answers in the twin", id));
+    if (2 * alike < wrong) found.insert(fmt::format("device {} gives other answers in the twin", id));
   }
   return found;
 }
@@ -138,8 +121,7 @@ TEST_P(Collision, LeavesNoNarrowerBoundTrue) {
     EXPECT_NEAR(faulty.device(id).median_cn0_dbhz(time_s), sound.device(id).median_cn0_dbhz(time_s),
                 kSameCn0Db);
     EXPECT_EQ(faulty.neighbours(id, time_s).size(), sound.neighbours(id, time_s).size());
-    const bool is_alike =
-        std::abs(std::log(in_sound.at(epoch).bound_h_m / second.bound_h_m)) < std::log(kSameBoundRatio);
+    const bool is_alike = have_like_bounds(in_sound.at(epoch), second);
     needed += is_alike && second.error_h_m > 2 * alone.bound_h_m ? 1 : 0;
   }
   EXPECT_GT(needed, 0);
