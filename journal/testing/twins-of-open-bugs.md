@@ -1,0 +1,16 @@
+# Twins of the wrong answers that stay
+
+Several rows of the README said "same inputs", and no test held that. The older test of twins compares only the C/N0, the number of neighbours and the bounds. `OpenTwin` and `SoloTwin` compare, for each wrong device and each second up to
+its last wrong fix, the pseudoranges, the assisted place, the list, the peers that are heard, their distances and their pseudoranges.
+
+| Row | Could a part be known? | The twin |
+|---|---|---|
+| Ten under a liar meet a crowd; a `--solo` device under a liar | "Any sound crowd after a tunnel" was too strong. The signal moves and an assistance that follows the device does not, which shows a fault of one or the other. The daemon's constant assistance shows nothing | They ride through the tunnel, and their assistance stays behind |
+| Beacons list only the liars | An own signal of 3 dB-Hz cannot contradict them within an epoch | All four stand where the liar's signal is from |
+| Brief witnesses by beacons | Yes, if [any of them is heard](../bugs/brief-witnesses-by-beacons.md) | A device that is alone |
+| The extreme storm | [Nearly all](../position/steep-storms.md) | None yet |
+
+A device whose assistance follows it could widen its bound when only its signal has moved. That was not built. It would add a rule to the track, and wrong assistance beside the liar defeats it.
+
+A twin for `open/storm_behind_a_reflection` failed this test. Without one satellite its ranges lie within 6.5 m of a calm sky's at a place 103 m away, but that satellite is 41 m early, which no reflection is.
+The test does not compare the assisted height, which no event can set.
