@@ -23,10 +23,23 @@ A component is stated only if this epoch measures it. The fit's deviation is sca
 | 0.8 m/s | | 3.4% | 1; 0 |
 | **1 m/s** | **80%** | 2.6% | 1; 0 |
 
-The pool's velocity counts only while ranges of the last 2 s tie the device to it. That left 16 false fixes, each in the first second of an abrupt ride. All but one were right for the second before. A strong device can suspect
+The pool's velocity counts only while recent ranges tie the device to it, at first those that limit an unseen ride to 200 m. That left 16 false fixes, each in the first second of an abrupt ride. All but one were right for the second before. A strong device can suspect
 that, since its own signal has just gone, so it now leaves the velocity out for two epochs. A faint one cannot. To leave out every velocity of a faint device would have been true, and useless: the product is for such devices.
 
-With the final rule, 120 of those scenarios gave 19,270 fixes. The velocity was left out of 3.8%, and none was off by over 4 m/s, after the lag that the checker allows.
+With that rule, 120 of the same scenarios gave 19,270 fixes. The velocity was left out of 3.8%, and none was off by over 4 m/s, after the lag that the checker allows.
+
+That sample had too few faint riders. Among the regression scenarios and in a hunt, four more runs then broke the new promise. In three, a layout had missed a ride of 30 to 100 m/s for over 3 s, or had half
+followed it. Their ranges left room for rides of 147 to 187 m, where a deaf device at rest has 45 m. The limit is now 100 m. The fourth was 9.3 m/s off at the start of a ride, and went away with
+[another change](../bugs/seeds-worse-than-alone.md), untraced. A layout that misses a ride of under 25 m/s for 4 s would still give a false velocity. We have not seen one.
+
+The report of a false velocity just before a tunnel did not reproduce: 256 fixes of lone devices about tunnels that began at 15 phases of the window were within 2 m/s, before and after.
+
+| One sky, 55 s, under the limit of 200 m | Good fixes, before and after | Fixes without a velocity |
+|---|---|---|
+| `station` | 99.90% | 0.1% |
+| `deep` | 98.99% | 0.6% |
+| `abyss` | 39.78% | 0.4% |
+| `places/concrete` | 74.72% | 0.3% |
 
 ## The checker
 

@@ -171,6 +171,15 @@ TEST(Buffers, Of64MsCostNoFix) {
   EXPECT_EQ(verdict.tally.available.value(), 1);
 }
 
+// Their peers have lost the time too, and the clocks that they offer are stale. Following those gave 115.
+TEST(Aiding, ByPeersWithoutTheTimeDoesNotReplaceAProvenReference) {
+  const auto verdict = run(kGps, 26, R"(seed = 2
+    link = {multicast = true}
+    venue = [{devices = 12, cn0_dbhz = [43, 48], radius_m = 8, churn_per_min = 0}]
+    event = [{kind = "sample_gap", at_s = 13.27, for_s = 2.35, gap_ms = 254, silent = true}])");
+  EXPECT_GT(verdict.tally.fixes, 125U);
+}
+
 TEST(CheapClocks, DoNotStall) {
   const auto verdict = run(kGps, 45, R"(clock = {offset_ppm = [-50, 50], ramp_ppb_s = [-8, 8]}
     assist = {time_ms = 100}
