@@ -32,6 +32,9 @@ That sample had too few faint riders. Among the regression scenarios and in a hu
 followed it. Their ranges left room for rides of 147 to 187 m, where a deaf device at rest has 45 m. The limit is now 100 m. The fourth was 9.3 m/s off at the start of a ride, and went away with
 [another change](../bugs/seeds-worse-than-alone.md), untraced. A layout that misses a ride of under 25 m/s for 4 s would still give a false velocity. We have not seen one.
 
+A fifth run had a signal of 56 dB-Hz that a liar had moved in a tunnel. The search took the step for a ride of 45 m/s, and the device stayed there on Doppler sidelobes, six of which now and then fit a motion by chance.
+Each of its solutions moved the reference back by 45 m, so the code phases do show that fault. Nothing compares them with the velocity yet.
+
 The report of a false velocity just before a tunnel did not reproduce: 256 fixes of lone devices about tunnels that began at 15 phases of the window were within 2 m/s, before and after.
 
 | One sky, 55 s, under the limit of 200 m | Good fixes, before and after | Fixes without a velocity |
