@@ -30,13 +30,13 @@ The rig was scratch work, and is not kept. Each find that was mended here has a 
 | The manual's driver ended at each restart of the daemon. A list of neighbours was lost to a rotation and a restart | Drivers on a plain file that was left alone, with `--peers` | The manual is mended |
 | In the first seconds after a start, a line's doubt was unbounded, so `missed` came 0.86 s past the deadline after a crash | Later crashes | Mended. In the last runs no line came over 50 ms past it |
 | Epochs that are lost to a wall step, a suspend or lost samples have the reason `late`, which points to the CPU | | Seen early, and not tried again |
-| A lag that rises for good within the stated delay is reported as lost samples, and costs two epochs | A stall that catches up | Seen early, and not tried again |
+| A lag that rises for good within the stated delay is reported as lost samples, and costs two epochs | A stall that catches up | The manual now says so |
 | A WAV's `auxi` chunk is not read if it follows the samples | The same chunk before them | Left. `--if` serves |
 
 ## The promises under faults
 
 Twelve devices at 18 to 26 dB-Hz ran for 225 s with certified keys. Every few seconds some were killed, stopped, paused, or restarted on an old disk, an empty one or a wrong clock, or lost their driver.
-A relay delayed datagrams by 50 to 300 ms, lost and repeated 2%, and made five cuts, some of them one way. The second run used multicast, and so had no relay and no cuts.
+A relay delayed datagrams by 50 to 300 ms, lost and repeated 2%, and made five cuts, some of them one way. Runs 2 and 6 used multicast, and so had no relay and no cuts.
 
 | Promise | Check |
 |---|---|
@@ -56,10 +56,12 @@ A relay delayed datagrams by 50 to 300 ms, lost and repeated 2%, and made five c
 | 3, at 53694665 | 50 | 2,641 | 2,318 | 360 ms | 0.17, 0.19 | Three fixes were read 110 ms late |
 | 3 again, with the kernel's stamps | 45 | 2,641 | 2,337 | 195 ms | 0.14, 0.16 | None |
 | 4, likewise | 51 | 2,608 | 2,257 | 202 ms | 0.15, 0.19 | None |
+| 5, at 63b808d8 | 58 | 2,653 | 2,248 | 205 ms | 0.16, 0.18 | None |
+| 6, likewise | 46 | 2,642 | 2,285 | 202 ms | 0.13, 0.15 | None |
 
 **The three late reads** were of one epoch. Six reads of four devices, on both kinds of client, all came within a millisecond of 360 ms, and the raw socket had had one of those fixes at 155 ms. That points to a stall of the recording process, which took
 the time when it read. It does not prove one. The recorder was then changed to take the kernel's stamp of each write of `canopy watch`, against the same 250 ms. The faults are drawn from the devices that are free at the time, so a seed does not repeat them exactly.
 
-From 8% of the fixes in the last three runs to 20% in the first had a bound of over 1,708 m. That is the known cost of cuts and restarts in a crowd.
+Of the fixes, 8 to 20% had a bound of over 1,708 m, or 4% in the runs without cuts. That is the known cost of cuts and restarts in a crowd.
 
 **Not checked:** a power cut, so a logged grid was not shown to be synced; the link's budget; riders, liars and repeaters; a driver on shared memory; any other release of gpsd.
