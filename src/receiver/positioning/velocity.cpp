@@ -35,6 +35,10 @@ bool moves_with_pool(const Setting& setting) {
 
 bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const Velocity& velocity) {
   const Solution* own = own_carriers(setting, sums);
+  // Carriers that show a climb which the barometer denies may have wrapped, and then err in every direction.
+  if (own != nullptr && setting.has_barometer && own->contradicts_climb(0) &&
+      own->contradicts_climb(sensed_climb_m_s(setting)))
+    return false;
   if (own != nullptr && own->measures_velocity(kMostSigmaMS))
     return (level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS;
   const bool is_of_pool = sums.pool && &sum == &*sums.pool && !velocity.is_outrun;
