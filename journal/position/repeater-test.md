@@ -35,12 +35,14 @@ A is not rigorous either, since a repeater may be over any part of a group that 
 which is 7 to 10 m in `abyss` beside a bound of 75 m. What can be large is the pull of a majority, because the fit follows it. So C counts a majority in full and lets a minority share the fifth.
 That leaves a minority near the antenna, together with a full fifth of other faults that also lie on the layout, outside what is proven. The manual lists it.
 
-Five more parts each came from a failure:
+Seven more parts each came from a failure:
 
 | Part | Without it |
 |---|---|
 | If the cleared peers give no fix, all peers give one with the assistance's bound | A faint device has no place until it has had a fix. In `skylight`, the shops then alternated between 10 km and no fix, and 3% of seconds had a bound under 250 m. With this and C, 64% do, against 93% before. |
 | The places by GPS alone must not be drawn together | For two epochs after a repeater began, eight of 13 devices still read their old places from their pilots' side peaks, and passed at odds of 23 to 27. `repeater_excluded_too_soon` had 7 false claims. One device's place by GPS was too noisy to object, but the slope of all of them is not. |
+| One grid's place by GPS replaces its place by all satellites at three deviations of their difference | The first rule added the two variances, though one place includes the other. Two devices whose pilots were 61 and 81 m from their places by GPS were then cleared, and the same scenario had two false claims in CI. |
+| Up to a fifth of vague places share the fifth, if nothing points to an antenna | A slow disk shortens a window, and one or two vague places are too few to be tested. With GPS alone, such peers were in 76% of the pools, where a test asks for 80%. |
 | A grid that has faded is placed with its present power | Levels take 4 to 7 s to follow a fade, and a grid had no place until then. A fade of 8 dB gave twelve sound devices 10 km for 5 s, and 53 to 62% availability. It is over 99% again. |
 | Two whose fresh places differ by more than their protection levels are not both among the five | This needs no ranges. It took the devices that are worse than alone in `open/timely_by_chance_*` from 11, 12 and 8 to 9, 12 and 6. |
 | A shown repeater is refused through 4 s that show nothing | Five devices at 20% loss saw their repeater in most epochs, and gave the antenna's place with bounds under 250 m in the others. The watch had a state for this. It is now a counter in the monitor, which can only widen or refuse. |

@@ -34,6 +34,13 @@ bool agree(const SignalPlace& a, const SignalPlace& b) {
   return (a.position_m - b.position_m).norm() < tolerance_m(std::hypot(a.sigma_m, b.sigma_m));
 }
 
+// The place by all satellites includes GPS, so the variance of the difference is the difference of the
+// variances.
+SignalPlace unambiguous(const SignalPlace& by_all, const SignalPlace& by_gps) {
+  const double sigma_m = std::sqrt(std::max(square(by_gps.sigma_m) - square(by_all.sigma_m), 0.0));
+  return (by_all.position_m - by_gps.position_m).norm() < tolerance_m(sigma_m) ? by_all : by_gps;
+}
+
 // Half of the envelope's power, for shadowing and fading.
 bool is_strong(double cn0_hz) {
   static const double least_hz = std::pow(10, kEnvelope.repeater_cn0_dbhz / 10) / 2;

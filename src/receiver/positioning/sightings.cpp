@@ -137,8 +137,7 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
     if (!device->signal) continue;
     device->by_gps = has_both_kinds ? place_in(by_gps, id) : device->signal;
-    if (device->by_gps && !integrity::agree(*device->signal, *device->by_gps))
-      device->signal = device->by_gps;
+    if (device->by_gps) device->signal = integrity::unambiguous(*device->signal, *device->by_gps);
   }
 }
 

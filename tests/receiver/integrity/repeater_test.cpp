@@ -255,6 +255,13 @@ TEST(OnLayout, PlacesByGpsThatAreDrawnTogetherClearNobody) {
   EXPECT_EQ(outcome(crowd), "off_layout");
 }
 
+// The first two are of devices under an antenna at (-50, 15), in the second epoch after it began.
+TEST(OnLayout, ThePlaceByGpsStandsWhereThePilotsContradictIt) {
+  EXPECT_EQ(unambiguous({{-100, 62}, 13}, {{-44, 38}, 19}).sigma_m, 19);
+  EXPECT_EQ(unambiguous({{59, 11}, 9}, {{-21, 25}, 26}).sigma_m, 26);
+  EXPECT_EQ(unambiguous({{103, -22}, 8}, {{130, -33}, 19}).sigma_m, 8);
+}
+
 TEST(OnLayout, OddsThatEchoesCanFeignClearNobody) {
   EXPECT_EQ(outcome(Ring{.ranged_m = 110, .signal_m = 80}.devices()), "off_layout");
 }
