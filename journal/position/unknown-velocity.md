@@ -35,6 +35,11 @@ followed it. Their ranges left room for rides of 147 to 187 m, where a deaf devi
 A fifth run had a signal of 56 dB-Hz that a liar had moved in a tunnel. The search took the step for a ride of 45 m/s, and the device stayed there on Doppler sidelobes, six of which now and then fit a motion by chance.
 Each of its solutions moved the reference back by 45 m, so the code phases do show that fault. Nothing compares them with the velocity yet.
 
+Its carriers also showed a climb that the barometer denied, and that now withholds the velocity.
+
+Then 100 small scenarios on new seeds broke the promise once, by 9 m/s: five satellites in half of the sky fitted a change of 8 m/s by chance. Five now only confirm the reference's velocity.
+Each search has so far found one more rare kind, so expect others.
+
 The report of a false velocity just before a tunnel did not reproduce: 256 fixes of lone devices about tunnels that began at 15 phases of the window were within 2 m/s, before and after.
 
 | One sky, 55 s, under the limit of 200 m | Good fixes, before and after | Fixes without a velocity |

@@ -26,6 +26,12 @@ const Solution* own_carriers(const Setting& setting, const Sums& sums) {
   return sums.own && !setting.doubt.is_displaced ? &sums.own->solution : nullptr;
 }
 
+// The fewest satellites that give a fix can fit a wrong motion by chance, so they can only confirm one.
+bool measures_level(const Solution& solution) {
+  return solution.measures_velocity(kMostSigmaMS) &&
+         (solution.used.size() > kLeastSatellites || solution.velocity_m_s.norm() <= kApartMS);
+}
+
 // The pool's carriers are mostly of other devices, and only the ranges tie this one to them. The first sign
 // that it has ridden off is that its own signal goes, or is found at another velocity.
 bool moves_with_pool(const Setting& setting) {
@@ -39,10 +45,10 @@ bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const
   if (own != nullptr && setting.has_barometer && own->contradicts_climb(0) &&
       own->contradicts_climb(sensed_climb_m_s(setting)))
     return false;
-  if (own != nullptr && own->measures_velocity(kMostSigmaMS))
+  if (own != nullptr && measures_level(*own))
     return (level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS;
   const bool is_of_pool = sums.pool && &sum == &*sums.pool && !velocity.is_outrun;
-  return is_of_pool && sum.solution.measures_velocity(kMostSigmaMS) && moves_with_pool(setting);
+  return is_of_pool && measures_level(sum.solution) && moves_with_pool(setting);
 }
 
 bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
