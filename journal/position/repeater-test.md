@@ -54,3 +54,43 @@ Seven more parts each came from a failure:
 - **Lower odds for the vague places,** 3.5 in place of 6, gained nothing in `skylight`: 60% against 64%.
 - **Deleting the second fusion for deaf devices** beside strong finders. It still serves an epoch in which too few finders are heard to confirm one another.
 - **Clearing neighbours by late grids.** That would keep `open/timely_by_chance_*` at 7, 7 and 4, but a repeater may have begun since those windows. The own track would usually show that, so a narrower true bound may exist. It would need memory, and was not built.
+
+## What it costs
+
+Good fixes on skies 8101 and 8102, from `canopy plan FILE --set duration_s=55 --skies 1 --first-sky N --signal correlator --no-solo`. "After" is design C with the first five parts above, and none of the other changes of that day to the fusion.
+Only 25 s of each run count, so these rates are not those of the scenarios at full length.
+
+| Scenario | Before | After |
+|---|---|---|
+| `station` | 100, 99.8% | 100, 99.8% |
+| `deep` | 98.1, 99.5% | 98.7, 99.7% |
+| `abyss` | 52, 77% | 42, 58% |
+| `places/concrete` | 97.6, 98.1% | 94.1, 98.1% |
+| `neighbours/`, eight runs | 89.1 to 99.7% | 88.5 to 99.6%, and at most 1.5 points less |
+| `eight-riders`; `five-riders` | 96, 92%; 96, 79% | The same |
+| `short-radio`, `thin-link`, `distance-only`, `handsets`, `slow-link` | 94.7 to 100% | 94.0 to 100% |
+| `radios/short-ranging` | 37, 28% | 37, 27% |
+| `radios/corridor` | 70, 68% | 57, 46% |
+| `life/late-night`, one sky at full length | 72.5% | 71.5% |
+
+Three cases that had no good fixes lose their bounds under 250 m:
+
+| Seconds with such a bound | Before | After |
+|---|---|---|
+| `mixed/skylight` | 93, 100% | 64, 29% |
+| `radios/open-sky-short-ranging` | 20, 47% | 17, 11% |
+| Fifteen faint devices with GPS alone, under two thirds of the sky | Over 50% | 0%. Their odds are 3 to 12, where 22 are needed. |
+
+In `skylight` the groups near an antenna count up to 12 more peers as wrong, and in `corridor` half of the peers are loosely ranged. Pooling a few vague places gained nothing in `abyss`, which had 43 and 51% after it and after that day's other changes.
+
+## What was searched
+
+| Search | Scenarios | Covered fixes | Violations and false claims |
+|---|---|---|---|
+| `canopy sweep --near` the riders' scenario, seeds from 41000 | 40 | 7,428 | 0 |
+| `canopy hunt --threats faint_repeater --size 600`, seeds from 35000, 36000 and 37000 | 82 | 27,445 | 0 |
+| `canopy hunt --threats repeater --size 600 --steps 1`, seeds from 38000 | 13 | 6,553 | 0 |
+| A near repeater over 35 to 55% of a crowd, with a fifth of liars or bad ranges and often lost grids | 21, of which 12 were covered | | 0 |
+
+That is little, and each ran on the design as it then stood, so none has the last rule for the places by GPS. The one false claim that the test is known to have made came from a regression, in the epochs after a repeater began over a tower of strong devices.
+Side peaks in those epochs are where to look first.
