@@ -1,4 +1,4 @@
-// For a test of a promise that an open bug breaks. README.md lists each such bug under "Known issues".
+// For a test of a promise that an open bug breaks. The known issues list each such bug.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -30,11 +30,7 @@ inline void expect_failure(const std::string& reason, const std::function<void()
   }
   if (::testing::Test::HasFailure()) return;
   if (first) GTEST_SKIP() << "Expected failure: " << *first;
-  ADD_FAILURE() << "This promise now holds. Make this an ordinary test, and take its bug out of README.md.";
-}
-
-inline void expect_failure(const std::function<void()>& assert_promise) {
-  expect_failure("", assert_promise);
+  ADD_FAILURE() << "This promise now holds. Make this an ordinary test, and take it out of the known issues.";
 }
 
 }  // namespace canopy::testing

@@ -198,7 +198,7 @@ TEST_F(Pooling, OpenARoughHeightWithinTheLimitCostsFewFixes) {
     ASSERT_GE(at_its_height, 5) << hour;
     poor_skies += 4 * fixes(2850) < 3 * at_its_height ? 1 : 0;
   }
-  testing::expect_failure([&] { EXPECT_EQ(poor_skies, 0); });
+  testing::expect_failure("poor_skies", [&] { EXPECT_EQ(poor_skies, 0); });
 }
 
 TEST_F(Pooling, AnIfThatIsWrongIsNamedIndoorsToo) {

@@ -96,7 +96,8 @@ TEST(OffsetStamps, OpenAWeakDeviceWithoutADelayGetsItsBoundBackAfterAFewLostSamp
           "event = [{kind = 'clock_jump', venue = 'a', at_s = 25.95, for_s = 1, jump_us = -250}]",
       {.stamps_ahead_from_s = 25.96, .stamps_ahead_ns = 250'000},
       [](const check::Second& second) { return second.bound_h_m <= 75; });
-  testing::expect_failure([&] { EXPECT_GE(std::distance(narrow.lower_bound(35), narrow.end()), 8); });
+  testing::expect_failure("narrow",
+                          [&] { EXPECT_GE(std::distance(narrow.lower_bound(35), narrow.end()), 8); });
 }
 
 TEST(OffsetStamps, AFewLostSamplesCostLittleMoreThanAloneWithDistancesOnly) {

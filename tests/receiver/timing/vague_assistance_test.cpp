@@ -32,7 +32,7 @@ TEST(VagueAssistance, TheDeadlineAllowsForTimestampsThatAreAheadByAsMuchAsItHide
 // Until its own signal shows, sound timestamps give the same inputs.
 TEST(VagueAssistance, OpenAFaintDeviceCanMeetItsDeadline) {
   const double ahead_s = most_ahead_s();
-  testing::expect_failure([&] { EXPECT_LT(ahead_s, 0.25); });
+  testing::expect_failure("ahead_s", [&] { EXPECT_LT(ahead_s, 0.25); });
 }
 
 // The limit after so many seconds of the own signal, whose samples lie `error_s` and `clock_m` off the clock.
