@@ -72,6 +72,11 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A ride's reach as a claim that holds](position/ride-reach.md)
 - [A ride that is older than the window](position/older-rides.md)
 - [Following the riders of a gentle vehicle](position/following-riders.md)
+- [What the fixes of 0.2.0 cost](position/cost-of-the-fixes-of-020.md)
+- [One test for a wide repeater in each epoch](position/repeater-test.md)
+- [Silence excludes no witness](position/silence-is-no-evidence.md)
+- [Steeper slopes for a storm that shows](position/steep-storms.md)
+- [Which velocities a fix states](position/unknown-velocity.md)
 
 ## The link, the daemon and the source
 
@@ -90,6 +95,11 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Readers that know no deadline](system/readers-without-a-deadline.md)
 - [Pooling recordings offline](system/offline-pooling.md)
 - [The layout of the source](system/layout.md)
+- [Building for ARM](system/arm-build.md)
+- [Key lists in one order](system/key-lists-in-one-order.md)
+- [A live sensor line names its run](system/live-line-names-its-run.md)
+- [One keeper of time](system/one-keeper-of-time.md)
+- [A range echoes its request](system/range-echoes-its-request.md)
 
 ## The simulator and the checks
 
@@ -112,3 +122,10 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Why devices per core varied fourfold](testing/devices-per-core.md)
 - [The independent hunt](testing/independent-hunt.md)
 - [A review of changed tests and promises](testing/review-of-changed-tests.md)
+- [Hand-started daemons after the redesigns of drivers, time and keys](testing/hand-started-daemons.md)
+- [The world's keys for a rider's day](testing/riders-day-keys.md)
+- [A rider's figures, and their baseline](testing/riders-figures.md)
+- [Changed tests and promises, from 75deee3a to ed188f0e](testing/second-review-of-changed-tests.md)
+- [Tests that keep up with redesigns](testing/tests-that-follow-redesigns.md)
+- [Changed tests, from 7a44bb58 to 6997ce8b](testing/third-review-of-changed-tests.md)
+- [Twins of the wrong answers that stay](testing/twins-of-open-bugs.md)
