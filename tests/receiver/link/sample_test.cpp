@@ -113,7 +113,7 @@ TEST_P(WitnessesAmongTheDeaf, OpenAreCountedWithinTheFirstInquiryThoughNoneIsAPe
   cluster.run(14);
   const int witnesses = std::get<1>(GetParam());
   canopy::testing::expect_failure(
-      [&] { EXPECT_NEAR(sample_of(strong).left_out, witnesses, 0.3 * witnesses); });
+      "left_out", [&] { EXPECT_NEAR(sample_of(strong).left_out, witnesses, 0.3 * witnesses); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, WitnessesAmongTheDeaf,
