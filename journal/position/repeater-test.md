@@ -88,8 +88,8 @@ In `skylight` the groups near an antenna count up to 12 more peers as wrong, and
 | Search | Scenarios | Covered fixes | Violations and false claims |
 |---|---|---|---|
 | `canopy sweep --near` the riders' scenario, seeds from 41000 | 40 | 7,428 | 0 |
-| `canopy hunt --threats faint_repeater --size 600`, seeds from 35000, 36000 and 37000 | 82 | 27,445 | 0 |
-| `canopy hunt --threats repeater --size 600 --steps 1`, seeds from 38000 | 13 | 6,553 | 0 |
+| `canopy hunt --threats faint_repeater --size 600`, seeds from 35000, 36000 and 37000 | 83 | 27,536 | 0 |
+| `canopy hunt --threats repeater --size 600 --steps 1`, seeds from 38000 | 18 | 7,558 | 0 |
 | A near repeater over 35 to 55% of a crowd, with a fifth of liars or bad ranges and often lost grids | 21, of which 12 were covered | | 0 |
 
 That is little, and each ran on the design as it then stood, so none has the last rule for the places by GPS. The one false claim that the test is known to have made came from a regression, in the epochs after a repeater began over a tower of strong devices.
