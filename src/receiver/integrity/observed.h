@@ -37,7 +37,6 @@ struct Observed {
   bool is_late =
       false;  // those places are of an earlier window, so they can show a repeater but clear nobody
   bool is_strong = false;
-  Epoch late_epochs = 0;  // by how many windows they are earlier
 };
 
 using Group = std::vector<const Observed*>;

@@ -99,23 +99,6 @@ std::string_view name_of(const RepeaterVerdict& verdict) {
   return verdict.is_shown ? "shown" : kNames.at(static_cast<std::size_t>(verdict.reason));
 }
 
-std::optional<Epoch> most_age_of_repeater(std::span<const Observed> devices, std::size_t unlisted,
-                                          Epoch most) {
-  std::vector<Observed> dated(devices.begin(), devices.end());
-  Group all;
-  for (const Observed& device : dated) all.push_back(&device);
-  for (Epoch age = 1; age <= most; ++age) {
-    bool has_more = false;
-    for (Observed& device : dated) {
-      if (device.late_epochs != age) continue;
-      device.is_late = false;
-      has_more = true;
-    }
-    if (has_more && !may_hold_five(all, unlisted)) return age;
-  }
-  return std::nullopt;
-}
-
 RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t unlisted) {
   CANOPY_INVARIANT(!devices.empty() && !devices.front().may_expose);
   const Observed& self = devices.front();

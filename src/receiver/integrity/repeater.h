@@ -54,9 +54,4 @@ std::string_view name_of(const RepeaterVerdict& verdict);
 // `devices` are this one and then its neighbours. `unlisted` more may be there, of whom nothing is known.
 RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t unlisted = 0);
 
-// Late places exclude no repeater, but they date one. If they leave no five with one signal, a repeater over
-// five began in or after the oldest of their windows. Gives how many epochs ago that was, up to `most`.
-std::optional<Epoch> most_age_of_repeater(std::span<const Observed> devices, std::size_t unlisted,
-                                          Epoch most);
-
 }  // namespace canopy::integrity

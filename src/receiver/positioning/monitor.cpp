@@ -17,9 +17,6 @@ constexpr int kRepeatedInARow = 3;
 // Lost grids can hide a repeater that has been shown, so the row outlasts this many epochs that show nothing.
 constexpr int kShownForEpochs = integrity::kEnvelope.witness_s;
 
-// A witness's grids are never this late, and a longer ride would leave little of the bound.
-constexpr Epoch kMostRepeaterAge = integrity::kEnvelope.witness_s;
-
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
   double cn0_hz = 0;
@@ -241,7 +238,6 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
     places.push_back({"witnessed_place", *moved.device});
   if (moved.is_refused) return places;
   if (moved.before_jump) places.push_back({"signal_track", *moved.before_jump});
-  if (before_repeater_) places.push_back({"before_repeater", *before_repeater_});
   if (in_reach_) places.push_back({"link_reach", *in_reach_});
   // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
   // fail.
@@ -261,49 +257,14 @@ void Monitor::test_for_repeater(const Observation& observation) {
   std::vector<integrity::Observed> devices =
       ranged_devices(self_, census_.neighbours(), exposing, observation.neighbourhood);
   add_signals(devices, grids, observation.reference, observation.sky, observation.places);
-  const std::size_t unlisted = is_wide ? witnesses_.latecomers : 0;
-  repeater_ = integrity::test_for_repeater(devices, unlisted);
+  repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.latecomers : 0);
 
   follow_shown_repeater();
-  place_before_repeater(devices, unlisted);
   if (repeater_.is_shown) own_signal_.forget_peers();
   strong_peers_.clear();
   for (const integrity::Observed& peer : std::span(devices).subspan(1)) {
     if (peer.is_strong && !peer.is_late) strong_peers_.push_back(peer.ranged.device);
   }
-}
-
-// If nothing but a wide repeater can have moved the own signal, and late places show that one can only just
-// have begun, the device is within a ride of where its signal was before.
-void Monitor::place_before_repeater(std::span<const integrity::Observed> devices, std::size_t unlisted) {
-  before_repeater_.reset();
-  const integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own_);
-  if (!own_ || repeater_.is_shown || repeated_epochs_ > 0 || (moved.is_open && !moved.before_jump)) {
-    unrepeated_.clear();
-    return;
-  }
-  unrepeated_.erase(unrepeated_.begin(), unrepeated_.lower_bound(age_s_ - kMostRepeaterAge - 1));
-  const std::optional<Epoch> age = repeater_.trusts_no_peer()
-                                       ? integrity::most_age_of_repeater(devices, unlisted, kMostRepeaterAge)
-                                       : std::nullopt;
-  // The window in which it began may mix two signals, so the place is from the one before.
-  if (const auto earlier = age ? unrepeated_.find(age_s_ - static_cast<double>(*age + 1)) : unrepeated_.end();
-      earlier != unrepeated_.end()) {
-    // From the start of that window to this fix, with a tenth more for the rider's own steps and a lift.
-    const double reach_m = 1.1 * integrity::kEnvelope.ride_m_s * (age_s_ - earlier->first + 1);
-    before_repeater_ = earlier->second;
-    before_repeater_->level_m += reach_m;
-    before_repeater_->vertical_m += reach_m;
-  }
-  // A vague place may hide a jump, and the track holds the device only if it does.
-  integrity::Place place = *own_;
-  if (const std::optional<integrity::Place>& track = moved.before_jump) {
-    place.level_m =
-        std::max(place.level_m, integrity::horizontal_m(place.ecef, track->ecef) + track->level_m);
-    place.vertical_m =
-        std::max(place.vertical_m, integrity::vertical_m(place.ecef, track->ecef) + track->vertical_m);
-  }
-  unrepeated_.emplace(age_s_, place);
 }
 
 // This memory only ever widens a bound or refuses a fix.

@@ -2,8 +2,6 @@
 // and the usual power.
 #pragma once
 
-#include <map>
-
 #include "correlation/window.h"
 #include "integrity/own_signal.h"
 #include "integrity/repeater.h"
@@ -99,7 +97,6 @@ class Monitor {
   void count_witnesses(const Observation& observation);
   void test_for_repeater(const Observation& observation);
   void follow_shown_repeater();
-  void place_before_repeater(std::span<const integrity::Observed> devices, std::size_t unlisted);
   bool may_be_repeated() const { return repeater_.is_possible() || repeated_epochs_ > 0; }
   std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
@@ -124,8 +121,6 @@ class Monitor {
   RecentFixes recent_;
   int repeated_epochs_ = 0;  // in a row that have shown a wide repeater at the own signal's place
   int unshown_epochs_ = 0;   // since the last of those
-  // By the oscillator's age: where the last epochs put the device, unless a wide repeater was over it.
-  std::map<double, integrity::Place> unrepeated_;
   hal::Assistance assistance_;
   bool list_is_exact_ = false;
   std::optional<double> last_s_;      // the last epoch, on the oscillator
@@ -140,7 +135,6 @@ class Monitor {
   integrity::RepeaterVerdict repeater_;
   std::vector<DeviceId> strong_peers_;
   std::optional<integrity::Place> in_reach_;
-  std::optional<integrity::Place> before_repeater_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };
 

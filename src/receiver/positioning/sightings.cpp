@@ -132,7 +132,6 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
         std::ranges::find(devices, id, [](const integrity::Observed& each) { return each.ranged.device; });
     if (device == devices.end()) continue;
     device->is_late = named->id.epoch < origin.epoch;
-    device->late_epochs = origin.epoch - named->id.epoch;
     device->is_strong = is_strong(*named);
     device->signal = place_in(of_further, id);
     if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
