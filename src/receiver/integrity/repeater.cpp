@@ -68,12 +68,13 @@ bool may_be_from(const SignalPlace& antenna, const Observed& device) {
 
 // How many peers whose signals agree on one place count as wrong on top of the fifth, unless they follow
 // their own ranges. A majority draws the fit of the layout to itself, and may then be wrong by any amount.
-// A minority is wrong by no more than its tolerance, and shares the fifth.
+// A minority is wrong by no more than its tolerance. Its faint members weigh little and share the fifth, but
+// its strong ones can outweigh the rest of the pool.
 std::size_t count_unproven(const Group& near, std::size_t on_layout, const Observed& self) {
-  const std::size_t peers = without(near, {&self}).size();
-  const std::size_t shared = 2 * near.size() > on_layout ? 0 : fifth_of(on_layout);
-  if (peers <= shared || near.size() < 2 || log_odds_of_sound(near) >= kLikelyOdds) return 0;
-  return peers - shared;
+  if (near.size() < 2 || log_odds_of_sound(near) >= kLikelyOdds) return 0;
+  const Group peers = without(near, {&self});
+  const std::size_t faint = those_of(peers, [](const Observed& peer) { return !peer.is_strong; }).size();
+  return peers.size() - (2 * near.size() > on_layout ? 0 : std::min(faint, fifth_of(on_layout)));
 }
 
 // The most such peers for an antenna at any of the `sharp` places. Its five are near it, or are among the

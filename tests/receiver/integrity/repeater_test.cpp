@@ -338,6 +338,20 @@ TEST(NearAntenna, NoMoreThanAFifthOfACompactCrowdPassUncounted) {
   }
 }
 
+// Six of 60 stand together, so their signals may be one antenna's.
+TEST(NearAntenna, AStrongMinorityCountsOnTopOfTheFifth) {
+  for (const bool are_strong : {false, true}) {
+    Devices crowd = disc(60, 120, 5);
+    for (DeviceId id = 61; id <= 66; ++id) {
+      crowd.push_back({.ranged = {id, Vec2(300, id - 61.0)},
+                       .may_expose = true,
+                       .signal = SignalPlace{{300, 2}, 5},
+                       .is_strong = are_strong});
+    }
+    EXPECT_EQ(test_for_repeater(with_silent(crowd, 5)).near_antenna, are_strong ? 6 : 0);
+  }
+}
+
 TEST(NearAntenna, AnEvenSoundCrowdHasNone) {
   for (const double sigma_m : {5, 12, 22}) {
     const RepeaterVerdict verdict = test_for_repeater(with_silent(disc(60, 120, sigma_m), 5));
