@@ -47,6 +47,21 @@ Seven more parts each came from a failure:
 | Two whose fresh places differ by more than their protection levels are not both among the five | This needs no ranges. It took the devices that are worse than alone in `open/timely_by_chance_*` from 11, 12 and 8 to 9, 12 and 6. |
 | A shown repeater is refused through 4 s that show nothing | Five devices at 20% loss saw their repeater in most epochs, and gave the antenna's place with bounds under 250 m in the others. The watch had a state for this. It is now a counter in the monitor, which can only widen or refuse. |
 
+## Two corrections after the review
+
+**Late links.** The ceilings of `open/timely_by_chance_*` had been raised from 7, 7 and 4 devices that are worse than alone, and with silent neighbours counted the runs gave 8, 13 and 6. No twin excused that.
+
+| Attempt | Devices worse than alone |
+|---|---|
+| Date the repeater by late places that differ, and grow the place from before it (the commit "Try dating a wide repeater by late places") | 8, 13, 6. The guess at the cause was wrong. The five that seem timely have no late grid at all, and in 33 of 47 such epochs at most one of them had a place |
+| Date it by the links. A fix is covered only if the envelope holds at its window's start too. By then more of the late datagrams have arrived, so five rarely seem timely at both ends | **1, 4, 1** |
+
+The second stands, as the claim `before_repeater`, and the ceilings are 7, 7 and 4 again. In 44 runs of a repeater and a ride that begin just as a late link recovers, no claim was false, but no covered fix used that region either. It leaves out lists that are made from beacons. One of the remaining devices in each run is cut off, and has only silent neighbours.
+In `other_seed`, three devices also have a second whose sound bound is over three times the solo one. That was not traced.
+
+**A minority near the antenna.** Design C let it share the fifth, where b367a66 counted strong ones on top while they leaned towards one antenna or had just risen. So the bound covered less. Now the strong members always count on top.
+b367a66 cleared faint ones by their power alone, so their sharing the fifth covers no less.
+
 ## What failed
 
 - **Summing the grids of faint peers** was the plan for `abyss`. It was not needed: 48 of 59 places there are sharp, and the odds are 95 where 20 are needed. The other eleven are tested together by their places.
