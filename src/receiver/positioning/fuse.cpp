@@ -286,9 +286,11 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   FusionInput cleared = input;
   cleared.grids = grids;
   Fusion fusion = fuse_all(cleared, reference, sky, time_limit_s, false);
-  if (fusion.fix || grids.size() == input.grids.size() || input.monitor.repeater().is_shown) return fusion;
-  // A faint peer has no place until it has had a fix. So if the cleared peers are too few for one, all give a
-  // fix whose bound rests on none of them.
+  const integrity::RepeaterVerdict& repeater = input.monitor.repeater();
+  const bool doubts_some = grids.size() < input.grids.size() || repeater.near_antenna > 0;
+  if (fusion.fix || !doubts_some || repeater.is_shown) return fusion;
+  // A faint peer has no place until it has had a fix. So if the peers that a repeater leaves beyond doubt are
+  // too few for one, all give a fix whose bound rests on none of them.
   Fusion wide = fuse_all(input, reference, sky, time_limit_s, true);
   return wide.fix ? wide : fusion;
 }
