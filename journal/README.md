@@ -129,3 +129,5 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Tests that keep up with redesigns](testing/tests-that-follow-redesigns.md)
 - [Changed tests, from 7a44bb58 to 6997ce8b](testing/third-review-of-changed-tests.md)
 - [Twins of the wrong answers that stay](testing/twins-of-open-bugs.md)
+- [Changed tests, from b367a66 to 303875db](testing/fourth-review-of-changed-tests.md)
+- [The known bugs' reproducers, after the redesigns](testing/reproducers-after-the-redesigns.md)

@@ -62,6 +62,8 @@ In `other_seed`, three devices also have a second whose sound bound is over thre
 **A minority near the antenna.** Design C let it share the fifth, where b367a66 counted strong ones on top while they leaned towards one antenna or had just risen. So the bound covered less. Now the strong members always count on top.
 b367a66 cleared faint ones by their power alone, so their sharing the fifth covers no less.
 
+Peers that count as wrong can leave too few for a fix, as peers that are left out do. Only the second case fell back on the wide fix, so `resting_without_the_time` refused one that it gives alone. Both do now.
+
 ## What failed
 
 - **Summing the grids of faint peers** was the plan for `abyss`. It was not needed: 48 of 59 places there are sharp, and the odds are 95 where 20 are needed. The other eleven are tested together by their places.
