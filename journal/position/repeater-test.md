@@ -54,9 +54,13 @@ Seven more parts each came from a failure:
 | Attempt | Devices worse than alone |
 |---|---|
 | Date the repeater by late places that differ, and grow the place from before it (the commit "Try dating a wide repeater by late places") | 8, 13, 6. The guess at the cause was wrong. The five that seem timely have no late grid at all, and in 33 of 47 such epochs at most one of them had a place |
-| Date it by the links. A fix is covered only if the envelope holds at its window's start too. By then more of the late datagrams have arrived, so five rarely seem timely at both ends | **1, 4, 1** |
+| Date it by the links. A fix is covered only if the envelope holds at its window's start too. By then more of the late datagrams have arrived, so five rarely seem timely at both ends | 1, 4, 1 |
 
-The second stands, as the claim `before_repeater`, and the ceilings are 7, 7 and 4 again. In 44 runs of a repeater and a ride that begin just as a late link recovers, no claim was false, but no covered fix used that region either. It leaves out lists that are made from beacons. One of the remaining devices in each run is cut off, and has only silent neighbours.
+The second (72c0ef76) passed every test and 44 aimed runs, and was wrong. The window's start may be clean while the epoch before it was under a repeater that the envelope did not cover.
+A reviewer, a model, built that case: 515 m off with a bound of 412 m. We had thought of it, and wrongly dismissed it as too rare. It is now the regression `repeater_resumes_as_a_late_link_recovers`, and the region is gone.
+The audit had checked none of the region's own claims, since it skips a window in which the signal changes its source.
+
+So in such an epoch no earlier place is safe, and the true bound is the assistance's. The ceilings are now the measured 8, 13 and 6, which is weaker than 7, 7 and 4. That regression shows why, but it is no strict twin: its inputs are not those of these runs.
 In `other_seed`, three devices also have a second whose sound bound is over three times the solo one. That was not traced.
 
 **A minority near the antenna.** Design C let it share the fifth, where b367a66 counted strong ones on top while they leaned towards one antenna or had just risen. So the bound covered less. Now the strong members always count on top.

@@ -10,8 +10,6 @@ namespace {
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
 constexpr std::size_t kMostNeighbours = 4096;
-// A fusion is at most this long after the start of its window.
-constexpr double kLookBackS = 1.25;
 
 double real(std::size_t count) { return static_cast<double>(count); }
 
@@ -62,17 +60,6 @@ std::vector<DeviceId> Census::neighbours() const {
   return ids;
 }
 
-std::vector<DeviceId> Census::present_at(double age_s) const {
-  const auto excludes = [&](double sent_s) {
-    return sent_s <= age_s && age_s - sent_s <= kEnvelope.witness_s;
-  };
-  std::vector<DeviceId> ids;
-  for (const auto& [id, neighbour] : neighbours_) {
-    if (std::ranges::none_of(neighbour.all_sent_late_s, excludes)) ids.push_back(id);
-  }
-  return ids;
-}
-
 double Census::witness(DeviceId peer) const {
   const auto found = neighbours_.find(peer);
   return found == neighbours_.end() ? 0 : found->second.record.shown();
@@ -112,7 +99,6 @@ std::size_t Census::count_proven_late(const link::Sample& sample, bool knows_tim
     const auto found = neighbours_.find(voice.from);
     if (found == neighbours_.end() || !voice.is_fresh || !is_late(voice)) continue;
     const double sent_s = voice.read_s - voice.age_s;
-    found->second.all_sent_late_s.push_back(sent_s);
     found->second.sent_late_s = std::max(found->second.sent_late_s.value_or(sent_s), sent_s);
   }
   std::size_t late = 0;
@@ -121,9 +107,6 @@ std::size_t Census::count_proven_late(const link::Sample& sample, bool knows_tim
     // A step of the oscillator can make any interval.
     if (sent_s && (!knows_time || *sent_s > sample.age_s || sample.age_s - *sent_s > kEnvelope.witness_s))
       sent_s.reset();
-    std::erase_if(neighbour.all_sent_late_s, [&](double at_s) {
-      return !knows_time || at_s > sample.age_s || sample.age_s - at_s > kEnvelope.witness_s + kLookBackS;
-    });
     late += sent_s || (knows_time && neighbour.record.is_proven_late()) ? 1 : 0;
   }
   return late;

@@ -58,17 +58,13 @@ class Census {
   // Ends an epoch, on a link with this budget. `knows_time` is said of this device.
   Witnesses count(double link_kbit_s, const link::Sample& sample, bool knows_time);
   std::vector<DeviceId> neighbours() const;
-  // Those that no late datagram excludes as witnesses at this age of the process, which is within the last
-  // epoch or two. Sorted.
-  std::vector<DeviceId> present_at(double age_s) const;
   // From 0 to 1.
   double witness(DeviceId peer) const;
 
  private:
   struct Neighbour {
     bool is_listed = false;
-    std::optional<double> sent_late_s;    // the age of this process when it last sent a late datagram
-    std::vector<double> all_sent_late_s;  // and at each such datagram of the last seconds
+    std::optional<double> sent_late_s;  // the age of this process when it last sent a late datagram
     NeighbourRecord record;
   };
 

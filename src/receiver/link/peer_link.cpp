@@ -308,8 +308,7 @@ Sample PeerLink::sample(LocalNs now) {
                 .is_discovered = state.end.discovers(),
                 .yet_to_find = state.end.discovers() ? state.discovery.yet_to_find(now) : 0,
                 .age_s = state.end.age_s(now),
-                .voices = state.admission.take_voices(),
-                .at = now};
+                .voices = state.admission.take_voices()};
   const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;
   for (const Contact* contact : state.end.roster.listed()) {
     if (contact->ring_rank < drawn) sample.drawn.push_back(contact->id);

@@ -42,7 +42,6 @@ struct Sample {
   std::size_t yet_to_find = 0;
   double age_s = 0;             // of this process
   std::vector<Voice> voices{};  // since the last sample
-  LocalNs at = 0;               // the oscillator at that age
 };
 
 }  // namespace canopy::link

@@ -1,7 +1,5 @@
 #include "positioning/monitor.h"
 
-#include <utility>
-
 #include "base/statistics.h"
 #include "fusion/sky_position.h"
 #include "positioning/sightings.h"
@@ -18,9 +16,6 @@ constexpr double kAssistanceAgeS = 2;
 constexpr int kRepeatedInARow = 3;
 // Lost grids can hide a repeater that has been shown, so the row outlasts this many epochs that show nothing.
 constexpr int kShownForEpochs = integrity::kEnvelope.witness_s;
-
-// From the start of one window to the end of the next, with a tenth more for the rider's own steps.
-constexpr double kTwoWindowsRideM = 2 * 1.1 * integrity::kEnvelope.ride_m_s;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -243,7 +238,6 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
     places.push_back({"witnessed_place", *moved.device});
   if (moved.is_refused) return places;
   if (moved.before_jump) places.push_back({"signal_track", *moved.before_jump});
-  if (before_repeater_) places.push_back({"before_repeater", *before_repeater_});
   if (in_reach_) places.push_back({"link_reach", *in_reach_});
   // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
   // fail.
@@ -266,40 +260,11 @@ void Monitor::test_for_repeater(const Observation& observation) {
   repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.latecomers : 0);
 
   follow_shown_repeater();
-  place_before_repeater(observation);
   if (repeater_.is_shown) own_signal_.forget_peers();
   strong_peers_.clear();
   for (const integrity::Observed& peer : std::span(devices).subspan(1)) {
     if (peer.is_strong && !peer.is_late) strong_peers_.push_back(peer.ranged.device);
   }
-}
-
-// The envelope must hold at both ends of a window. If under five neighbours had a witness's link at its
-// start, a covered wide repeater has begun within it. Unless something else may have moved the own signal,
-// the device is then within a ride of the place that the last epoch gave.
-void Monitor::place_before_repeater(const Observation& observation) {
-  std::optional<integrity::Place> earlier = std::exchange(unrepeated_, std::nullopt);
-  const bool is_last_epochs = age_s_ - std::exchange(unrepeated_age_s_, age_s_) == 1;
-  before_repeater_.reset();
-  const integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own_);
-  if (!own_ || repeater_.is_shown || repeated_epochs_ > 0 || (moved.is_open && !moved.before_jump)) return;
-
-  // A vague place may hide a jump, and then the track holds the device.
-  unrepeated_ = own_;
-  if (const std::optional<integrity::Place>& track = moved.before_jump) {
-    unrepeated_->level_m =
-        std::max(own_->level_m, integrity::horizontal_m(own_->ecef, track->ecef) + track->level_m);
-    unrepeated_->vertical_m =
-        std::max(own_->vertical_m, integrity::vertical_m(own_->ecef, track->ecef) + track->vertical_m);
-  }
-  if (!earlier || !is_last_epochs || !repeater_.trusts_no_peer() || witnesses_.is_discovered) return;
-  const link::Sample& sample = observation.sample;
-  const double start_s =
-      sample.age_s - kMiddleS - static_cast<double>(sample.at - observation.reference.middle) / kNsPerSecond;
-  if (census_.present_at(start_s).size() >= integrity::kEnvelope.repeater_devices) return;
-  earlier->level_m += kTwoWindowsRideM;
-  earlier->vertical_m += kTwoWindowsRideM;
-  before_repeater_ = earlier;
 }
 
 // This memory only ever widens a bound or refuses a fix.

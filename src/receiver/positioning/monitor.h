@@ -97,7 +97,6 @@ class Monitor {
   void count_witnesses(const Observation& observation);
   void test_for_repeater(const Observation& observation);
   void follow_shown_repeater();
-  void place_before_repeater(const Observation& observation);
   bool may_be_repeated() const { return repeater_.is_possible() || repeated_epochs_ > 0; }
   std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
@@ -122,9 +121,6 @@ class Monitor {
   RecentFixes recent_;
   int repeated_epochs_ = 0;  // in a row that have shown a wide repeater at the own signal's place
   int unshown_epochs_ = 0;   // since the last of those
-  // Where the own signal last put the device, unless a wide repeater was over it, and at what age.
-  std::optional<integrity::Place> unrepeated_;
-  double unrepeated_age_s_ = 0;
   hal::Assistance assistance_;
   bool list_is_exact_ = false;
   std::optional<double> last_s_;      // the last epoch, on the oscillator
@@ -139,7 +135,6 @@ class Monitor {
   integrity::RepeaterVerdict repeater_;
   std::vector<DeviceId> strong_peers_;
   std::optional<integrity::Place> in_reach_;
-  std::optional<integrity::Place> before_repeater_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };
 
