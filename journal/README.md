@@ -77,6 +77,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Silence excludes no witness](position/silence-is-no-evidence.md)
 - [Steeper slopes for a storm that shows](position/steep-storms.md)
 - [Which velocities a fix states](position/unknown-velocity.md)
+- [What the redesigns cost together](position/cost-of-the-redesigns.md)
 
 ## The link, the daemon and the source
 
