@@ -60,7 +60,7 @@ The second (72c0ef76) passed every test and 44 aimed runs, and was wrong. The wi
 A reviewer, a model, built that case: 515 m off with a bound of 412 m. We had thought of it, and wrongly dismissed it as too rare. It is now the regression `repeater_resumes_as_a_late_link_recovers`, and the region is gone.
 The audit had checked none of the region's own claims, since it skips a window in which the signal changes its source.
 
-So in such an epoch no earlier place is safe, and the true bound is the assistance's. The ceilings are now the measured 8, 13 and 6, which is weaker than 7, 7 and 4. That regression shows why, but it is no strict twin: its inputs are not those of these runs.
+That refutes one method, and is no twin: a narrower true bound may still exist. So this is an unfixed regression. The ceilings were raised to the measured 8, 13 and 6, which a second review found weaker than 7, 7 and 4, and not justified by a wrong test. They must go back.
 In `other_seed`, three devices also have a second whose sound bound is over three times the solo one. That was not traced.
 
 **A minority near the antenna.** Design C let it share the fifth, where b367a66 counted strong ones on top while they leaned towards one antenna or had just risen. So the bound covered less. Now the strong members always count on top.
