@@ -131,8 +131,9 @@ void expect_fixes_or_reasons(const SecondsByDevice& pooled, const std::vector<st
 
 // The breaches of "never worse than alone" that remain if each fix that rests on the assistance's 10 km is
 // judged by its sound bounds. A twin excuses only those wide bounds.
-std::uint64_t breaches_by_sound_bounds(const world::World& world, SecondsByDevice pooled,
+std::uint64_t breaches_by_sound_bounds(const world::World& world, const SecondsByDevice& stated,
                                        const SecondsByDevice& solo) {
+  SecondsByDevice pooled = stated;
   for (auto& [device, seconds] : pooled) {
     for (auto& [epoch, second] : seconds) {
       if (second.bound_h_m < world::kMaxBadAssistM) continue;
