@@ -4,3 +4,7 @@ target_compile_definitions(canopy_dsp PUBLIC HWY_BROKEN_EMU128=0)
 # AVX-512 with VNNI, which Highway 1.0 leaves out unless asked.
 target_compile_definitions(canopy_dsp PUBLIC HWY_WANT_AVX3_DL)
 canopy_kernels(kernels/*.cpp)
+# Built by Clang 14, the resampler's AVX-512 kernel dies on a signal, which GCC's does not. Such builds use AVX2.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  target_compile_definitions(canopy_dsp PUBLIC "HWY_DISABLED_TARGETS=(HWY_AVX3|HWY_AVX3_DL)")
+endif()
