@@ -82,6 +82,8 @@ void RecordedHardware::add_logged_readings() {
   for (; next_line_ && next_line_->at <= now_; next_line_ = read_line()) {
     const auto* reading = &next_line_->reading;
     if (const auto* motion = std::get_if<hal::MotionSample>(reading)) pending_.motion.push_back(*motion);
+    if (const auto* felt = std::get_if<hal::AccelerationSample>(reading))
+      pending_.acceleration.push_back(*felt);
     if (const auto* height = std::get_if<hal::BarometerSample>(reading))
       pending_.barometer.push_back(*height);
     if (const auto* ranging = std::get_if<hal::RangingResult>(reading)) pending_.ranging.push_back(*ranging);

@@ -148,6 +148,8 @@ std::optional<std::vector<hal::GroupId>> Feeder::take_groups() {
 
 void Feeder::push(const hal::MotionSample& sample) { layout_.motion.push(sample); }
 
+void Feeder::push(const hal::AccelerationSample& sample) { layout_.acceleration.push(sample); }
+
 void Feeder::push(const hal::BarometerSample& sample) { layout_.barometer.push(sample); }
 
 hal::RangingResult with_short_counts(hal::RangingResult result) {

@@ -68,6 +68,7 @@ class Feeder {
 
   // These may be pushed early: canopyd sees each once its oscillator reads `at`, or `arrives`.
   void push(const hal::MotionSample& sample);
+  void push(const hal::AccelerationSample& sample);
   void push(const hal::BarometerSample& sample);
   void push(const hal::RangingResult& result, LocalNs arrives);
 

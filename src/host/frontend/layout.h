@@ -8,7 +8,7 @@
 namespace canopy::frontend {
 
 // "CNPYFE" and the version of the layout.
-inline constexpr std::uint64_t kLayoutMagic = 0x0008'4546'5950'4E43;
+inline constexpr std::uint64_t kLayoutMagic = 0x0009'4546'5950'4E43;
 // Those that canopyd may ask for, those written ahead, and a margin.
 inline constexpr int kHeldFrames = 420;
 inline constexpr int kRingFrames = kHeldFrames + kMaxFramesAhead + 20;
@@ -61,6 +61,7 @@ struct alignas(4096) Layout {
   Slot<ClockReading> clock;
   Slot<hal::Assistance> assistance;
   Ring<hal::MotionSample, 128> motion;
+  Ring<hal::AccelerationSample, 256> acceleration;
   Ring<hal::BarometerSample, 128> barometer;
   Ring<ArrivingRanging, 128> ranging;
   Slot<RadioLink> link;

@@ -103,6 +103,7 @@ hal::Readings Receiver::poll() {
     keeper_.set_dated_by_arrival(fresh.sample_delay_s != 0.0 || fresh.time_covers_present);
   }
   readings.motion = take_due(layout_.motion, motion_, time);
+  readings.acceleration = take_due(layout_.acceleration, acceleration_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);
   for (const ArrivingRanging& ranging : take_due(layout_.ranging, ranging_, time)) {
     readings.ranging.push_back(ranging.result);

@@ -79,6 +79,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   std::uint64_t link_seen_ = 0;
   RadioLink link_;
   Early<hal::MotionSample> motion_;
+  Early<hal::AccelerationSample> acceleration_;
   Early<hal::BarometerSample> barometer_;
   Early<ArrivingRanging> ranging_;
   std::vector<Neighbour> neighbours_;  // sorted by id

@@ -151,6 +151,7 @@ void SensorFeed::complain(std::uint64_t line_number, std::string_view text) {
 
 void SensorFeed::hand_over(const SensorLine& line) {
   if (const auto* motion = std::get_if<hal::MotionSample>(&line.reading)) feeder_.push(*motion);
+  if (const auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) feeder_.push(*felt);
   if (const auto* height = std::get_if<hal::BarometerSample>(&line.reading)) feeder_.push(*height);
   if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) feeder_.push(*ranging, line.at);
   if (const auto* list = std::get_if<std::vector<frontend::Neighbour>>(&line.reading))

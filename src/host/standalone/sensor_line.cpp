@@ -14,6 +14,7 @@ using Object = simdjson::dom::object;
 
 constexpr std::int64_t kMaxNs = std::int64_t{1} << 60;
 constexpr double kMaxSpeedMS = 1000;
+constexpr double kMaxAccelerationMS2 = 100'000;
 constexpr double kMaxHeightM = 100'000;
 constexpr double kLeastDistanceM = -20;  // noise can make a distance negative
 constexpr double kMostDistanceM = 50'000;
@@ -83,6 +84,15 @@ hal::RangingResult parse_ranging(Object object, LocalNs at, bool is_live) {
   return frontend::with_short_counts(result);
 }
 
+hal::AccelerationSample parse_acceleration(Object object, LocalNs at) {
+  using Sample = hal::AccelerationSample;
+  Sample sample{at, number(object, "east_m_s2", -kMaxAccelerationMS2, kMaxAccelerationMS2),
+                number(object, "north_m_s2", -kMaxAccelerationMS2, kMaxAccelerationMS2)};
+  if (has(object, "span_ns"))
+    sample.span = number(object, "span_ns", Sample::kShortestSpanNs, Sample::kLongestSpanNs);
+  return sample;
+}
+
 // The height at which the International Standard Atmosphere has this pressure.
 double pressure_height_m(Object object, std::string_view name) {
   return 44330.8 * (1 - std::pow(number(object, name, 1e3, 2e5) / 101325, 0.190263));
@@ -123,14 +133,20 @@ SensorLine parse_object(Object object) {
                               number(object, "north_m_s", -kMaxSpeedMS, kMaxSpeedMS)},
             boot_id};
   }
+  if (kind == "acceleration") return {at, parse_acceleration(object, at), boot_id};
   if (kind == "barometer") return {at, parse_barometer(object, at), boot_id};
   if (kind == "ranging") return {at, parse_ranging(object, at, !boot_id.empty()), boot_id};
   if (kind == "neighbours") return {at, parse_neighbours(object), boot_id};
-  throw InputError("`kind` must be motion, barometer, ranging or neighbours");
+  throw InputError("`kind` must be motion, acceleration, barometer, ranging or neighbours");
 }
 
 std::string members(const hal::MotionSample& sample) {
   return fmt::format(R"("motion","east_m_s":{:.4f},"north_m_s":{:.4f})", sample.east_m_s, sample.north_m_s);
+}
+
+std::string members(const hal::AccelerationSample& sample) {
+  return fmt::format(R"("acceleration","east_m_s2":{:.4f},"north_m_s2":{:.4f},"span_ns":{})",
+                     sample.east_m_s2, sample.north_m_s2, sample.span);
 }
 
 std::string members(const hal::BarometerSample& sample) {

@@ -16,7 +16,8 @@ inline constexpr LocalNs kMostDisorderNs = 2 * kNsPerSecond;
 // The times of a recording's line count from its first sample. Those of a live line are on CLOCK_BOOTTIME.
 struct SensorLine {
   LocalNs at = 0;  // when the device may first know it
-  std::variant<hal::MotionSample, hal::BarometerSample, hal::RangingResult, std::vector<frontend::Neighbour>>
+  std::variant<hal::MotionSample, hal::AccelerationSample, hal::BarometerSample, hal::RangingResult,
+               std::vector<frontend::Neighbour>>
       reading;
   std::string boot_id{};  // of a live line
 

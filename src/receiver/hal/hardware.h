@@ -80,6 +80,18 @@ struct MotionSample {
   double north_m_s = 0;
 };
 
+// The mean horizontal acceleration over the `span` that ends at `at`, without gravity. It feels walking and
+// vehicles alike. A driver leaves out a span in which its sensor lost samples or reached its full scale.
+struct AccelerationSample {
+  static constexpr LocalNs kShortestSpanNs = 5 * kNsPerMs;
+  static constexpr LocalNs kLongestSpanNs = 100 * kNsPerMs;
+
+  LocalNs at = 0;
+  double east_m_s2 = 0;
+  double north_m_s2 = 0;
+  LocalNs span = kLongestSpanNs;
+};
+
 struct BarometerSample {
   // A reading is used for this long.
   static constexpr LocalNs kLifeNs = 3 * kNsPerSecond;
@@ -136,6 +148,7 @@ struct Readings {
   // From a host with a second clock: by how much the count has fallen behind that, as when samples are lost.
   // It is negative if the count has gained.
   double fell_behind_s = 0;
+  std::vector<AccelerationSample> acceleration{};  // if the device has an accelerometer
 };
 
 class Hardware {

@@ -30,6 +30,7 @@ void write_sensors(const world::World& world, DeviceId id, world::Interval span_
 
     std::vector<standalone::SensorLine> lines;
     for (const auto& sample : readings.motion) lines.push_back({sample.at - origin, sample});
+    for (const auto& sample : readings.acceleration) lines.push_back({sample.at - origin, sample});
     for (const auto& sample : readings.barometer) lines.push_back({sample.at - origin, sample});
     for (const hal::RangingResult& r : readings.ranging) {
       const LocalNs peer_origin = origin_of(r.peer);

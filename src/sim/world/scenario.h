@@ -65,6 +65,7 @@ struct RangingSettings {
 
 struct DeviceSettings {
   double used = 0;  // the share that enter with the data folder of an earlier day
+  bool accelerometer = false;
 };
 
 // Added to the vertical delay of the broadcast model.

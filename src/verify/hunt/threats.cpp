@@ -132,6 +132,7 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     sweep::Dice dice(world::Key(genome.integer("rider's day", 0, 999'999)));
     sweep::draw_riders_day(dice, scenario);
   }
+  scenario.device.accelerometer = genome.chance("has accelerometers", sweep::kAccelerometerShare);
   return scenario;
 }
 

@@ -8,6 +8,8 @@ namespace canopy::sweep {
 
 // The share of scenarios that get them. The others are as they would be without these keys.
 inline constexpr double kRidersDayShare = 0.3;
+// The share whose devices have an accelerometer, whatever else they have.
+inline constexpr double kAccelerometerShare = 0.25;
 
 // Adds some of them to a finished scenario. Give it dice that nothing else uses.
 void draw_riders_day(Dice& dice, world::Scenario& scenario);

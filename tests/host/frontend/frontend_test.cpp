@@ -147,17 +147,21 @@ TEST_F(FrontEnd, ReadingsComeOnceAndNotBeforeTheirTime) {
   Receiver receiver = start();
   feeder_.push(hal::MotionSample{100, 1, 2});
   feeder_.push(hal::BarometerSample{200, 30});
+  feeder_.push(hal::AccelerationSample{200, 3, 4});
   feeder_.push(hal::RangingResult{9, 1, 2, 3, 4}, 200);
   host_ns_ = 150;
   const hal::Readings first = receiver.poll();
   ASSERT_EQ(first.motion.size(), 1);
   EXPECT_EQ(first.motion[0].north_m_s, 2);
   EXPECT_THAT(first.barometer, IsEmpty());
+  EXPECT_THAT(first.acceleration, IsEmpty());
   EXPECT_THAT(first.ranging, IsEmpty());
   host_ns_ = 200;
   const hal::Readings second = receiver.poll();
   EXPECT_THAT(second.motion, IsEmpty());
   EXPECT_EQ(second.barometer.size(), 1);
+  ASSERT_EQ(second.acceleration.size(), 1);
+  EXPECT_EQ(second.acceleration[0].north_m_s2, 4);
   ASSERT_EQ(second.ranging.size(), 1);
   EXPECT_EQ(second.ranging[0].peer_replied, 3);
 }

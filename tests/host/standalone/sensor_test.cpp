@@ -30,6 +30,18 @@ TEST(SensorLine, TakesADistanceAndAReferencePressure) {
                InputError);
 }
 
+TEST(SensorLine, AnAccelerationKeepsItsSpan) {
+  const auto reread = [](const char* text) {
+    return std::get<hal::AccelerationSample>(parse_sensor_line(sensor_json(parse_sensor_line(text))).reading);
+  };
+  const auto usual = reread(R"({"at_ns":5,"kind":"acceleration","east_m_s2":1.25,"north_m_s2":-2})");
+  EXPECT_EQ(std::tuple(usual.at, usual.east_m_s2, usual.north_m_s2), std::tuple(5, 1.25, -2));
+  EXPECT_EQ(usual.span, 100 * kNsPerMs);
+  EXPECT_EQ(
+      reread(R"({"at_ns":5,"kind":"acceleration","east_m_s2":0,"north_m_s2":0,"span_ns":20000000})").span,
+      20 * kNsPerMs);
+}
+
 TEST(SensorLine, FaultsAreNamed) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"kind":"motion"})", "`at_ns`"},
@@ -39,6 +51,8 @@ TEST(SensorLine, FaultsAreNamed) {
       {R"({"boottime_ns":1,"kind":"motion"})", "`boot_id`"},
       {R"({"boot_id":"ab\n","boottime_ns":1,"kind":"motion"})", "without its newline"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"distance_m":3,"token":5})", "`token` must be the string"},
+      {R"({"at_ns":1,"kind":"acceleration","east_m_s2":0})", "`north_m_s2`"},
+      {R"({"at_ns":1,"kind":"acceleration","east_m_s2":0,"north_m_s2":0,"span_ns":100})", "`span_ns`"},
       {R"({"at_ns":1,"kind":"motion","east_m_s":1e9,"north_m_s":0})", "`east_m_s`"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":1.5})", "`sent_ns` must be an integer"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":9,"peer_received_ns":1,"peer_replied_ns":2,"received_ns":3})",

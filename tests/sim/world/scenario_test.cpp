@@ -27,7 +27,7 @@ TEST(Scenario, DefaultsAreTheDocumentedOnes) {
     "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true,
                 "distance_only": 0, "foreign_timestamps": 0},
     "ionosphere": {"extra_m": 0, "east_m_deg": 0, "north_m_deg": 0},
-    "device": {"used": 0},
+    "device": {"used": 0, "accelerometer": false},
     "assist": {"position_m": 300, "time_ms": 20, "frequency_ppm": 0.1, "follows": true}, "sparse_ids": false,
     "venue": [{"name": "central", "east_m": 0, "north_m": 0, "radius_m": 120, "floors": 2, "devices": [40, 40],
                "height_m": 0, "reference_pressure": false,

@@ -93,6 +93,46 @@ TEST(Sensors, MotionAndBarometerHaveTheirErrorsAndMissACarry) {
   EXPECT_NEAR(height_difference.rms(), std::numbers::sqrt2 * std::hypot(1, 0.3), 0.15);
 }
 
+TEST(Accelerometer, ItsTiltDriftsByATenthOfADegreeASecond) {
+  const World world(steady(400, "walking = 0"));
+  Moments level;
+  Moments drift;
+  for (DeviceId id = 1; id <= world.device_count(); ++id) {
+    const auto east_m_s2 = [&](double time_s) {
+      return read_acceleration(world, world.device(id), time_s, Key(id)).east_m_s2;
+    };
+    level.add(east_m_s2(10));
+    drift.add((east_m_s2(12) - east_m_s2(10)) / 2);
+  }
+  EXPECT_NEAR(drift.rms() / 9.81 / kRadPerDeg, 0.1, 0.01);
+  EXPECT_NEAR(level.rms(), 0.66, 0.07);
+}
+
+TEST(Accelerometer, FeelsARideUpToItsFullScale) {
+  const auto felt_m_s2 = [](const std::string& ride, double time_s) {
+    const auto read = [&](const std::string& events) {
+      const World world(steady(1, "walking = 0" + events));
+      const hal::AccelerationSample sample = read_acceleration(world, world.device(1), time_s, Key(1));
+      return Vec2(sample.east_m_s2, sample.north_m_s2);
+    };
+    return Vec2(read(event("carry", "at_s = 10\nfor_s = 30\n" + ride)) - read(""));
+  };
+  EXPECT_NEAR(felt_m_s2("speed_m_s = 20\naccel_m_s2 = 1.2", 15).norm(), 1.2, 0.05);
+  EXPECT_NEAR(felt_m_s2("speed_m_s = 5", 10.05).norm(), 50, 2);
+  EXPECT_EQ(felt_m_s2("speed_m_s = 5", 15).norm(), 0);
+  EXPECT_NEAR(felt_m_s2("speed_m_s = 100", 40.05).x(), -16 * 9.81, 3);
+}
+
+TEST(Accelerometer, IsThereOnlyIfTheScenarioSaysSo) {
+  for (const bool has_one : {false, true}) {
+    Scenario scenario = steady(1);
+    scenario.device.accelerometer = has_one;
+    const World world(scenario);
+    LinkEnd link(world, 1);
+    EXPECT_EQ(SensorFeed(world, 1, link).poll(2).acceleration.size(), has_one ? 20 : 0);
+  }
+}
+
 TEST(Ranging, NoiseIsAlikeInRangeAndClock) {
   const World world(steady(2, "walking = 0\n[ranging]\nblocked = 0"));
   const double sigma_m = 1 + 0.01 * (world.device(1).ecef(0) - world.device(2).ecef(0)).norm();

@@ -33,6 +33,7 @@ void feed(frontend::Feeder& feeder, const hal::Readings& readings, std::uint32_t
     feeder.set_neighbours(neighbours);
   }
   for (const hal::MotionSample& sample : readings.motion) feeder.push(sample);
+  for (const hal::AccelerationSample& sample : readings.acceleration) feeder.push(sample);
   for (const hal::BarometerSample& sample : readings.barometer) feeder.push(sample);
   for (const hal::RangingResult& result : readings.ranging) feeder.push(result, now);
 }

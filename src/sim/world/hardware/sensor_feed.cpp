@@ -81,6 +81,8 @@ void SensorFeed::read_sensors(double time_s, hal::Readings& readings) {
     const double tick_s = tick_phase_s_ + static_cast<double>(next_tick_) * kMotionPeriodS;
     const Key noise = key.with(next_tick_);
     readings.motion.push_back(read_motion(world_, device_, tick_s, noise));
+    if (world_.scenario().device.accelerometer)
+      readings.acceleration.push_back(read_acceleration(world_, device_, tick_s, noise));
     if ((next_tick_ - first_tick_) % kTicksPerBarometer == 0) {
       readings.barometer.push_back(read_barometer(world_, device_, tick_s, noise));
     }

@@ -10,6 +10,16 @@ constexpr double kSpeedScaleSigma = 0.05;
 constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kHeadingWanderS = 60;
 constexpr double kSpeedNoiseMS = 0.1;
+constexpr double kGravityMS2 = 9.81;
+constexpr double kAccelerometerBiasMS2 = 0.1;
+constexpr double kAccelerometerNoiseMS2 = 0.05;
+constexpr double kAccelerometerScaleSigma = 0.01;
+constexpr double kAccelerometerFullScaleMS2 = 16 * kGravityMS2;
+// The tilt drifts at this rate, in a direction that changes over a minute. wander() turns through a right
+// angle in each period, which gives the tilt's own deviation: 3.8 degrees on each axis.
+constexpr double kTiltRateRadS = 0.1 * kRadPerDeg;
+constexpr double kTiltWanderS = 60;
+constexpr double kTiltSigmaRad = kTiltRateRadS * kTiltWanderS / (kPi / 2);
 constexpr double kBarometerDeviceSigmaM = 1;
 constexpr double kBarometerVenueSigmaM = 8;
 constexpr double kBarometerNoiseM = 0.3;
@@ -130,6 +140,12 @@ LocalNs stamp(const World& world, const Device& device, double exchange_s, doubl
   return kind < 2 ? drifted : drifted % kWrapNs;
 }
 
+// Dead reckoning and the accelerometer take their north from one compass.
+Eigen::Rotation2Dd heading_error(const World& world, const Device& device, double time_s) {
+  const Key key = world.key("motion").with(device.id()).with("heading");
+  return Eigen::Rotation2Dd(kHeadingSigmaRad * wander(key, time_s, kHeadingWanderS));
+}
+
 }  // namespace
 
 double assisted_frequency_ppm(const World& world, const Device& device, double time_s) {
@@ -165,12 +181,27 @@ hal::MotionSample read_motion(const World& world, const Device& device, double t
   const Key key = world.key("motion").with(device.id());
   const Vec3 step = device.walk(time_s).position - device.walk(time_s - kMotionPeriodS).position;
   Vec2 velocity = step.head<2>() / kMotionPeriodS;
-  if (!velocity.isZero(0)) {
-    const double heading_rad = kHeadingSigmaRad * wander(key.with("heading"), time_s, kHeadingWanderS);
-    velocity = (1 + kSpeedScaleSigma * key.normal()) * (Eigen::Rotation2Dd(heading_rad) * velocity);
-  }
+  if (!velocity.isZero(0))
+    velocity = (1 + kSpeedScaleSigma * key.normal()) * (heading_error(world, device, time_s) * velocity);
   return {device.oscillator().local_ns(time_s), velocity.x() + kSpeedNoiseMS * noise.with(1).normal(),
           velocity.y() + kSpeedNoiseMS * noise.with(2).normal()};
+}
+
+hal::AccelerationSample read_acceleration(const World& world, const Device& device, double time_s,
+                                          Key noise) {
+  const Key key = world.key("accelerometer").with(device.id());
+  const Vec3 change_m_s = device.motion(time_s).velocity - device.motion(time_s - kMotionPeriodS).velocity;
+  const Vec2 felt_m_s2 = heading_error(world, device, time_s) * Vec2(change_m_s.head<2>() / kMotionPeriodS);
+  const auto read_m_s2 = [&](int axis) {
+    const Key own = key.with(axis);
+    const double tilt_rad = kTiltSigmaRad * wander(own.with("tilt"), time_s, kTiltWanderS);
+    return std::clamp((1 + kAccelerometerScaleSigma * own.with("scale").normal()) * felt_m_s2[axis] +
+                          kGravityMS2 * std::sin(tilt_rad) +
+                          kAccelerometerBiasMS2 * own.with("bias").normal() +
+                          kAccelerometerNoiseMS2 * noise.with("accelerometer").with(axis).normal(),
+                      -kAccelerometerFullScaleMS2, kAccelerometerFullScaleMS2);
+  };
+  return {device.oscillator().local_ns(time_s), read_m_s2(0), read_m_s2(1)};
 }
 
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise) {

@@ -13,6 +13,7 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
 
 // `noise` must be a new key for each reading.
 hal::MotionSample read_motion(const World& world, const Device& device, double time_s, Key noise);
+hal::AccelerationSample read_acceleration(const World& world, const Device& device, double time_s, Key noise);
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise);
 hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Device& peer,
                                     double time_s, Key noise);

@@ -202,7 +202,10 @@ void visit_settings(Table& table, Scenario& scenario) {
       scenario.ranging.partners = partners;
     }
   });
-  table.table("device", [&](Table& device) { device.real("used", scenario.device.used, kShare, kOptional); });
+  table.table("device", [&](Table& device) {
+    device.real("used", scenario.device.used, kShare, kOptional);
+    device.flag("accelerometer", scenario.device.accelerometer);
+  });
   table.table("ionosphere", [&](Table& ionosphere) {
     ionosphere.real("extra_m", scenario.ionosphere.extra_m, {-50, 50}, kOptional);
     ionosphere.real("east_m_deg", scenario.ionosphere.east_m_deg, {-5, 5}, kOptional);
