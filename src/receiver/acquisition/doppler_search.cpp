@@ -12,18 +12,14 @@ constexpr int kBinsPerReplica = hal::kQuarters;
 // The blocks that one search correlates: about three times an ordinary epoch's.
 constexpr double kMostBlocks = 3500;
 
-constexpr double kCarrierStepHz = kBinHz / 4;
-constexpr auto kCarrierSteps = static_cast<int>(kMostCarrierOffsetHz / kCarrierStepHz);
-
 constexpr double kVelocityStepMS = 3;
 // The change may have come this much earlier or later than was thought, in these steps.
 constexpr double kTimeStepS = 0.5;
 constexpr int kTimeSteps = 4;
 // Tracking itself pulls in a smaller change.
 constexpr double kLeastChangeMS = 5;
-// Noise passes these in about one search of 1,000: there are some 5,000 independent cells, or 70.
+// Noise passes this in about one search of 1,000: there are some 5,000 independent cells.
 constexpr double kVelocitySigmas = 5.1;
-constexpr double kCarrierSigmas = 4.2;
 
 const auto& quarter_phasors() {
   static const auto phasors = [] {
@@ -41,25 +37,14 @@ const auto& quarter_phasors() {
 
 }  // namespace
 
-DopplerSearch DopplerSearch::for_velocity(const Reference& reference, const Sky& sky, double since_s,
-                                          double to_s) {
-  return {reference, sky, since_s, to_s, std::nullopt};
-}
-
-DopplerSearch DopplerSearch::for_carrier(const Reference& reference, const Sky& sky, double to_s,
-                                         double reach_hz) {
-  return {reference, sky, 0, to_s, reach_hz};
-}
-
-DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s,
-                             std::optional<double> carrier_reach_hz)
-    : reference_(reference), since_s_(since_s), for_velocity_(!carrier_reach_hz) {
+DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s)
+    : reference_(reference), since_s_(since_s) {
   double frequencies = 0;
   for (const Satellite& satellite : sky) {
     if (satellite.id.system != gnss::System::kGps) break;
     Channel& channel = channels_.emplace_back();
     channel.hz_per_m_s = satellite.direction.head<2>() / gnss::kWavelengthM;
-    const double reach_hz = carrier_reach_hz.value_or(channel.hz_per_m_s.norm() * kMostVelocityStepMS);
+    const double reach_hz = channel.hz_per_m_s.norm() * kMostVelocityStepMS;
     channel.reach_bins = static_cast<int>(std::ceil(reach_hz / kBinHz / 2 + 0.25)) * 2;
     channel.power.setZero(hal::kTaps, 2L * channel.reach_bins);
     frequencies += 2.0 * channel.reach_bins / kBinsPerReplica;
@@ -69,8 +54,7 @@ DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double 
     Channel& channel = channels_[s];
     for (const BitBlock& block : bit_blocks(sky[s], reference, (to_s - span_s) / 2, (to_s + span_s) / 2)) {
       const double moving_s =
-          for_velocity_ ? since_s + reference.since_middle_s(hal::time_of_sample(block.replica.first_sample))
-                        : 0;
+          since_s + reference.since_middle_s(hal::time_of_sample(block.replica.first_sample));
       for (int bin = -channel.reach_bins; bin < channel.reach_bins; bin += kBinsPerReplica) {
         // A satellite that has been approached for so long is that much earlier.
         const double hz = (bin + kBinsPerReplica / 2.0) * kBinHz;
@@ -143,7 +127,6 @@ DopplerSearch::Change DopplerSearch::fit(const Vec2& velocity_m_s, double common
 }
 
 std::optional<Reference> DopplerSearch::moved_reference() const {
-  if (!for_velocity_) return std::nullopt;
   constexpr auto kSteps = static_cast<int>(kMostVelocityStepMS / kVelocityStepMS);
   Change best;
   const auto consider = [&](const Change& change) {
@@ -167,23 +150,6 @@ std::optional<Reference> DopplerSearch::moved_reference() const {
   result.clock_rate -= best.common_hz / gnss::kCarrierHz;
   result.advance_clock(best.common_hz / gnss::kCarrierHz * best.since_s);
   return result;
-}
-
-std::optional<CarrierScores> DopplerSearch::carrier_scores() const {
-  if (for_velocity_) return std::nullopt;
-  CarrierScores scores{reference_.carrier_offset_hz, Eigen::ArrayXd(2 * kCarrierSteps + 1), looks()};
-  for (int step = -kCarrierSteps; step <= kCarrierSteps; ++step) {
-    double sum = 0;
-    for (const Channel& channel : channels_) sum += channel.sigmas(step * kCarrierStepHz, hal::kPromptTap);
-    scores.sigmas[step + kCarrierSteps] = total_sigmas(sum);
-  }
-  return scores;
-}
-
-std::optional<double> CarrierScores::offset_hz() const {
-  Eigen::Index best = 0;
-  if (sigmas.maxCoeff(&best) < kCarrierSigmas) return std::nullopt;
-  return centre_hz + static_cast<double>(best - kCarrierSteps) * kCarrierStepHz;
 }
 
 }  // namespace canopy::device

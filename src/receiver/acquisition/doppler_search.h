@@ -1,5 +1,4 @@
-// Finds a signal whose code phase is known and whose frequency is not: after a sudden change of velocity, or
-// behind a tuner whose carrier is off its sample clock.
+// Finds a signal whose code phase is known and whose frequency is not, after a sudden change of velocity.
 #pragma once
 
 #include <optional>
@@ -13,30 +12,16 @@ namespace canopy::device {
 inline constexpr double kMostVelocityStepMS = 105;
 using hal::kMostCarrierOffsetHz;
 
-// How far the satellites' power stands above the noise at each offset of the carrier, in deviations.
-struct CarrierScores {
-  double centre_hz = 0;
-  Eigen::ArrayXd sigmas;
-  double looks = 0;  // the blocks of all satellites
-
-  // The reference's new carrier offset, if one stands out.
-  std::optional<double> offset_hz() const;
-};
-
 class DopplerSearch {
  public:
   // For a velocity that changed about `since_s` before the reference's middle.
-  static DopplerSearch for_velocity(const Reference& reference, const Sky& sky, double since_s, double to_s);
-  // A narrower search takes more of the window for the same cost.
-  static DopplerSearch for_carrier(const Reference& reference, const Sky& sky, double to_s, double reach_hz);
+  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s);
 
   // Correlates the blocks whose samples have arrived.
   void advance(hal::Correlator& correlator);
 
   // The reference with the velocity and place that the signal shows, or else its clock, if they are new.
   std::optional<Reference> moved_reference() const;
-  // Nothing from a search for the velocity.
-  std::optional<CarrierScores> carrier_scores() const;
 
  private:
   // One GPS satellite's power in each bin of frequency and at each tap.
@@ -59,15 +44,12 @@ class DopplerSearch {
     double sum = 0;
   };
 
-  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s,
-                std::optional<double> carrier_reach_hz);
   Change fit(const Vec2& velocity_m_s, double common_hz) const;
   double looks() const;
   double total_sigmas(double sum) const;
 
   Reference reference_;
   double since_s_;
-  bool for_velocity_;
   std::vector<Channel> channels_;
 };
 

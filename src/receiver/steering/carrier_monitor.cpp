@@ -4,8 +4,6 @@
 #include <limits>
 #include <numeric>
 
-#include "acquisition/collective_detector.h"
-
 namespace canopy::device {
 namespace {
 
@@ -14,9 +12,6 @@ constexpr double kFaintShare = 0.2;
 constexpr double kPowerGain = 0.4;
 // A device may simply be deaf, so it searches after 1, 2, 4 and so on epochs, and then once in this many.
 constexpr unsigned kSearchEvery = 128;
-// One search finds about 14 dB-Hz. A device whose own signal has never shown adds up this many in a row,
-// which finds a witness's 10 dB-Hz or limits the signal to a third of that.
-constexpr int kEagerSearches = 30;
 // Half a witness's power. Noise does not lift the mean of the own power this far.
 constexpr double kShownPower = 5 * gnss::kBitS;
 // From 30 dB-Hz on, a Doppler sidelobe is enough for a solution. The first has a twentieth of the power.
@@ -59,23 +54,6 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
   is_tuned_ = is_tuned_ || own_power_ > kShownPower;
   is_faint_ = faint;
   return faint;
-}
-
-bool CarrierMonitor::is_eager() const { return !is_tuned_ && eager_searches_ < kEagerSearches; }
-
-std::optional<double> CarrierMonitor::add_search(const CarrierScores& scores) {
-  eager_searches_ = std::min(eager_searches_ + 1, kEagerSearches);
-  if (summed_.looks == 0 || scores.centre_hz != summed_.centre_hz) {
-    summed_ = scores;
-  } else {
-    // The sum keeps a variance of one.
-    summed_.sigmas = (std::sqrt(summed_.looks) * summed_.sigmas + std::sqrt(scores.looks) * scores.sigmas) /
-                     std::sqrt(summed_.looks + scores.looks);
-    summed_.looks += scores.looks;
-  }
-  const std::optional<double> offset_hz = scores.offset_hz() ? scores.offset_hz() : summed_.offset_hz();
-  if (offset_hz) summed_.looks = 0;
-  return offset_hz;
 }
 
 double CarrierMonitor::observe(const Grid* own, const Reference& steered,

@@ -2,7 +2,6 @@
 // offset of its tuner, and with that wrong it fixes from their grids while its own holds nothing.
 #pragma once
 
-#include "acquisition/doppler_search.h"
 #include "sharing/inbox.h"
 
 namespace canopy::device {
@@ -22,10 +21,6 @@ class CarrierMonitor {
   bool has_gone() const { return is_tuned_ && is_faint_; }
   // Whether a strong pooled signal has just fallen to the power of a Doppler sidelobe.
   bool has_dropped() const { return has_dropped_; }
-  // Whether the own signal has never shown, and more searches would find a fainter one.
-  bool is_eager() const;
-  // Takes in such a search. Gives the carrier offset that it shows, alone or added to the earlier ones.
-  std::optional<double> add_search(const CarrierScores& scores);
 
  private:
   double track(const Grid& own, const Reference& steered);
@@ -36,9 +31,7 @@ class CarrierMonitor {
   bool has_dropped_ = false;
   unsigned faint_epochs_ = 0;
   bool wants_search_ = false;
-  CarrierScores summed_;
-  bool is_tuned_ = false;  // the own signal has shown
-  int eager_searches_ = 0;
+  bool is_tuned_ = false;     // the own signal has shown
   double last_error_hz_ = 0;  // if it stood out
 };
 

@@ -91,13 +91,13 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   round_.reset();
   result_.reset();
   doppler_search_.reset();
-  carrier_find_hz_.reset();
+  carrier_search_.clear();
+  searches_velocity_ = false;
   pilot_search_.reset();
   searches_pilots_ = false;
   may_search_ = context.may_search;
   if (!may_search_) {
-    is_second_look_ = looks_at_own_find_ = searches_long_ = is_summed_ = doubts_lock_ = checks_clock_ = false;
-    warm_ = Warm::kNone;
+    is_second_look_ = looks_at_own_find_ = searches_long_ = doubts_lock_ = checks_clock_ = false;
     return;
   }
   is_second_look_ = second_looks_ > 0 && tracker.reference();
@@ -106,12 +106,9 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   searches_long_ = has_gps && lacks_clocks_ && !resting_ && context.neighbours > 0 && context.to_s > 0 &&
                    lost_epochs_ >= kEpochsBeforeLongSearch;
   if (searches_long_) begin_long_search(context, tracker, navigation);
-  warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
-  const bool is_busy = warm_ != Warm::kNone;
-  // The peers that it follows may be wrong, so this search does not take the place of the cold one.
-  is_summed_ = has_gps && tracker.assistance().tuner_limit_hz > 0 && follows_signal_ && carrier_.is_eager() &&
-               warm_ != Warm::kVelocity;
-  if (is_summed_) warm_ = Warm::kCarrier;
+  if (!is_second_look_ && has_gps) choose_warm_search(tracker);
+  is_unconfirmed_ = false;
+  const bool is_busy = searches_velocity_ || (carrier_search_.is_due() && !carrier_search_.follows_peers());
   doubts_lock_ = resting_ && is_time_to_doubt(unproven_epochs_);
   checks_clock_ = resting_ && has_gps && context.to_s > 0 && is_time_to_check(unchecked_epochs_);
   if (checks_clock_) {
@@ -131,27 +128,23 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
     begin_round(context, tracker, navigation);
 }
 
-SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
+void SearchScheduler::choose_warm_search(const Tracker& tracker) {
   // A suspend has lost the code phases that these searches need.
-  if (!tracker.reference() || tracker.slept_s() > 0) return Warm::kNone;
+  if (!tracker.reference() || tracker.slept_s() > 0) return;
   const bool has_tuner = tracker.assistance().tuner_limit_hz > 0;
   if (epochs_to_prove_ > 0 && --epochs_to_prove_ == 0 && (has_tuner || !tracker.proven()) &&
       !tracker.is_following())
-    return Warm::kCarrier;
+    return carrier_search_.request();
   // Peers who still have fixes have not changed their velocity, so it is this device's clock that is lost.
-  if (hints_.place && !resting_ && !lost_satellites_) return Warm::kNone;
+  if (hints_.place && !resting_ && !lost_satellites_) return;
   if (lost_satellites_ || (tracker.proven() && tracker.quiet_epochs() > 0)) {
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
-    return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
+    searches_velocity_ = (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0;
+    return;
   }
-  if (std::exchange(is_unconfirmed_, false) && has_tuner && !tracker.proven() && carrier_.wants_search())
-    return Warm::kCarrier;
-  // Peers give their clock, but not the offset of this device's tuner.
-  if (has_tuner && !tracker.proven() && tracker.is_following() && tracker.quiet_epochs() == 1 &&
-      phase_ % 2 == aids_tried_++ % 2)
-    return Warm::kCarrier;
-  return resting_ && (std::exchange(may_be_sidelobe_, false) || carrier_.wants_search()) ? Warm::kCarrier
-                                                                                         : Warm::kNone;
+  const bool has_solution = resting_ || (is_unconfirmed_ && has_tuner && !tracker.proven());
+  if ((has_solution && carrier_.wants_search()) || (resting_ && std::exchange(may_be_sidelobe_, false)))
+    carrier_search_.request();
 }
 
 void SearchScheduler::begin_round(const SearchContext& context, const Tracker& tracker,
@@ -211,21 +204,20 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
       aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;
   if (reach_ms > 0 && !awaits_peers_time && (tracker.quiet_epochs() == 0 || !tracker.proven()))
     pilot_search_.emplace(reference, sky, reach_ms, to_s);
-  if (warm_ == Warm::kCarrier)
-    doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s,
-                                                 is_summed_ ? tuner_reach_hz(tracker) : kMostCarrierOffsetHz);
-  if (warm_ == Warm::kVelocity) {
+  if (gps_satellites_ > 0 && !searches_velocity_) carrier_search_.begin(tracker, reference, sky, to_s);
+  if (searches_velocity_) {
     // The change came when the signal was lost, unless a tunnel hid it.
     const double lost_s = lost_epochs_ + 0.5;
     const bool later = lost_epochs_ > kEagerEpochs && random_() % 2 == 0;
     const double since_s = later ? std::uniform_real_distribution<>(0, lost_s)(random_) : lost_s;
-    doppler_search_ = DopplerSearch::for_velocity(reference, sky, since_s, to_s);
+    doppler_search_.emplace(reference, sky, since_s, to_s);
   }
 }
 
 void SearchScheduler::advance(hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
+  carrier_search_.advance(correlator);
   if (round_) round_->advance(correlator);
   if (searches_long_) long_search_.advance(correlator);
   if (without_gps_ && searches_pilots_) without_gps_->advance(correlator);
@@ -233,8 +225,7 @@ void SearchScheduler::advance(hal::Correlator& correlator) {
 
 Bytes SearchScheduler::finish() {
   pilot_find_ = without_gps_ && searches_pilots_ ? without_gps_->finish() : std::nullopt;
-  const auto scores = doppler_search_ ? doppler_search_->carrier_scores() : std::nullopt;
-  carrier_find_hz_ = !scores ? std::nullopt : is_summed_ ? carrier_.add_search(*scores) : scores->offset_hz();
+  carrier_search_.finish();
   long_find_ = searches_long_ ? long_search_.finish() : std::nullopt;
   if (!round_) return {};
   result_ = round_->finish();
@@ -277,7 +268,7 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   hints_.had_deep_find =
       result_ && result_->found && !result_->shortlist.lists.empty() && result_->sigmas > kSureSigmas;
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
-  if (const auto hz = carrier_find_hz_;
+  if (const auto hz = carrier_search_.found_hz(tracker.clock(epoch));
       hz && tracker.reference() &&
       (tracker.is_following() || std::abs(*hz - tracker.reference()->carrier_offset_hz) > kGuessStepHz)) {
     Reference retuned = *tracker.reference();
@@ -316,13 +307,17 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   return winner ? std::optional(with_tuner_offset(*winner, tracker)) : std::nullopt;
 }
 
-// Until a peer knows the time, the edges of its blocks may be far from those of the bits.
 void SearchScheduler::note_peers(const Tracker& tracker, const Inbox& inbox) {
-  follows_signal_ = carrier_.is_eager() && tracker.reference() && !lacks_clocks_ &&
-                    (tracker.is_following() || resting_ || is_unconfirmed_) &&
-                    std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
-                      return !named->provisional && has_clear_find(named->grid);
-                    });
+  Lead lead = Lead::kNone;
+  if (tracker.reference() && !lacks_clocks_ && !inbox.all_grids().empty()) {
+    if (resting_ || is_unconfirmed_) {
+      lead = Lead::kShown;
+    } else if (tracker.is_following()) {
+      const bool is_clear = std::ranges::any_of(inbox.all_grids(), has_clear_find, &NamedGrid::grid);
+      lead = is_clear ? Lead::kShown : Lead::kOnTrial;
+    }
+  }
+  carrier_search_.plan(tracker, carrier_, lead);
 }
 
 void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids) {
@@ -351,7 +346,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   if (!tracker.reference()) return;
   const Reference steered = *tracker.reference();
   if (follow_run(tracker, steered)) return;
-  const auto found_hz = carrier_find_hz_;
+  const auto found_hz = carrier_search_.found_hz(steered);
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
     // It is the oscillator's if the assistance allows that, and no peers have given the clock.

@@ -6,7 +6,7 @@
 #include "acquisition/doppler_search.h"
 #include "acquisition/long_search.h"
 #include "acquisition/pilot_start.h"
-#include "steering/carrier_monitor.h"
+#include "steering/carrier_search.h"
 #include "steering/round_planner.h"
 
 namespace canopy::device {
@@ -38,7 +38,8 @@ class SearchScheduler {
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
   bool is_searching() const {
-    return pilot_search_ || doppler_search_ || round_ || without_gps_ || searches_long_;
+    return pilot_search_ || doppler_search_ || carrier_search_.is_running() || round_ || without_gps_ ||
+           searches_long_;
   }
   // Whether the last solution had the usual satellites, so that there is nothing to search for.
   bool is_resting() const { return resting_; }
@@ -62,9 +63,7 @@ class SearchScheduler {
                  std::span<const NamedGrid* const> grids);
 
  private:
-  enum class Warm : std::uint8_t { kNone, kVelocity, kCarrier };
-
-  Warm choose_warm_search(const Tracker& tracker);
+  void choose_warm_search(const Tracker& tracker);
   void begin_round(const SearchContext& context, const Tracker& tracker,
                    const gnss::NavigationData& navigation);
   void begin_long_search(const SearchContext& context, const Tracker& tracker,
@@ -83,17 +82,16 @@ class SearchScheduler {
   LongSearch long_search_;
   LikelyCarrier likely_carrier_;
   CarrierMonitor carrier_;
+  CarrierSearch carrier_search_;
   int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
   int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
   int unproven_epochs_ = 0;   // solved with satellites missing, and without a fix so far
-  unsigned aids_tried_ = 0;
-  int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
+  int second_looks_ = 0;      // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
   int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   bool resting_ = false;
   bool is_unconfirmed_ = false;  // the last epoch's solution rested on too few peers
-  bool follows_signal_ = false;  // the reference is from peers that have a signal, and has shown none here
   bool lacks_clocks_ = false;    // ranging gives none, for whatever reason
   SearchHints hints_;
   std::size_t usual_satellites_ = 0;
@@ -102,9 +100,8 @@ class SearchScheduler {
 
   // Of the open epoch.
   bool may_search_ = true;
-  Warm warm_ = Warm::kNone;
+  bool searches_velocity_ = false;
   Aid aid_ = Aid::kNone;
-  bool is_summed_ = false;  // the search for the carrier is one of those that are added up
   bool is_second_look_ = false;
   bool looks_at_own_find_ = false;  // behind a tuner that may be off
   bool checks_clock_ = false;       // it runs to look for the own signal at another clock than the peers'
@@ -116,7 +113,6 @@ class SearchScheduler {
   std::optional<SearchResult> result_;
   std::optional<Reference> pilot_find_;
   std::optional<Reference> long_find_;
-  std::optional<double> carrier_find_hz_;
   std::optional<DopplerSearch> doppler_search_;
   std::optional<PilotSearch> pilot_search_;
 };

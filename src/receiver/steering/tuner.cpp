@@ -7,9 +7,6 @@ namespace canopy::device {
 namespace {
 
 constexpr double kLeastRunM = 100;
-// A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
-// rate.
-constexpr double kPeersRateHz = 250;
 
 }  // namespace
 
@@ -32,11 +29,6 @@ Reference split_by_run(Reference found, const Tracker& tracker) {
   found.clock_rate = expected.clock_rate;  // which may have been retuned since
   separate_carrier(run_hz(found, expected), found);
   return found;
-}
-
-double tuner_reach_hz(const Tracker& tracker) {
-  const double offset_hz = tracker.reference() ? std::abs(tracker.reference()->carrier_offset_hz) : 0;
-  return std::min(tracker.assistance().tuner_limit_hz + offset_hz + kPeersRateHz, kMostCarrierOffsetHz);
 }
 
 }  // namespace canopy::device

@@ -13,7 +13,5 @@ Reference split_by_limit(Reference found, const hal::Assistance& assistance);
 double run_hz(const Reference& found, const Reference& expected);
 // Gives the tuner that much, for a second find of the tracker's signal.
 Reference split_by_run(Reference found, const Tracker& tracker);
-// How far a reference from peers can be from this device's carrier.
-double tuner_reach_hz(const Tracker& tracker);
 
 }  // namespace canopy::device

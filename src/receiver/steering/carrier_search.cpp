@@ -1,0 +1,71 @@
+#include "steering/carrier_search.h"
+
+namespace canopy::device {
+namespace {
+
+// One window finds about 13 dB-Hz. This many find a witness's 10 dB-Hz, or limit the signal to a third of
+// that.
+constexpr int kMostShownSearches = 20;
+// A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
+// rate.
+constexpr double kPeersRateHz = 250;
+// A sum belongs to one reference. Steering moves that by less than this in an epoch.
+constexpr double kSameReferenceM = 120;
+
+}  // namespace
+
+void CarrierSearch::plan(const Tracker& tracker, const CarrierMonitor& monitor, Lead lead) {
+  // The window after a find shows whether that was right, at a sixth of the cost.
+  const bool is_missing = tracker.assistance().tuner_limit_hz > 0 && !monitor.is_tuned() && !found_hz_;
+  state_ = State::kIdle;
+  if (!is_missing || lead == Lead::kNone || shown_searches_ >= kMostShownSearches) return;
+  state_ = State::kSumming;
+  if (lead == Lead::kShown) ++shown_searches_;
+}
+
+void CarrierSearch::request() {
+  if (state_ == State::kIdle) state_ = State::kChecking;
+}
+
+void CarrierSearch::clear() {
+  scan_.reset();
+  found_hz_.reset();
+}
+
+void CarrierSearch::begin(const Tracker& tracker, const Reference& reference, const Sky& sky, double to_s) {
+  if (state_ == State::kChecking) {
+    const double hz = reference.carrier_offset_hz;
+    const OffsetRange range{hz - hal::kMostCarrierOffsetHz, hz + hal::kMostCarrierOffsetHz};
+    scan_.emplace(reference, sky, range, to_s / 4, 3 * to_s / 4);
+  } else if (state_ == State::kSumming) {
+    if (sum_ && distance_m(scanned_, reference) > kSameReferenceM) sum_.reset();
+    const double reach_hz =
+        std::min(tracker.assistance().tuner_limit_hz, hal::kMostCarrierOffsetHz) + kPeersRateHz;
+    scan_.emplace(reference, sky, OffsetRange{-reach_hz, reach_hz}, 0, to_s);
+  }
+  if (scan_) scanned_ = reference;
+}
+
+void CarrierSearch::advance(hal::Correlator& correlator) {
+  if (scan_) scan_->advance(correlator);
+}
+
+void CarrierSearch::finish() {
+  if (!scan_) return;
+  CarrierSpectrum spectrum = scan_->spectrum();
+  // A signal that has only just come would be diluted in the sum.
+  found_hz_ = spectrum.peak_hz();
+  if (state_ != State::kSumming) return;
+  if (sum_) {
+    spectrum.add(*sum_);
+    if (const std::optional<double> hz = spectrum.peak_hz()) found_hz_ = hz;
+  }
+  sum_ = std::move(spectrum);
+}
+
+std::optional<double> CarrierSearch::found_hz(const Reference& reference) const {
+  if (!found_hz_) return std::nullopt;
+  return *found_hz_ + (reference.clock_rate - scanned_.clock_rate) * gnss::kCarrierHz;
+}
+
+}  // namespace canopy::device
