@@ -15,7 +15,11 @@ inline constexpr int kRangingsPerSecond = 8;
 using GroupId = DeviceId;
 // Where devices announce themselves on a link that does not list neighbours.
 inline constexpr GroupId kDiscoveryGroup = 0;
-inline constexpr std::size_t kMaxGroups = 128;
+// In a crowd, most announcements go to the group of the sender's cell instead. The cells have the top values.
+inline constexpr std::size_t kCells = 128;
+constexpr GroupId cell_group(std::size_t cell) { return static_cast<GroupId>(cell - kCells); }
+constexpr bool is_cell(GroupId group) { return group >= cell_group(0); }
+inline constexpr std::size_t kMaxGroups = 256;
 
 // On a shared channel each datagram takes this long beside its bytes, for contention and the preamble.
 inline constexpr double kAirOverheadS = 0.2e-3;
