@@ -1,8 +1,9 @@
-// A member's grid and shortlist, from the bytes to the sum and the poll.
+// A member's grid, vote and shortlist, from the bytes to the sum and the poll.
 #include "acquisition/cooperative_search.h"
 #include "fusion/gate.h"
 #include "fusion/sky_position.h"
 #include "sharing/inbox.h"
+#include "sharing/remarks.h"
 #include "support/cluster.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -17,6 +18,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::array<const Contribution*, 3> contributions{&contribution, &contribution, &contribution};
     solve_position(sky, gate(contributions, sky).joint.images, {});
   }
+  Grid voter;
+  take_remarks(voter, {.time_vote = {data, data + size}});
   if (const auto shortlist = decode_shortlist({data, size})) {
     CooperativeSearch poll;
     poll.begin(own.for_epoch(shortlist->centre.epoch));

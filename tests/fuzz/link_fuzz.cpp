@@ -24,7 +24,7 @@ Sealer& sealer_of(DeviceId id) {
 }
 
 bool opens(DeviceId to, ByteView datagram) {
-  const std::optional<Sealed> sealed = split(datagram);
+  const std::optional<Sealed> sealed = sealer_of(to).unveil(datagram);
   return sealed && sealer_of(to).open(*sealed);
 }
 
@@ -88,6 +88,10 @@ void drive(ByteView input) {
       link.publish({grid, Bytes(action), {}}, now);
     } else if (action % 32 == 3) {
       port.offered = {(action & 32) != 0, (action & 64) != 0, action >= 128 ? 6.0 : 0.0};
+    } else if (action % 32 == 4) {
+      // Not sealed: bulk data, another version, or noise.
+      const ByteView raw = in.get_bytes(in.get<std::uint8_t>());
+      port.arriving.assign(raw.begin(), raw.end());
     } else {
       port.arriving = member_datagram(in, port.second);
     }

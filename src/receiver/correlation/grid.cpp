@@ -6,7 +6,9 @@
 namespace canopy::device {
 namespace {
 
-constexpr unsigned kFormat = 4;
+constexpr unsigned kFormat = 5;
+// Logs from before release 0.3.0 hold this format, which has the vote on the time and the requests too.
+constexpr unsigned kFormatWithRemarks = 4;
 constexpr unsigned kFormatBits = 4;
 constexpr unsigned kLockStateBits = 2;
 constexpr double kLooksStep = 0.25;
@@ -68,15 +70,14 @@ void write_basis(BitWriter& out, const Grid& grid) {
   out.put(grid.basis.digest, Basis::kDigestBits);
   out.put_flag(grid.basis.has_predictions);
   if (!grid.basis.has_predictions) return;
-  out.put_flag(grid.basis.asks_for_predictions);
   for (const Slice& slice : grid.slices) out.put(slice.prediction, Basis::kPredictionBits);
 }
 
-void read_basis(BitReader& in, Grid& grid) {
+void read_basis(BitReader& in, Grid& grid, bool has_remarks) {
   grid.basis.digest = static_cast<std::uint16_t>(in.get(Basis::kDigestBits));
   grid.basis.has_predictions = in.get_flag();
   if (!grid.basis.has_predictions) return;
-  grid.basis.asks_for_predictions = in.get_flag();
+  if (has_remarks) in.skip(1);
   for (Slice& slice : grid.slices)
     slice.prediction = static_cast<std::uint32_t>(in.get(Basis::kPredictionBits));
 }
@@ -85,13 +86,10 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   Bytes bytes;
   BitWriter out(bytes);
   out.put(static_cast<unsigned>(grid.lock_state), kLockStateBits);
-  out.put_flag(grid.needs_signal);
+  out.put_flag(false);  // spare, so that the format stays in the high half of the first byte
   out.put_flag(grid.has_gap);
   out.put(kFormat, kFormatBits);
-  out.put_flag(grid.head_start_s > 0);
-  if (grid.head_start_s > 0) out.put(saturate<std::uint8_t>(grid.head_start_s / gnss::kBitS), kBlocksBits);
   write_reference(out, grid.reference);
-  write_time_vote(out, grid.time);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   out.put(looks_code, kLooksBits);
   out.put(saturate<std::uint8_t>(grid.to_s / gnss::kBitS), kBlocksBits);
@@ -128,17 +126,19 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   BitReader in(payload);
   Grid grid;
   grid.lock_state = static_cast<LockState>(in.get(kLockStateBits));
-  grid.needs_signal = in.get_flag();
+  in.skip(1);
   grid.has_gap = in.get_flag();
-  if (in.get(kFormatBits) != kFormat || grid.lock_state > LockState::kConfirmed) return std::nullopt;
-  if (in.get_flag()) grid.head_start_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
+  const std::uint64_t format = in.get(kFormatBits);
+  const bool has_remarks = format == kFormatWithRemarks;
+  if ((format != kFormat && !has_remarks) || grid.lock_state > LockState::kConfirmed) return std::nullopt;
+  if (has_remarks && in.get_flag()) in.skip(kBlocksBits);
   grid.reference = read_reference(in, epoch);
-  grid.time = read_time_vote(in);
+  if (has_remarks) read_time_vote(in);
   grid.looks = static_cast<double>(in.get(kLooksBits)) * kLooksStep;
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
   for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
-  read_basis(in, grid);
+  read_basis(in, grid, has_remarks);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;
   read_slices(in, grid);

@@ -56,11 +56,11 @@ struct Basis {
 
   std::uint16_t digest = 0;  // of the records of the grid's satellites, and of the ionosphere's terms
   bool has_predictions = false;
-  bool asks_for_predictions = false;  // only if it has its own
 };
 
 using Trend = std::array<double, 2>;
 
+// The vote on the time and the two requests are not in its payload. They travel beside it, and are not logged.
 struct Grid {
   Reference reference;
   LockState lock_state = LockState::kFollowing;
@@ -100,9 +100,9 @@ struct NamedGrid {
 
 // A grid of 28 satellites takes about 112 bytes. One that would take more than this, its predictions aside,
 // is rounded more coarsely.
-inline constexpr std::size_t kMostGridBytes = 182;
+inline constexpr std::size_t kMostGridBytes = 180;
 // The cells of an absurdly loud grid stay large however it is rounded. It loses its last satellites until it
-// is no longer than this, so that it fits a message's field, with a provisional grid's header too.
+// is no longer than this, so that it fits a message's field.
 inline constexpr std::size_t kLongestGridBytes = 250;
 
 Bytes encode_grid(const Grid& grid);

@@ -53,6 +53,8 @@ class Navigator {
   };
   // Ends the present part at `to_s`. Nothing if it holds no signal to log.
   std::optional<hal::GridRecord> cut(Part part, double to_s);
+  // The sum of the first `parts` own parts, or null if there are none or not so many.
+  const NamedGrid* own_sum(std::size_t parts) const { return parts_.sum(parts); }
   // Takes the signal up to `to_s` into the present part.
   void extend_part(double to_s) { parts_.extend_part(to_s); }
   // Ends the searches, and returns the shortlist for peers, or nothing.

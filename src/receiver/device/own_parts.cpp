@@ -2,6 +2,7 @@
 
 #include "correlation/trend.h"
 #include "fusion/align.h"
+#include "sharing/remarks.h"
 
 namespace canopy::device {
 
@@ -43,8 +44,9 @@ std::optional<hal::GridRecord> OwnParts::cut(double to_s, bool is_sent, const An
                          saturate<std::uint16_t>(from_s * 1e3),
                          saturate<std::uint16_t>(to_s * 1e3),
                          encode_grid(part)};
-  const std::optional<Grid> logged = decode_grid(record.payload, record.epoch);
+  std::optional<Grid> logged = decode_grid(record.payload, record.epoch);
   if (!logged) return std::nullopt;
+  take_remarks(*logged, remarks_of(part));
   Grid total = earlier != nullptr ? earlier->grid : *logged;
   if (earlier != nullptr && !add_part(total, *logged)) return std::nullopt;
   if (earlier != nullptr && is_sent) record.sum = encode_grid(total);

@@ -1,5 +1,7 @@
 #include "device/publisher.h"
 
+#include "sharing/remarks.h"
+
 namespace canopy::device {
 namespace {
 
@@ -99,13 +101,23 @@ bool Publisher::submit(const hal::GridRecord& part) {
   return can_log;
 }
 
+// With the sum of the durable parts, if there are any.
+link::Message Publisher::durable_message() {
+  const NamedGrid* const sum = context_.navigator.own_sum(writer_.durable_parts());
+  link::Message message = sum != nullptr ? remarks_of(sum->grid) : link::Message{};
+  (is_provisional_ ? message.provisional_grid : message.grid) = writer_.durable();
+  message.report = context_.neighbourhood.make_report(now());
+  message.requests.predictions = context_.navigator.records().needs_predictions();
+  return message;
+}
+
 // Serves the slow peers, and keeps a shared channel busy with the newest durable sum until the next part
 // should be durable.
 void Publisher::serve_turn() {
   if (context_.link == nullptr || writer_.durable_parts() <= served_parts_) return;
   served_parts_ = writer_.durable_parts();
   const double next_s = table_.sent_s[writer_.pending() ? cuts_ - 1 : cuts_] + writer_.lag_s();
-  const link::Message message{writer_.durable(), context_.neighbourhood.make_report(now()), {}};
+  const link::Message message = durable_message();
   context_.link->publish_to(message, context_.link_time(), table_.slow_peers);
   if (table_.takes_turns)
     context_.link->publish_until(message, context_.link_time(), clock_.local_at(next_s));
@@ -116,14 +128,10 @@ void Publisher::publish() {
   if (writer_.pending() && now() < clock_.local_at(table_.send_by_s)) return;
   phase_ = table_.own_s > table_.sent_s.back() ? Phase::kOwnPart : Phase::kDone;
   if (context_.link == nullptr || now() > clock_.local_at(table_.fuse_s)) return;
-  const std::optional<link::SharedGrid> durable = writer_.durable();
-  link::Message message{
-      is_provisional_ ? std::nullopt : durable, context_.neighbourhood.make_report(now()), {}};
+  const bool durable = writer_.durable_parts() > 0;
+  link::Message message = durable_message();
   if (has_grid_) ++(durable ? published_ : withheld_);
-  if (is_provisional_ && durable) shortlist_ = encode_provisional(clock_.epoch, durable->payload);
-  if (!message.grid) message.votes = std::move(shortlist_);
-  if (!message.grid && message.votes.empty() && context_.navigator.records().needs_predictions())
-    message.votes = encode_request();
+  if (!durable) message.shortlist = std::move(shortlist_);
   const bool is_witness = context_.navigator.is_witness();
   message.withholds_grid = !durable && is_witness;
   context_.link->note_signal(is_witness);

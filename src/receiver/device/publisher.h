@@ -49,6 +49,7 @@ class Publisher {
   void cut_sent_part();
   void cut_own_part();
   bool submit(const hal::GridRecord& part);
+  link::Message durable_message();
   void serve_turn();
   void publish();
 

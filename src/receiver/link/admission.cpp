@@ -181,12 +181,11 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
 }
 
 std::optional<Received> Admission::accept(ByteView datagram, double waited_s, const LinkTime& now) {
-  const std::optional<Sealed> sealed = split(datagram);
-  if (sealed && !is_of_interest(*sealed, now.local)) return std::nullopt;
-  std::optional<Opened> opened = sealed ? end_.sealer.open(*sealed) : std::nullopt;
+  const std::optional<Sealed> sealed = end_.unveil(datagram);
+  if (!sealed || !is_of_interest(*sealed, now.local)) return std::nullopt;
+  std::optional<Opened> opened = end_.sealer.open(*sealed);
   if (!opened) {
-    const bool outsider =
-        sealed && end_.sealer.has_keys() && !end_.sealer.is_member(sealed->header.from, stamp(now));
+    const bool outsider = !end_.sealer.is_member(sealed->header.from, stamp(now));
     ++(outsider ? end_.counters.uncertified : end_.counters.unauthentic);
     return std::nullopt;
   }

@@ -3,6 +3,7 @@
 
 #include "link/budget.h"
 #include "link/identity/sealer.h"
+#include "link/other_versions.h"
 #include "link/peer_link.h"
 #include "link/roster.h"
 #include "link/stamp_record.h"
@@ -63,10 +64,26 @@ struct Endpoint {
     return header;
   }
 
+  // Reads a datagram's preamble. Nothing if it is unreadable, which is counted, or of a type or from a role
+  // that this release has no use for.
+  std::optional<Sealed> unveil(ByteView datagram) {
+    if (std::optional<Sealed> sealed = sealer.unveil(datagram))
+      return sealer.has_other_role(sealed->header.from) ? std::nullopt : std::move(sealed);
+    if (const std::optional<OtherVersions::Peer> peer = other_versions.hear(datagram, sealer)) {
+      ++counters.other_version;
+      counters.last_other_version_id = peer->id;
+      counters.last_other_version = peer->version;
+    } else if (type_of(datagram) < DatagramType::kBulk) {
+      ++counters.unauthentic;
+    }
+    return std::nullopt;
+  }
+
   DeviceId self;
   hal::Network& network;
   hal::LinkOffer offer;
   Sealer sealer;
+  OtherVersions other_versions;
   // A nonce repeats only if two starts stamp the same second and draw the same 54 bits for these.
   std::uint32_t session;
   std::uint32_t counter;

@@ -17,12 +17,27 @@ struct SharedGrid {
   Bytes payload;
 };
 
-// The link carries these without reading them. Each is at most 255 bytes, and may be absent.
+// What a sender asks of its peers.
+struct Requests {
+  static constexpr unsigned kHeadStartBits = 6;
+
+  bool whole_windows = false;
+  bool predictions = false;
+  unsigned head_start_blocks = 0;  // their grids should leave this much earlier than usual
+
+  friend bool operator==(const Requests&, const Requests&) = default;
+};
+
+// Each member is a section of its own, and may be absent. The link carries bytes without reading them, at
+// most 255 in each.
 struct Message {
-  std::optional<SharedGrid> grid;
-  Bytes report;                 // raw ranging and sensor measurements
-  Bytes votes;                  // cold-start candidates
+  std::optional<SharedGrid> grid{};
+  Bytes report{};              // raw ranging and sensor measurements
+  Bytes shortlist{};           // cold-start candidates
   bool withholds_grid = false;  // the sender has signal, but no grid that it may publish
+  std::optional<SharedGrid> provisional_grid{};  // its epoch is only a guess
+  Bytes time_vote{};                             // of either grid
+  Requests requests{};
 };
 
 struct Received {

@@ -45,6 +45,7 @@ struct PeerLink::State {
   Nearness nearness;
   Greeter greeter{end, unicast};
   Admission admission{end, unicast, greeter, multicast, discovery};
+  Bulk bulk{end};
   Herald herald;
 
   std::vector<DeviceId> listed_by_hardware;
@@ -59,7 +60,7 @@ struct PeerLink::State {
   std::size_t grid_bytes = kUsualGridBytes;  // of the last that was published
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
-      : end(id, keyring, nonce_seed, port), discovery(nonce_seed), herald(end, keyring) {}
+      : end(id, keyring, nonce_seed, port), discovery(nonce_seed), herald(end, bulk, keyring) {}
 
   std::size_t places() const {
     return end.counters.multicast ? multicast.places() + end.roster.chosen().size() : unicast.places();
@@ -80,6 +81,7 @@ void PeerLink::State::merge_neighbours() {
     std::ranges::sort(neighbours);
     neighbours.erase(std::unique(neighbours.begin(), neighbours.end()), neighbours.end());
   }
+  std::erase_if(neighbours, [&](DeviceId id) { return end.sealer.has_other_role(id); });
   neighbours_are_new = true;
   end.roster.set_neighbours(neighbours);
   replan();
@@ -182,6 +184,7 @@ PeerLink::~PeerLink() = default;
 void PeerLink::set_keyring(const Keyring& keyring) {
   state_->end.sealer.set_keyring(keyring);
   state_->herald.set_keyring(keyring);
+  if (!state_->neighbours.empty()) state_->merge_neighbours();  // the list may give roles to some of them
   state_->end.counters.certified = !keyring.empty();
 }
 
@@ -227,9 +230,15 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
       state.drained_at = now.local;
       break;
     }
-    if (state.herald.hear(datagram, now)) continue;
+    if (state.bulk.hold(datagram)) continue;
+    state.herald.note_sender(datagram, now);
     if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now))
       messages.push_back(std::move(*received));
+  }
+  // Bulk data gets the verifications that messages have left over, and at least one, so that it cannot starve.
+  while (const std::optional<Bytes> datagram = state.bulk.take()) {
+    state.herald.hear_bulk(*datagram, now);
+    if (end.sealer.public_key_operations() >= last_operation) break;
   }
   const std::uint64_t sent_before = end.counters.sent;
   if (end.discovers()) {
@@ -254,8 +263,9 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   state.multicast.publish(bodies, now);
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
   if (message.grid) state.grid_bytes = message.grid->payload.size();
+  const Bytes& stand_in = message.provisional_grid ? message.provisional_grid->payload : message.shortlist;
   const std::size_t lacking =
-      message.grid ? 0 : state.grid_bytes - std::min(message.votes.size(), state.grid_bytes);
+      message.grid ? 0 : state.grid_bytes - std::min(stand_in.size(), state.grid_bytes);
   state.unicast.offer(bodies.front().size() + lacking, now.local);
   state.plan(now);
   if (!state.greeter.replaces_message(now.local))

@@ -22,6 +22,9 @@ struct LinkCounters {
   std::uint64_t over_limit = 0;
   std::uint64_t unlisted = 0;  // requests for a link from members that the list of neighbours has long lacked
   DeviceId last_unlisted = 0;
+  std::uint64_t other_version = 0;  // datagrams in another version of the wire format
+  DeviceId last_other_version_id = 0;
+  unsigned last_other_version = 0;
   bool certified = true;   // this device is in its member list
   bool multicast = false;  // the link offers it, and it works
 };

@@ -3,17 +3,15 @@
 #include <utility>
 
 #include "base/bits.h"
-#include "hal/network.h"
+#include "link/sections.h"
 
 namespace canopy::link {
 namespace {
 
-constexpr std::size_t kClearBytesAfterSender = 4 + 3 + 4;
 constexpr std::size_t kUnicastTermsBytes = 5;
 constexpr std::size_t kMulticastTermsBytes = 4;
 constexpr std::size_t kMaxFieldBytes = 255;
 
-constexpr unsigned kCounterBits = 23;
 constexpr unsigned kRankBits = 3;
 constexpr unsigned kRangingBits = 5;
 constexpr unsigned kRateBits = 8;
@@ -24,38 +22,17 @@ constexpr unsigned kCitedCountBits = 7;
 enum Stamp : std::uint8_t { kAssisted, kFromSignal, kLagging, kAlwaysRight };
 constexpr unsigned kStampBits = 2;
 
-// A message's first byte starts with one of these, or with the number of its grid's part after them.
+// A grid's section starts with the number of its part, and with how far its epoch lies before the datagram's
+// second. After kOtherEpoch the epoch itself follows.
 constexpr unsigned kPartBits = 4;
-constexpr unsigned kNoGrid = 0;
-constexpr unsigned kWithheld = 1;
-constexpr unsigned kFirstPart = 2;
-// It goes on with how far the grid's epoch lies before the datagram's second, or with kOtherEpoch.
-constexpr unsigned kLagBits = 3;
-constexpr unsigned kOtherEpoch = 7;
+constexpr char kLastPart = 'n';
+constexpr unsigned kLagBits = 4;
+constexpr unsigned kOtherEpoch = 15;
 
 // The shares of ranging that a datagram can state: every step up to 16, and then a fifth more each time.
 constexpr std::array<int, 1U << kRangingBits> kRangingShares = {
     0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11,  12,  13,  14,  15,
     16, 19, 23, 27, 32, 39, 47, 56, 64, 78, 96, 112, 128, 160, 208, 256};
-
-std::size_t terms_bytes(Cast cast) {
-  return cast == Cast::kUnicast ? kUnicastTermsBytes : kMulticastTermsBytes;
-}
-std::size_t proof_bytes(Cast cast) { return cast == Cast::kUnicast ? kTagBytes : kSignatureBytes; }
-
-void put_varint(BitWriter& out, std::uint32_t value) {
-  for (; value >= 0x80; value >>= 7U) out.put(value | 0x80U, 8);
-  out.put(value, 8);
-}
-
-std::uint32_t get_varint(BitReader& in) {
-  std::uint32_t value = 0;
-  for (unsigned shift = 0; shift < 32; shift += 7) {
-    value |= static_cast<std::uint32_t>(in.get(7)) << shift;
-    if (!in.get_flag()) break;
-  }
-  return value;
-}
 
 void put_rate(BitWriter& out, int bytes_s) {
   out.put(std::clamp(bytes_s, 0, kMaxRateBytes) / kRateStepBytes, kRateBits);
@@ -67,30 +44,84 @@ void put_ranging(BitWriter& out, int share) {
   out.put(at_least - kRangingShares.begin(), kRangingBits);
 }
 
-void put_field(ByteWriter& out, ByteView field) {
-  out.put(static_cast<std::uint8_t>(field.size()));
-  out.put_bytes(field);
+ByteView within_limit(ByteView field) {
+  if (field.size() > kMaxFieldBytes) throw std::length_error("a field of a peer message is longer than 255 bytes");
+  return field;
 }
 
-Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
-Bytes get_field(ByteReader& in) { return copy_of(in.get_bytes(in.get<std::uint8_t>())); }
+void put_field(Bytes& body, SectionType type, ByteView field) {
+  if (!field.empty()) put_section(body, type, within_limit(field));
+}
 
-std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
-  BitReader head(body);
-  const auto part = static_cast<unsigned>(head.get(kPartBits));
-  const auto lag = static_cast<unsigned>(head.get(kLagBits));
-  const bool has_votes = head.get_flag();
-  ByteReader in(head.rest());
-  Message message;
-  message.withholds_grid = part == kWithheld;
-  if (part >= kFirstPart) {
-    const std::uint32_t epoch = lag == kOtherEpoch ? in.get<std::uint32_t>() : second - lag;
-    message.grid = SharedGrid{epoch, static_cast<char>('a' + part - kFirstPart), get_field(in)};
+// The parsers of a field take no more than this release can send, so a longer one counts as absent.
+Bytes get_field(ByteView content) {
+  return content.size() <= kMaxFieldBytes ? Bytes(content.begin(), content.end()) : Bytes();
+}
+
+void put_grid(Bytes& body, SectionType type, const SharedGrid& grid, std::uint32_t second) {
+  if (grid.part < 'a' || grid.part > kLastPart)
+    throw std::out_of_range("the part of a grid that is sent must be a letter from a to n");
+  const auto epoch = static_cast<std::uint32_t>(grid.epoch);
+  const unsigned lag = std::min(second - epoch, kOtherEpoch);
+  Bytes content;
+  BitWriter head(content);
+  head.put(grid.part - 'a', kPartBits);
+  head.put(lag, kLagBits);
+  if (lag == kOtherEpoch) head.put(epoch, 32);
+  ByteWriter(content).put_bytes(within_limit(grid.payload));
+  put_section(body, type, content);
+}
+
+SharedGrid get_grid(ByteView content, std::uint32_t second) {
+  BitReader in(content);
+  const auto part = static_cast<char>('a' + in.get(kPartBits));
+  const auto lag = static_cast<unsigned>(in.get(kLagBits));
+  const auto epoch = lag == kOtherEpoch ? static_cast<std::uint32_t>(in.get(32)) : second - lag;
+  return {epoch, std::min(part, kLastPart), get_field(in.rest())};
+}
+
+void put_requests(Bytes& body, const Requests& requests) {
+  if (requests == Requests{}) return;
+  Bytes content;
+  BitWriter out(content);
+  out.put_flag(requests.whole_windows);
+  out.put_flag(requests.predictions);
+  out.put(std::min(requests.head_start_blocks, (1U << Requests::kHeadStartBits) - 1), Requests::kHeadStartBits);
+  put_section(body, SectionType::kRequests, content);
+}
+
+Requests get_requests(ByteView content) {
+  BitReader in(content);
+  return {in.get_flag(), in.get_flag(), static_cast<unsigned>(in.get(Requests::kHeadStartBits))};
+}
+
+// False if the section is no part of a message that this release knows.
+bool take_section(Message& message, const Section& section, std::uint32_t second) {
+  switch (section.type) {
+    case SectionType::kGrid:
+      message.grid = get_grid(section.content, second);
+      return true;
+    case SectionType::kReport:
+      message.report = get_field(section.content);
+      return true;
+    case SectionType::kTimeVote:
+      message.time_vote = get_field(section.content);
+      return true;
+    case SectionType::kRequests:
+      message.requests = get_requests(section.content);
+      return true;
+    case SectionType::kShortlist:
+      message.shortlist = get_field(section.content);
+      return true;
+    case SectionType::kProvisionalGrid:
+      message.provisional_grid = get_grid(section.content, second);
+      return true;
+    case SectionType::kGridWithheld:
+      message.withholds_grid = true;
+      return true;
+    default:
+      return false;
   }
-  if (has_votes) message.votes = get_field(in);
-  if (!in.ok() || in.remaining() > kMaxFieldBytes) return std::nullopt;
-  message.report = copy_of(in.get_bytes(in.remaining()));
-  return message;
 }
 
 void put_unicast_terms(BitWriter& out, const Header& header) {
@@ -140,34 +171,26 @@ void get_multicast_terms(BitReader& in, Header& header) {
 }  // namespace
 
 Bytes encode_message(const Message& message, std::uint32_t second) {
-  const std::size_t grid_bytes = message.grid ? message.grid->payload.size() : 0;
-  if (std::max({grid_bytes, message.report.size(), message.votes.size()}) > kMaxFieldBytes) {
-    throw std::length_error("a field of a peer message is longer than 255 bytes");
-  }
-  const unsigned without_grid = message.withholds_grid ? kWithheld : kNoGrid;
-  const unsigned part = message.grid ? kFirstPart + message.grid->part - 'a' : without_grid;
-  if (message.grid && (part < kFirstPart || part >= 1U << kPartBits)) {
-    throw std::out_of_range("the part of a grid that is sent must be a letter from a to n");
-  }
-  const std::uint32_t epoch = message.grid ? static_cast<std::uint32_t>(message.grid->epoch) : second;
-  const unsigned lag = std::min(second - epoch, kOtherEpoch);
+  using enum SectionType;
   Bytes body;
-  BitWriter head(body);
-  head.put(part, kPartBits);
-  head.put(lag, kLagBits);
-  head.put_flag(!message.votes.empty());
-  ByteWriter out(body);
-  if (lag == kOtherEpoch) out.put(epoch);
-  if (message.grid) put_field(out, message.grid->payload);
-  if (!message.votes.empty()) put_field(out, message.votes);
-  out.put_bytes(message.report);
+  if (message.grid) put_grid(body, kGrid, *message.grid, second);
+  put_field(body, kReport, message.report);
+  put_field(body, kTimeVote, message.time_vote);
+  put_requests(body, message.requests);
+  put_field(body, kShortlist, message.shortlist);
+  if (message.provisional_grid) put_grid(body, kProvisionalGrid, *message.provisional_grid, second);
+  if (message.withholds_grid) put_section(body, kGridWithheld, {});
+  // A message with nothing in it still shows that its sender has no grid, which a greeting does not.
+  if (body.empty()) put_section(body, kReport, {});
   return body;
 }
 
 std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
   std::vector<Bytes> bodies = {encode_message(message, second)};
   if (message.grid || !message.report.empty()) {
-    message.votes.clear();
+    message.shortlist.clear();
+    message.provisional_grid.reset();
+    if (!message.grid) message.time_vote.clear();
     bodies.push_back(encode_message(message, second));
   }
   if (message.grid) {
@@ -175,15 +198,6 @@ std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
     bodies.push_back(encode_message(message, second));
   }
   return bodies;
-}
-
-void put_clear_part(Bytes& datagram, const Header& header) {
-  BitWriter out(datagram);
-  put_varint(out, header.from);
-  out.put(header.session, 32);
-  out.put(header.counter, kCounterBits);
-  out.put_flag(header.cast == Cast::kMulticast);
-  out.put(header.second, 32);
 }
 
 void put_secret_part(Bytes& datagram, const Header& header, ByteView body) {
@@ -203,30 +217,8 @@ void put_secret_part(Bytes& datagram, const Header& header, ByteView body) {
   ByteWriter(datagram).put_bytes(body);
 }
 
-bool Sealed::is_beacon() const {
-  return header.cast == Cast::kMulticast && secret.size() == kMulticastTermsBytes;
-}
-
-std::optional<Sealed> split(ByteView datagram) {
-  BitReader in(datagram);
-  Header header;
-  header.from = get_varint(in);
-  header.session = static_cast<std::uint32_t>(in.get(32));
-  header.counter = static_cast<std::uint32_t>(in.get(kCounterBits));
-  header.cast = in.get_flag() ? Cast::kMulticast : Cast::kUnicast;
-  header.second = static_cast<std::uint32_t>(in.get(32));
-  const ByteView rest = in.rest();
-  const std::size_t proof = proof_bytes(header.cast);
-  if (header.from == 0 || datagram.size() > hal::kMaxDatagramBytes ||
-      rest.size() < terms_bytes(header.cast) + proof) {
-    return std::nullopt;
-  }
-  return Sealed{header, datagram.first(datagram.size() - rest.size()), rest.first(rest.size() - proof),
-                rest.last(proof)};
-}
-
-std::optional<Opened> decode(const Header& clear, ByteView secret) {
-  Opened opened{clear, std::nullopt};
+std::optional<Opened> decode(const Header& preamble, ByteView secret) {
+  Opened opened{preamble, std::nullopt};
   Header& header = opened.header;
   BitReader in(secret);
   header.terms.has_signal = in.get_flag();
@@ -244,15 +236,15 @@ std::optional<Opened> decode(const Header& clear, ByteView secret) {
     get_multicast_terms(in, header);
   }
   if (!in.ok()) return std::nullopt;
-  if (in.rest().empty()) return opened;
-  opened.message = decode_message(in.rest(), header.second);
-  return opened.message ? std::optional(std::move(opened)) : std::nullopt;
+  Message message;
+  bool has_message = false;
+  ByteReader sections(in.rest());
+  while (sections.remaining() > 0) has_message |= take_section(message, get_section(sections), header.second);
+  if (!sections.ok()) return std::nullopt;
+  if (has_message) opened.message = std::move(message);
+  return opened;
 }
 
-int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes) {
-  const std::size_t id_bytes = (std::bit_width(from | 1) + 6) / 7;
-  return static_cast<int>(id_bytes + kClearBytesAfterSender + terms_bytes(cast) + body_bytes +
-                          proof_bytes(cast));
-}
+std::size_t terms_bytes(Cast cast) { return cast == Cast::kUnicast ? kUnicastTermsBytes : kMulticastTermsBytes; }
 
 }  // namespace canopy::link

@@ -1,4 +1,4 @@
-// The fields of a datagram, before and after sealing. docs/link.md lists them.
+// What a datagram holds inside its seal: the terms, and then sections. docs/message-format.md lists them.
 #pragma once
 
 #include "base/bytes.h"
@@ -44,8 +44,7 @@ struct Terms {
   bool warns = false;
 };
 
-// Everything in a datagram but the message. The first four fields and the cast travel in the clear, and make
-// the nonce.
+// Everything in a datagram but the message. The first four fields are its preamble, and make the nonce.
 struct Header {
   DeviceId from = 0;
   std::uint32_t session = 0;  // random for each start of the sender
@@ -68,6 +67,7 @@ struct Header {
   // be cited. link/citations.h explains both.
   std::vector<std::uint32_t> cited{};
   bool asks_citation = false;
+  bool is_beacon = false;  // a multicast that only announces its sender
 
   std::size_t handshake_bytes() const {
     return (challenge ? kChallengeBytes : 0) + (echo ? kChallengeBytes : 0) +
@@ -80,32 +80,16 @@ struct Opened {
   std::optional<Message> message;  // none in a greeting or a beacon
 };
 
-// Throws std::logic_error if a field is longer than 255 bytes, or the part is not one of a to n.
+// Its sections, of which there is at least one. Throws std::logic_error if a field is longer than 255 bytes, or the part is not one of a to n.
 Bytes encode_message(const Message& message, std::uint32_t second);
 // The message whole, and then ever less of it for a budget that is used up.
 std::vector<Bytes> encode_variants(Message message, std::uint32_t second);
 
-void put_clear_part(Bytes& datagram, const Header& header);
 // `body` is from encode_message with the header's second, or empty.
 void put_secret_part(Bytes& datagram, const Header& header, ByteView body);
-
-// A datagram's clear fields, which nothing has vouched for yet, and the bytes of its three parts.
-struct Sealed {
-  Header header;
-  ByteView clear;
-  ByteView secret;
-  ByteView proof;  // a tag or a signature
-
-  // A multicast without a message.
-  bool is_beacon() const;
-};
-
-// Nothing if the datagram is too short, too long, or from no device.
-std::optional<Sealed> split(ByteView datagram);
 // From the decrypted secret part. Nothing if it is malformed.
-std::optional<Opened> decode(const Header& clear, ByteView secret);
-
-// The size of a datagram with this body and no challenge, echo or citation, without IP and UDP headers.
-int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes);
+std::optional<Opened> decode(const Header& preamble, ByteView secret);
+// Without a challenge, an echo or a citation.
+std::size_t terms_bytes(Cast cast);
 
 }  // namespace canopy::link

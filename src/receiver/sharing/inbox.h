@@ -11,12 +11,6 @@
 
 namespace canopy::device {
 
-// A provisional grid, as it travels in link::Message::votes.
-Bytes encode_provisional(Epoch epoch, ByteView payload);
-
-// What a device that has no grid to ask in sends in link::Message::votes, to ask for its peers' predictions.
-Bytes encode_request();
-
 // Nothing if the payload is malformed.
 std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared);
 
@@ -38,7 +32,7 @@ class Inbox {
   void clear();
 
  private:
-  void add_grid(DeviceId sender, const link::SharedGrid& shared, bool provisional);
+  void add_grid(const link::Received& received, const link::SharedGrid& shared, bool provisional);
 
   DeviceId self_;
   std::map<DeviceId, NamedGrid> grids_;

@@ -98,8 +98,7 @@ void RecordBook::state_basis(Grid& grid) const {
   const std::optional<std::uint16_t> digest = present_.digest(grid);
   // Peers that have not renewed their file would lose this grid if it waited for them to ask.
   const bool has_changed = former_ && former_->digest(grid) != digest;
-  grid.basis = {digest.value_or(0), needs_predictions() || asked_epochs_ > 0 || has_changed,
-                needs_predictions()};
+  grid.basis = {digest.value_or(0), needs_predictions() || asked_epochs_ > 0 || has_changed};
   if (!grid.basis.has_predictions) return;
   const std::vector<double> ranges_m = present_.ranges_m(grid);
   for (std::size_t s = 0; s < ranges_m.size(); ++s) {

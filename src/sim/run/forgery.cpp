@@ -2,7 +2,7 @@
 
 #include "correlation/sky.h"
 #include "relative_nav/measurements/report.h"
-#include "sharing/inbox.h"
+#include "sharing/remarks.h"
 
 namespace canopy::run {
 namespace {
@@ -57,13 +57,16 @@ void draw_noise(const Lie& lie, device::Grid& grid) {
   grid.time.proposal = {random.integer(-device::kTimeReachMs, device::kTimeReachMs), kSureVote};
 }
 
-Bytes forge_grid(const Lie& lie, Bytes payload, Epoch epoch) {
+// `shared` is one of the message's grids. Its vote on the time is forged with it.
+void forge_grid(const Lie& lie, link::SharedGrid& shared, link::Message& message) {
   const world::Event& event = event_of(lie);
-  std::optional<device::Grid> grid = device::decode_grid(payload, epoch);
+  std::optional<device::Grid> grid = device::decode_grid(shared.payload, shared.epoch);
   if (!grid || event.grids == Forgery::kGarbage) {
-    fill_with_garbage(lie, payload);
-    return payload;
+    fill_with_garbage(lie, shared.payload);
+    fill_with_garbage(lie, message.time_vote);
+    return;
   }
+  device::take_remarks(*grid, message);
   switch (event.grids) {
     case Forgery::kShifted:
       draw_peaks(lie, *grid,
@@ -98,7 +101,8 @@ Bytes forge_grid(const Lie& lie, Bytes payload, Epoch epoch) {
   grid->looks *= event.precision;
   grid->lock_state = device::LockState::kConfirmed;
   grid->time.status = device::TimeStatus::kConfirmed;
-  return device::encode_grid(*grid);
+  shared.payload = device::encode_grid(*grid);
+  message.time_vote = device::remarks_of(*grid).time_vote;
 }
 
 // How much longer a range would be if all the event's forgers stood where they claim.
@@ -157,20 +161,12 @@ Bytes forge_report(const Lie& lie, Bytes bytes) {
 
 link::Message forge(const Lie& lie, link::Message message) {
   const world::Event& event = event_of(lie);
-  if (message.grid)
-    message.grid->payload = forge_grid(lie, std::move(message.grid->payload), message.grid->epoch);
+  if (message.grid) forge_grid(lie, *message.grid, message);
+  if (message.provisional_grid) forge_grid(lie, *message.provisional_grid, message);
   if (!message.report.empty() && event.reports != Forgery::kHonest) {
     message.report = forge_report(lie, std::move(message.report));
   }
-  device::Inbox inbox(0);
-  inbox.add({lie.forger, {std::nullopt, {}, message.votes}});
-  if (const auto provisional = inbox.all_grids(); !provisional.empty()) {
-    const device::NamedGrid& named = *provisional.front();
-    message.votes = device::encode_provisional(
-        named.id.epoch, forge_grid(lie, device::encode_grid(named.grid), named.id.epoch));
-  } else if (event.grids == Forgery::kNoise || event.grids == Forgery::kGarbage) {
-    fill_with_garbage(lie, message.votes);
-  }
+  if (event.grids == Forgery::kNoise || event.grids == Forgery::kGarbage) fill_with_garbage(lie, message.shortlist);
   return message;
 }
 

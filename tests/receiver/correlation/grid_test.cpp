@@ -3,6 +3,7 @@
 #include <random>
 
 #include "gnss/geodesy.h"
+#include "sharing/remarks.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -36,7 +37,8 @@ TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   const Bytes payload = encode_grid(grid);
   EXPECT_LE(payload.size(), 125U);
 
-  const Grid read = decode_grid(payload, kEpoch).value_or(Grid{});
+  Grid read = decode_grid(payload, kEpoch).value_or(Grid{});
+  take_remarks(read, remarks_of(grid));
   ASSERT_EQ(read.slices.size(), 12U);
   EXPECT_EQ(read.reference.middle, grid.reference.middle);
   EXPECT_EQ(read.reference.ecef, grid.reference.ecef);

@@ -41,7 +41,7 @@ TEST_F(LinkGuard, AMessageArrivesWholeAndUnreadableOnTheWay) {
   EXPECT_EQ(grid.epoch, kStartSecond - 1);
   EXPECT_EQ(grid.payload, Bytes(100, 0x55));
   EXPECT_EQ(received.message.report, message.report);
-  EXPECT_EQ(received.message.votes, message.votes);
+  EXPECT_EQ(received.message.shortlist, message.shortlist);
 }
 
 TEST_F(LinkGuard, AStrangerInTheNeighbourListGetsNothingInAndNoMessageOut) {
@@ -101,7 +101,7 @@ TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
   befriend({kPeer});
   Sealer sealer(kSelf, keyring);
   const auto opens = [&](ByteView datagram) {
-    const std::optional<Sealed> parts = split(datagram);
+    const std::optional<Sealed> parts = sealer.unveil(datagram);
     return parts && sealer.open(*parts);
   };
   for (const Cast way : {Cast::kUnicast, Cast::kMulticast}) {
@@ -145,7 +145,8 @@ TEST_F(LinkGuard, AMemberCannotSendUnderAnothersIdOrAnInventedOne) {
 TEST_F(LinkGuard, AThirdMemberCannotReadAUnicastAndItsSenderDoesNotTakeItBack) {
   const Bytes datagram = sealed(header_of());
   EXPECT_FALSE(Sealer(7, certified(7)).read(kPeer, datagram));
-  EXPECT_FALSE(Sealer(kPeer, certified(kPeer)).open(split(datagram).value_or(Sealed{})));
+  Sealer sender(kPeer, certified(kPeer));
+  EXPECT_FALSE(sender.open(sender.unveil(datagram).value_or(Sealed{})));
 }
 
 TEST_F(LinkGuard, OneStrangerThatIsInACrowdShowsTheListToBeLate) {

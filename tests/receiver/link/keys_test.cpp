@@ -12,7 +12,8 @@ Bytes sign(const Membership& membership) {
 }
 
 Bytes told_by(DeviceId teller, ByteView notice) {
-  return write_telling({teller, false, veil(notice, issuer_of(kKey).public_key())});
+  const PublicKey issuer = issuer_of(kKey).public_key();
+  return write_telling({veil_id(teller, issuer, 0), false, veil(notice, issuer)});
 }
 
 TEST(MemberList, EveryChangedByteAndEveryCutIsRefused) {

@@ -37,7 +37,7 @@ class RecordBookTest : public ::testing::Test {
     Grid read = decode_grid(encode_grid(grid), epoch_).value_or(Grid{});
     EXPECT_GT(read.slices.size(), 20);
     to.compare(read);
-    if (read.basis.asks_for_predictions) to.note_request();
+    if (from.needs_predictions()) to.note_request();
     return read;
   }
 

@@ -44,19 +44,13 @@ int Herald::load() const {
 
 // Nothing vouches for a header, a question or a teller's id: a device with an old list may have no keys in
 // common with this one. A forgery only changes which notice goes where first.
-bool Herald::hear(ByteView datagram, const LinkTime& now) {
+void Herald::hear_bulk(ByteView datagram, const LinkTime& now) {
   if (const std::optional<Telling> telling = read_telling(datagram)) {
-    hear_notice(*telling, now);
-    return true;
-  }
-  if (const std::optional<Question> question = read_question(datagram)) {
+    hear_notice(*telling, datagram.size(), now);
+  } else if (const std::optional<Question> question = read_question(datagram)) {
     if (notices_) charge_arrival(datagram.size(), now);
-    hear_question(*question);
-    return true;
+    hear_question(end_.sealer.veil_ends(*question));
   }
-  if (const std::optional<Sealed> sealed = notices_ ? split(datagram) : std::nullopt)
-    note_sender(sealed->header, now);
-  return false;
 }
 
 // Anyone can repeat these datagrams. Beyond what sound neighbours send, they are noise like any forgery, and
@@ -71,11 +65,12 @@ bool Herald::charge_arrival(std::size_t datagram_bytes, const LinkTime& now) {
 
 // One question comes back for each notice that is sent, so the teller's budget holds however many lists are
 // old.
-void Herald::hear_notice(const Telling& telling, const LinkTime& now) {
+void Herald::hear_notice(Telling telling, std::size_t datagram_bytes, const LinkTime& now) {
   std::optional<Notice> notice = end_.sealer.open_notice(telling.notice);
   if (!notice) return;
+  telling.teller = veil_id(telling.teller, notice->issuer, telling.salt);
   notice_bytes_ = std::max(notice_bytes_, telling.notice.size());
-  const bool is_its_turn = charge_arrival(write_telling(telling).size(), now) &&
+  const bool is_its_turn = charge_arrival(datagram_bytes, now) &&
                            (!telling.to_group || random_() % (end_.roster.listed().size() + 1) == 0);
   if (telling.teller != 0 && is_its_turn && notice->revision > revision_ && !notice->revoked.empty()) {
     if (std::exchange(asked_revision_, std::max(asked_revision_, notice->revision)) < notice->revision)
@@ -106,7 +101,7 @@ void Herald::ask(const LinkTime& now) {
     add(listed[next_asked_++ % listed.size()]->id);
   const std::optional<DeviceId> to = way_to(question.teller);
   const Bytes datagram = to && !ids.empty() ? end_.sealer.seal_question(question, ids, stamp(now)) : Bytes();
-  if (!to || datagram.empty() || !send(*to, datagram, now)) return;
+  if (!to || datagram.empty() || !bulk_.send(*to, datagram, now)) return;
   if (revision < asked_revision_) return;  // that teller may not know
   if (asked_.size() >= kMostRemembered) asked_.clear();
   asked_.insert(ids.begin(), ids.end());
@@ -146,7 +141,10 @@ bool Herald::is_heard(DeviceId id, const LinkTime& now) const {
 
 // Most of a list may be switched off, so only those that are heard take places on the ring. Who is heard is
 // known after a period. Until then, every device would take the first speakers for its nearest.
-void Herald::note_sender(const Header& header, const LinkTime& now) {
+void Herald::note_sender(ByteView datagram, const LinkTime& now) {
+  const std::optional<Sealed> sealed = notices_ ? end_.sealer.unveil(datagram) : std::nullopt;
+  if (!sealed) return;
+  const Header& header = sealed->header;
   const Contact* contact = end_.roster.find(header.from);
   if (contact == nullptr || !contact->listed || !end_.sealer.is_member_of_any(header.from)) return;
   if (senders_.size() >= kMostRemembered) senders_.clear();
@@ -187,24 +185,14 @@ int Herald::tellers() const {
   return std::clamp(static_cast<int>(burst_bytes / notice_bytes()), 1, kMostTellers);
 }
 
-bool Herald::send(DeviceId to, ByteView datagram, const LinkTime& now) {
-  const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes);
-  if (bytes > end_.budget.room(now.local, window_start(now))) return false;
-  end_.budget.charge(now.local, bytes);
-  if (to == hal::kDiscoveryGroup) {
-    end_.network.send_to_group(to, datagram);
-  } else {
-    end_.network.send(to, datagram);
-  }
-  ++end_.counters.sent;
-  return true;
-}
-
+// A notice of an operator's key that is no longer in use draws no question, so it names no teller. The salt
+// is not from random_, whose sequence an outsider could learn and follow.
 bool Herald::send(const Owed& owed, const LinkTime& now) {
-  return send(owed.to,
-              write_telling({owed.is_answer ? 0 : end_.self, owed.to == hal::kDiscoveryGroup,
-                             notices_->all()[owed.notice]}),
-              now);
+  const std::optional<PublicKey> issuer = notices_->issuer_in_use(owed.notice);
+  const auto salt = ByteReader(random_secret()).get<std::uint32_t>();
+  const DeviceId teller = issuer ? veil_id(owed.is_answer ? 0 : end_.self, *issuer, salt) : 0;
+  const Telling telling{teller, owed.to == hal::kDiscoveryGroup, notices_->all()[owed.notice], salt};
+  return bulk_.send(owed.to, write_telling(telling), now);
 }
 
 // Every other turn goes to a neighbour that is heard. The rest reach one that this device does not listen to.

@@ -9,20 +9,21 @@
 #include <unordered_set>
 #include <utility>
 
-#include "link/endpoint.h"
+#include "link/bulk.h"
 #include "link/identity/notice.h"
 
 namespace canopy::link {
 
 class Herald {
  public:
-  Herald(Endpoint& endpoint, const Keyring& keyring) : end_(endpoint), random_(endpoint.session) {
+  Herald(Endpoint& endpoint, Bulk& bulk, const Keyring& keyring) : end_(endpoint), bulk_(bulk), random_(endpoint.session) {
     set_keyring(keyring);
   }
 
   void set_keyring(const Keyring& keyring);
-  // Call with every datagram that arrives. True if it is a notice or a question, and so nothing else.
-  bool hear(ByteView datagram, const LinkTime& now);
+  void hear_bulk(ByteView datagram, const LinkTime& now);
+  // Call with every other datagram, whose sender may be a newcomer with an old list.
+  void note_sender(ByteView datagram, const LinkTime& now);
   // Call at every step.
   void tell(const LinkTime& now);
   // The genuine ones that have come since the last call.
@@ -46,9 +47,8 @@ class Herald {
   };
 
   bool charge_arrival(std::size_t datagram_bytes, const LinkTime& now);
-  void hear_notice(const Telling& telling, const LinkTime& now);
+  void hear_notice(Telling telling, std::size_t datagram_bytes, const LinkTime& now);
   void hear_question(const Question& question);
-  void note_sender(const Header& header, const LinkTime& now);
   bool is_heard(DeviceId id, const LinkTime& now) const;
   void ask(const LinkTime& now);
   std::vector<DeviceId> unasked();
@@ -58,12 +58,12 @@ class Herald {
   int notice_bytes() const;
   double period_s() const;
   int tellers() const;
-  bool send(DeviceId to, ByteView datagram, const LinkTime& now);
   bool send(const Owed& owed, const LinkTime& now);
   void tell_in_turn(const LinkTime& now);
   void tell_group(const LinkTime& now);
 
   Endpoint& end_;
+  Bulk& bulk_;
   std::mt19937 random_;
   std::shared_ptr<const Notices> notices_;  // null if there are none
   std::uint32_t revision_ = 0;

@@ -66,6 +66,8 @@ Secret wrapping_key(const Secret& device_secret, std::uint32_t generation) {
   return derive(device_secret, "wrapping", generation);
 }
 
+Secret veil_key(const Secret& group_key) { return derive(group_key, "veil    ", 0); }
+
 Keyring shared_keyring(const NetworkKey& key, DeviceId self) {
   const auto identity = [key](DeviceId id) { return identity_of(device_secret(key, id), 0); };
   return {{.identity = identity(self),

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <limits>
+#include <map>
 #include <memory>
 
 #include "link/message.h"
@@ -53,6 +54,14 @@ Secret group_key(const NetworkKey& key, std::uint32_t generation);
 Signer identity_of(const Secret& device_secret, std::uint32_t generation);
 // Hides the group key in the device's entry of the member list.
 Secret wrapping_key(const Secret& device_secret, std::uint32_t generation);
+// Hides from outsiders who has sent a datagram.
+Secret veil_key(const Secret& group_key);
+
+// What the operator has certified a member to be. A list may hold numbers that this release does not know.
+// Only a receiver is ever a neighbour, a peer or a witness.
+enum class Role : std::uint8_t { kReceiver, kGuest };
+// Of the members that are no receivers.
+using Roles = std::map<DeviceId, Role>;
 
 class Notices;
 
@@ -74,6 +83,7 @@ struct Credentials {
   Secret device_secret{};
   // The list has given the group key to a device that was revoked before, so nothing is sealed under it.
   bool is_group_key_exposed = false;
+  std::shared_ptr<const Roles> roles{};  // null if all are receivers
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

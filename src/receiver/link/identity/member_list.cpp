@@ -19,6 +19,8 @@ constexpr std::uint16_t kPastSection = 2;
 constexpr std::uint16_t kTermsSection = 3;
 // A reader passes over an unknown type below this one, and refuses a list with any other.
 constexpr std::uint16_t kLeastVitalSection = 0x8000;
+// Vital, since a reader that passed over it would take guests for witnesses.
+constexpr std::uint16_t kRolesSection = kLeastVitalSection + 1;
 // A wrapping key only ever hides one value.
 constexpr std::array<std::uint8_t, crypto_secretbox_NONCEBYTES> kWrappingNonce{};
 
@@ -158,6 +160,11 @@ void put_sections(ByteWriter& list, const Membership& membership, std::span<cons
     out.put(term.number);
   }
   finish(kTermsSection);
+  for (const auto& [id, role] : membership.roles) {
+    out.put(id);
+    out.put(static_cast<std::uint8_t>(role));
+  }
+  if (!section.empty()) finish(kRolesSection);
 }
 
 }  // namespace
@@ -244,6 +251,12 @@ void MemberList::read_sections(ByteView sections) {
     } else if (type == kTermsSection) {
       while (in.remaining() > 0 && membership_.terms.size() < kMaxOperatorKeys)
         membership_.terms.push_back({get_array<PublicKey>(in, 1).front(), in.get<std::uint32_t>()});
+    } else if (type == kRolesSection) {
+      while (in.remaining() > 0) {
+        const auto id = in.get<DeviceId>();
+        const auto role = static_cast<Role>(in.get<std::uint8_t>());
+        if (role != Role::kReceiver) membership_.roles[id] = role;
+      }
     } else if (type < kLeastVitalSection) {
       has_unknown_sections_ = true;
       continue;
@@ -286,11 +299,12 @@ std::optional<Notice> MemberList::end_of(const PublicKey& issuer) const {
 
 Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
   Keyring keyring;
+  const auto roles = membership_.roles.empty() ? nullptr : std::make_shared<const Roles>(membership_.roles);
   for (std::size_t k = 0; k < entries_.size(); ++k) {
     const Generation& generation = membership_.generations[k];
     const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
     const std::optional<std::size_t> own = key == keys.end() ? std::nullopt : index_of(*ids_, key->id);
-    if (!own || generation.is_lost) continue;
+    if (!own || generation.is_lost || membership_.roles.contains(key->id)) continue;
     Credentials credentials{
         .from_second = generation.from_second,
         .identity = identity_of(key->secret, generation.number),
@@ -303,6 +317,7 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
     credentials.device_secret = key->secret;
     credentials.revision = membership_.revision;
     credentials.notices = notices_;
+    credentials.roles = roles;
     if (k + 1 < entries_.size()) credentials.until_second = membership_.generations[k + 1].from_second;
     const WrappedKey& wrapped = entries_[k].group_keys[*own];
     if (crypto_secretbox_open_easy(credentials.group_key.data(), wrapped.data(), wrapped.size(),

@@ -11,7 +11,7 @@ namespace canopy::link {
 inline constexpr std::size_t kMaxMembers = 1'000'000;  // the revoked included
 inline constexpr std::size_t kMaxGenerations = 2;      // the one in force, and the next
 // A revoked id takes less room than a member, its notices included.
-inline constexpr std::size_t kMaxMemberListBytes = (1 << 20) + kMaxMembers * (4 + 80 * kMaxGenerations);
+inline constexpr std::size_t kMaxMemberListBytes = (1 << 20) + kMaxMembers * (9 + 80 * kMaxGenerations);
 
 // Of the history and of the operator's keys in a list. No operator comes near them.
 inline constexpr std::size_t kMaxPastGenerations = 200'000;
@@ -56,6 +56,7 @@ struct Membership {
   std::vector<Term> terms{};
   // For signing only: when replaced operator's keys ended, as earlier lists have told.
   std::map<PublicKey, std::uint32_t> ends{};
+  Roles roles{};
 
   // Whether that generation is in the list, or in its past.
   bool knows_generation(std::uint32_t number) const;
@@ -82,7 +83,7 @@ class MemberList {
   bool has_unknown_sections() const { return has_unknown_sections_; }
   // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.
   std::optional<Notice> end_of(const PublicKey& issuer) const;
-  // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member. It
+  // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member, or no receiver. It
   // does not refer to this object. Throws InputError if a key does not match its entry.
   Keyring keyring(std::span<const DeviceKey> keys) const;
 

@@ -2,16 +2,12 @@
 
 #include <sodium.h>
 
-#include "base/bytes.h"
+#include "link/bulk.h"
 
 namespace canopy::link {
 namespace {
 
-// Any other datagram starts with its sender's id, which is never zero.
 using Magic = std::array<std::uint8_t, 4>;
-constexpr Magic kToOne = {0, 'O', 'N', 'E'};
-constexpr Magic kToGroup = {0, 'A', 'L', 'L'};
-constexpr Magic kQuestion = {0, 'A', 'S', 'K'};
 constexpr Magic kSignedOnce = {'N', 'T', 'C', '1'};
 constexpr Magic kSignedTwice = {'N', 'T', 'C', '2'};
 constexpr std::size_t kHeadBytes = sizeof(Magic) + 3 * sizeof(std::uint32_t);
@@ -94,51 +90,69 @@ Bytes veil(ByteView notice, const PublicKey& issuer) {
   return veiled;
 }
 
+DeviceId veil_id(DeviceId id, const PublicKey& issuer, std::uint32_t salt) {
+  start_sodium();
+  const auto input = std::bit_cast<std::array<std::uint8_t, sizeof salt>>(salt);
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> mask;
+  crypto_generichash(mask.data(), mask.size(), input.data(), input.size(), issuer.data(), issuer.size());
+  return id ^ ByteReader(mask).get<DeviceId>();
+}
+
 Bytes write_telling(const Telling& telling) {
-  Bytes datagram;
-  ByteWriter out(datagram);
-  out.put_bytes(telling.to_group ? kToGroup : kToOne);
+  Bytes content;
+  ByteWriter out(content);
+  out.put(telling.salt);
   out.put(telling.teller);
   out.put_bytes(telling.notice);
-  return datagram;
+  return bulk_datagram(telling.to_group ? SectionType::kNoticeToAll : SectionType::kNoticeToOne, content);
 }
 
 std::optional<Telling> read_telling(ByteView datagram) {
-  if (!starts_with(datagram, kToOne) && !starts_with(datagram, kToGroup)) return std::nullopt;
-  ByteReader in(datagram.subspan(sizeof(Magic)));
-  const Telling telling{in.get<DeviceId>(), starts_with(datagram, kToGroup), in.get_bytes(in.remaining())};
-  return is_notice(telling.notice) ? std::optional(telling) : std::nullopt;
+  for (const auto& [type, content] : bulk_sections(datagram)) {
+    if (type != SectionType::kNoticeToOne && type != SectionType::kNoticeToAll) continue;
+    ByteReader in(content);
+    const auto salt = in.get<std::uint32_t>();
+    const Telling telling{in.get<DeviceId>(), type == SectionType::kNoticeToAll, in.get_bytes(in.remaining()), salt};
+    if (is_notice(telling.notice)) return telling;
+  }
+  return std::nullopt;
 }
 
 Bytes write_question(const Question& question) {
-  Bytes datagram;
-  ByteWriter out(datagram);
-  out.put_bytes(kQuestion);
+  Bytes content;
+  ByteWriter out(content);
   for (const std::uint32_t word : {question.from, question.teller, question.issuer, question.generation})
     out.put(word);
   out.put_bytes(question.box);
-  return datagram;
+  return bulk_datagram(SectionType::kQuestion, content);
 }
 
 std::optional<Question> read_question(ByteView datagram) {
-  if (!starts_with(datagram, kQuestion)) return std::nullopt;
-  ByteReader in(datagram.subspan(sizeof(Magic)));
-  const Question question{in.get<DeviceId>(), in.get<DeviceId>(), in.get<IssuerTag>(),
-                          in.get<std::uint32_t>(), in.get_bytes(in.remaining())};
-  return in.ok() ? std::optional(question) : std::nullopt;
+  for (const auto& [type, content] : bulk_sections(datagram)) {
+    if (type != SectionType::kQuestion) continue;
+    ByteReader in(content);
+    const Question question{in.get<DeviceId>(), in.get<DeviceId>(), in.get<IssuerTag>(),
+                            in.get<std::uint32_t>(), in.get_bytes(in.remaining())};
+    if (in.ok()) return question;
+  }
+  return std::nullopt;
 }
 
 Notices::Notices(std::vector<Bytes> notices, std::span<const PublicKey> issuers)
-    : notices_(std::move(notices)) {
+    : notices_(std::move(notices)), issuers_(issuers.begin(), issuers.end()) {
   for (std::uint32_t k = 0; k < notices_.size(); ++k) {
     most_bytes_ = std::max(most_bytes_, notices_[k].size());
     if (k == 0 || tag_in(notices_[k]) != tag_in(notices_[k - 1])) by_issuer_.emplace_back();
     by_issuer_.back().push_back(k);
     for (const DeviceId id : read(notices_[k]).revoked) by_id_.emplace_back(id, k);
-    const auto issuer = std::ranges::find(issuers, tag_in(notices_[k]), tag_of);
-    if (issuer != issuers.end()) notices_[k] = veil(notices_[k], *issuer);
+    if (const std::optional<PublicKey> issuer = issuer_in_use(k)) notices_[k] = veil(notices_[k], *issuer);
   }
   std::ranges::sort(by_id_);
+}
+
+std::optional<PublicKey> Notices::issuer_in_use(std::size_t notice) const {
+  const auto issuer = std::ranges::find(issuers_, tag_in(notices_[notice]), tag_of);
+  return issuer == issuers_.end() ? std::nullopt : std::optional(*issuer);
 }
 
 std::optional<std::size_t> Notices::revoking(DeviceId id, IssuerTag issuer) const {

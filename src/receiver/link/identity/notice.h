@@ -40,11 +40,15 @@ std::optional<Notice> open_notice(ByteView notice, const PublicKey& issuer);
 // shows them. The signature, which covers what is hidden, still vouches for it.
 Bytes veil(ByteView notice, const PublicKey& issuer);
 
-// The two datagrams. Nothing vouches for their senders, and no sealed one has their form.
+// Hides an id likewise, and differently under each salt. Applied again, it shows the id.
+DeviceId veil_id(DeviceId id, const PublicKey& issuer, std::uint32_t salt);
+
+// Each of these two is a bulk datagram. Nothing vouches for its sender, and its ids travel veiled.
 struct Telling {
   DeviceId teller = 0;  // 0 in an answer, which draws no question
   bool to_group = false;
   ByteView notice;  // veiled
+  std::uint32_t salt = 0;
 };
 struct Question {
   DeviceId from = 0;
@@ -67,6 +71,8 @@ class Notices {
 
   // Veiled, as they are told.
   std::span<const Bytes> all() const { return notices_; }
+  // Nothing if that operator's key is no longer in use.
+  std::optional<PublicKey> issuer_in_use(std::size_t notice) const;
   std::size_t most_bytes() const { return most_bytes_; }
   // Indices into all(), the newest issuer's first.
   std::span<const std::vector<std::size_t>> by_issuer() const { return by_issuer_; }
@@ -74,6 +80,7 @@ class Notices {
 
  private:
   std::vector<Bytes> notices_;
+  std::vector<PublicKey> issuers_;
   std::size_t most_bytes_ = 0;
   std::vector<std::vector<std::size_t>> by_issuer_;
   std::vector<std::pair<DeviceId, std::uint32_t>> by_id_;  // in increasing order

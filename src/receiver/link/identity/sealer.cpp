@@ -7,12 +7,12 @@
 namespace canopy::link {
 namespace {
 
-// Part of every nonce, so that a datagram of another version is simply not authentic.
-constexpr std::uint32_t kProtocolVersion = 5;
 // After a roll the old keys are honoured for this long, for devices whose list or clock is behind.
 constexpr std::uint32_t kGraceS = 600;
 // What was sealed in the last moment of that time is still on its way.
 constexpr std::uint32_t kInFlightS = 3;
+// A neighbour that is there sends something within this time.
+constexpr std::uint32_t kUnreadableS = 15;
 // Past this many, all are forgotten and agreed again when they are needed.
 constexpr std::size_t kMaxRememberedPeers = 4096;
 
@@ -22,7 +22,7 @@ static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kSignatur
 auto pair_nonce(const Header& header) {
   using Nonce = std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
   return std::bit_cast<Nonce>(
-      std::array{header.second, header.session, header.counter | kProtocolVersion << 24});
+      std::array{header.second, header.session, header.counter | kWireVersion << 24});
 }
 
 // Encrypts or decrypts a multicast's secret part. The signature, which covers the result, is its
@@ -30,8 +30,17 @@ auto pair_nonce(const Header& header) {
 void apply_group_key(const Secret& key, const Header& header, ByteView in, std::uint8_t* out) {
   using Nonce = std::array<std::uint8_t, crypto_stream_xchacha20_NONCEBYTES>;
   const auto nonce = std::bit_cast<Nonce>(
-      std::array{kProtocolVersion, header.from, header.second, header.session, header.counter, 0U});
+      std::array{kWireVersion, header.from, header.second, header.session, header.counter, 0U});
   crypto_stream_xchacha20_xor(out, in.data(), in.size(), nonce.data(), key.data());
+}
+
+// What a multicast's signature covers. The member list is no secret, so without the veil's key in here an
+// outsider could try its public keys on a signature.
+Bytes signed_content(const Secret& veil, ByteView head, ByteView secret) {
+  Bytes content;
+  content.reserve(veil.size() + head.size() + secret.size());
+  for (const ByteView piece : {ByteView(veil), head, secret}) ByteWriter(content).put_bytes(piece);
+  return content;
 }
 
 // One that all members of a generation have.
@@ -45,6 +54,7 @@ void Sealer::set_keyring(const Keyring& keyring) {
   std::vector<Keys> next;
   for (const Credentials& credentials : keyring) {
     Keys& keys = next.emplace_back(Keys{credentials, credentials.identity.exchange_secret(), {}, {}});
+    keys.veil = veil_key(credentials.group_key);
     crypto_scalarmult_base(keys.exchange_key.data(), keys.exchange_secret.data());
     const auto same = std::ranges::find(generations_, keys.exchange_key, &Keys::exchange_key);
     if (same == generations_.end()) continue;
@@ -99,6 +109,19 @@ bool Sealer::is_member_of_any(DeviceId id) {
   return std::ranges::any_of(generations_, [&](Keys& keys) { return find_peer(keys, id) != nullptr; });
 }
 
+bool Sealer::has_other_role(DeviceId id) const {
+  return std::ranges::any_of(generations_, [&](const Keys& keys) {
+    return keys.credentials.roles && keys.credentials.roles->contains(id);
+  });
+}
+
+// Its list may be one whose roll has since been given other keys. Nothing shows who it is, so any member that
+// has not used the new keys may lack them. A forgery can do no more by this than keep the old keys in use for
+// their ten minutes.
+bool Sealer::has_unreadable_neighbour(std::uint32_t second) const {
+  return unreadable_second_ && second - *unreadable_second_ < kUnreadableS;
+}
+
 Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
   Keys* keys = keys_at(header.second);
   if (generations_.size() < 2) return keys;
@@ -110,7 +133,10 @@ Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
     if (peer != later->peers.end() && peer->second.is_using) return later;
   }
   if (keys != &next) return keys;
-  const bool is_lacked = is_multicast ? !next.lacking.empty() : next.lacking.contains(to);
+  const auto peer = is_multicast ? next.peers.end() : next.peers.find(to);
+  const bool has_keys = peer != next.peers.end() && peer->second.has_keys;
+  const bool is_lacked = (is_multicast ? !next.lacking.empty() : next.lacking.contains(to)) ||
+                         (!has_keys && has_unreadable_neighbour(header.second));
   return is_lacked && header.second - next.credentials.from_second < kGraceS ? &old : keys;
 }
 
@@ -134,30 +160,54 @@ const Sealer::PairKeys* Sealer::pair_keys(Keys& keys, DeviceId id) {
 }
 
 Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
+  sealed_second_ = header.second;
   Keys* keys = sealing_keys(to, header);
   if (keys == nullptr || (header.cast == Cast::kMulticast && keys->credentials.is_group_key_exposed))
     return {};
   Bytes datagram;
   datagram.reserve(datagram_bytes(header.cast, header.from, body.size() + 2 * kChallengeBytes));
-  put_clear_part(datagram, header);
-  const std::size_t clear_bytes = datagram.size();
+  put_head(datagram, header, !body.empty());
+  const std::size_t head_bytes = datagram.size();
   put_secret_part(datagram, header, body);
-  const std::size_t secret_bytes = datagram.size() - clear_bytes;
+  const std::size_t secret_bytes = datagram.size() - head_bytes;
 
   if (header.cast == Cast::kMulticast) {
-    std::uint8_t* secret = datagram.data() + clear_bytes;
+    std::uint8_t* secret = datagram.data() + head_bytes;
     apply_group_key(keys->credentials.group_key, header, {secret, secret_bytes}, secret);
-    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(datagram));
+    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(signed_content(keys->veil, {datagram.data(), head_bytes}, {secret, secret_bytes})));
+    veil_preamble(datagram, keys->veil);
     return datagram;
   }
   const PairKeys* pair = pair_keys(*keys, to);
   if (pair == nullptr) return {};
   datagram.resize(datagram.size() + kTagBytes);
-  std::uint8_t* secret = datagram.data() + clear_bytes;
+  std::uint8_t* secret = datagram.data() + head_bytes;
   crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, secret_bytes, datagram.data(),
-                                            clear_bytes, nullptr, pair_nonce(header).data(),
+                                            head_bytes, nullptr, pair_nonce(header).data(),
                                             pair->send.data());
+  veil_preamble(datagram, keys->veil);
   return datagram;
+}
+
+std::optional<Sealed> Sealer::unveil(ByteView datagram) {
+  if (type_of(datagram).value_or(DatagramType::kBulk) >= DatagramType::kBulk) return std::nullopt;
+  std::optional<Sealed> found;
+  for (Keys& keys : generations_) {
+    std::optional<Sealed> sealed = unveil_preamble(datagram, keys.veil);
+    if (sealed) sealed->generation = &keys - generations_.data();
+    // If a wrong key has passed by chance, only the proof tells which is right.
+    if (sealed && (!found || open_with(keys, *sealed))) found = std::move(sealed);
+  }
+  if (!found) unreadable_second_ = sealed_second_;
+  return found;
+}
+
+std::optional<Header> Sealer::sender_of_other_version(ByteView datagram) const {
+  if (version_of(datagram) == kWireVersion) return std::nullopt;
+  for (const Keys& keys : generations_) {
+    if (const std::optional<Sealed> sealed = unveil_preamble(datagram, keys.veil)) return sealed->header;
+  }
+  return std::nullopt;
 }
 
 std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& sealed) {
@@ -170,7 +220,7 @@ std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& s
     if (pair == nullptr ||
         crypto_aead_chacha20poly1305_ietf_decrypt_detached(
             plain.data(), nullptr, sealed.secret.data(), sealed.secret.size(), sealed.proof.data(),
-            sealed.clear.data(), sealed.clear.size(), pair_nonce(header).data(),
+            sealed.head().data(), sealed.head().size(), pair_nonce(header).data(),
             (header.from == self_ ? pair->send : pair->receive).data()) != 0) {
       return std::nullopt;
     }
@@ -185,7 +235,7 @@ std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
     const Peer* peer = find_peer(keys, header.from);
     if (peer == nullptr) return std::nullopt;
     ++public_key_operations_;
-    const ByteView content(sealed.clear.data(), sealed.clear.size() + sealed.secret.size());
+    const Bytes content = signed_content(keys.veil, sealed.head(), sealed.secret);
     if (!is_signed(peer->public_key, content, sealed.proof)) return std::nullopt;
   }
   return decrypt(keys, header.from, sealed);
@@ -197,29 +247,24 @@ bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) const {
 
 std::optional<Opened> Sealer::open(const Sealed& sealed) {
   const DeviceId from = sealed.header.from;
-  if (generations_.empty() || from == self_) return std::nullopt;
-  if (generations_.size() == 1) return open_with(generations_.front(), sealed);
+  if (sealed.generation >= generations_.size() || from == self_) return std::nullopt;
+  Keys& used = generations_[sealed.generation];
+  std::optional<Opened> opened = open_with(used, sealed);
+  if (!opened || generations_.size() == 1) return opened;
 
-  const auto [old, next] = roll_at(sealed.header.second);
-  const bool is_due = keys_at(sealed.header.second) == &next;
-  std::optional<Opened> opened = open_with(is_due ? next : old, sealed);
-  const bool by_stamp = opened.has_value();
-  if (!by_stamp) opened = open_with(is_due ? old : next, sealed);
+  Keys& next = roll_at(sealed.header.second).second;
   // A peer that lacks the keys in force starts early on the last generation's.
   if (Keys& last = generations_.back(); &last != &next) {
-    std::optional<Opened> early = opened ? std::nullopt : open_with(last, sealed);
-    if (Peer* peer = opened || early ? find_peer(last, from) : nullptr) peer->is_using = early.has_value();
-    if (early) return early;
+    if (Peer* peer = find_peer(last, from)) peer->is_using = &used == &last;
+    if (&used == &last) return opened;
   }
   Peer* peer = find_peer(next, from);
   if (peer == nullptr) return opened;
-  if (opened) peer->is_using = by_stamp == is_due;
+  peer->is_using = &used == &next;
   peer->has_keys = peer->has_keys || peer->is_using;
-  // One that opens under neither may be from a list whose roll has since been given other keys. A forgery can
-  // do no more by this than keep the old keys in use for their ten minutes.
   if (peer->has_keys) {
     next.lacking.erase(from);
-  } else if (is_due) {
+  } else if (keys_at(sealed.header.second) == &next) {
     next.lacking.insert(from);
   }
   return opened;
@@ -258,7 +303,16 @@ Bytes Sealer::seal_question(Question question, std::span<const DeviceId> ids, st
     return {};
   question.generation = keys->credentials.number;
   question.box = box;
-  return write_question(question);
+  return write_question(veil_ends(question));
+}
+
+// A box starts with a key that is drawn for it alone, which serves as the salts.
+Question Sealer::veil_ends(Question question) {
+  const Keys* keys = keys_from(question.issuer);
+  ByteReader salts(question.box);
+  for (DeviceId* id : {&question.from, &question.teller})
+    *id = keys != nullptr ? veil_id(*id, keys->credentials.issuer, salts.get<std::uint32_t>()) : 0;
+  return question;
 }
 
 std::vector<DeviceId> Sealer::open_question(const Question& question) {
@@ -284,14 +338,14 @@ std::vector<DeviceId> Sealer::open_question(const Question& question) {
 }
 
 std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {
-  const std::optional<Sealed> sealed = split(datagram);
-  Keys* keys = sealed ? keys_at(sealed->header.second) : nullptr;
-  return keys != nullptr ? decrypt(*keys, peer, *sealed) : std::nullopt;
+  const std::optional<Sealed> sealed = unveil(datagram);
+  return sealed ? decrypt(generations_[sealed->generation], peer, *sealed) : std::nullopt;
 }
 
 std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram) {
-  const std::optional<Sealed> sealed = split(datagram);
-  std::optional<Opened> opened = sealed ? Sealer(to, shared_keyring(key, to)).open(*sealed) : std::nullopt;
+  Sealer sealer(to, shared_keyring(key, to));
+  const std::optional<Sealed> sealed = sealer.unveil(datagram);
+  std::optional<Opened> opened = sealed ? sealer.open(*sealed) : std::nullopt;
   if (!opened) return std::nullopt;
   return Received{opened->header.from, std::move(opened->message).value_or(Message{})};
 }

@@ -1,12 +1,12 @@
 // Seals and opens one device's datagrams: a unicast under a key that only its two ends have, a multicast
-// under the group key and the sender's signature.
+// under the group key and the sender's signature. Either is then veiled, so that only members see its sender.
 #pragma once
 
 #include <unordered_map>
 #include <unordered_set>
 
+#include "link/envelope.h"
 #include "link/identity/notice.h"
-#include "link/wire.h"
 
 namespace canopy::link {
 
@@ -19,10 +19,17 @@ class Sealer {
   bool has_keys() const { return !generations_.empty(); }
   bool is_member(DeviceId id, std::uint32_t second);
   bool is_member_of_any(DeviceId id);  // of its generations
+  // The operator has certified it as a guest, or in a role that this release does not know.
+  bool has_other_role(DeviceId id) const;
 
   // The header's second picks the generation, unless the receiver has shown that it needs the other. A
   // multicast ignores `to`. Empty if either end is no member, or if a multicast's key is exposed.
   Bytes seal(DeviceId to, const Header& header, ByteView body);
+  // Reads the preamble, which costs little and proves nothing. Nothing unless the datagram is a sealed one of
+  // this version, veiled under one of this device's generations.
+  std::optional<Sealed> unveil(ByteView datagram);
+  // The preamble of such a datagram of any other version.
+  std::optional<Header> sender_of_other_version(ByteView datagram) const;
   // Nothing unless another member made the datagram, for this device or for a group.
   std::optional<Opened> open(const Sealed& sealed);
   // Takes a veiled notice. Nothing unless the issuer of one of this device's generations has signed it.
@@ -30,6 +37,8 @@ class Sealer {
   // The datagram, whose ids the teller can read however much later its list is. For a teller that this
   // device's list lacks, any member of the generation in force at `second` can.
   Bytes seal_question(Question question, std::span<const DeviceId> ids, std::uint32_t second = 0);
+  // Hides the ids of the asker and the teller. Applied again, it shows them.
+  Question veil_ends(Question question);
   // None unless they were sealed for this device.
   std::vector<DeviceId> open_question(const Question& question);
   // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
@@ -59,11 +68,13 @@ class Sealer {
     std::unordered_map<DeviceId, Peer> peers;
     // Members that should be using this generation by their stamps, and have not shown that they have it.
     std::unordered_set<DeviceId> lacking{};
+    Secret veil{};
   };
 
   Keys* keys_from(IssuerTag issuer);
   Keys* keys_at(std::uint32_t second);
   std::pair<Keys&, Keys&> roll_at(std::uint32_t second);
+  bool has_unreadable_neighbour(std::uint32_t second) const;
   Keys* sealing_keys(DeviceId to, const Header& header);
   static Peer* find_peer(Keys& keys, DeviceId id);
   const PairKeys* pair_keys(Keys& keys, DeviceId id);
@@ -73,6 +84,8 @@ class Sealer {
   DeviceId self_;
   std::vector<Keys> generations_;
   std::uint32_t opened_until_ = 0;  // the end of the keys that were tried last
+  std::uint32_t sealed_second_ = 0;  // of its latest datagram
+  std::optional<std::uint32_t> unreadable_second_;  // the same, when a datagram last had an unknown veil
   std::uint64_t public_key_operations_ = 0;
 };
 
