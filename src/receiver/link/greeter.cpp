@@ -12,6 +12,7 @@ constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kTightRenewalNs = 2200 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+constexpr int kMostHurriedAgain = 3;
 constexpr int kLeastFreedPlaces = 4;
 // About this many neighbours miss a peer that has gone silent.
 constexpr std::size_t kMostProbers = 63;
@@ -74,12 +75,17 @@ void Greeter::owe_reply(const Contact& contact) {
 }
 
 // One silent neighbour that answers suggests that a partition has ended, so the others get a try at once.
+// Those that have just stayed silent through such a try may be thin links that had no room to answer a whole
+// crowd. Another burst would break their budgets, so only a few of them are hurried again.
 void Greeter::probe_afresh(LocalNs now) {
-  healed_at_ = now;
+  const LocalNs healed_before = std::exchange(healed_at_, now);
+  int hurried_again = 0;
   unicast_.replan();
   int missed = 0;
   for (Contact* contact : end_.roster.listed()) {
     if (contact->willing(now) || !contact->silent()) continue;
+    const bool was_hurried = now - healed_before < kRefusedBackoffNs && contact->heard_at < healed_before;
+    if (was_hurried && ++hurried_again > kMostHurriedAgain) continue;
     missed += std::cmp_less(contact->rank, unicast_.places()) ? 1 : 0;
     contact->unanswered = std::min(contact->unanswered, 1);
     contact->next_probe = kLongAgo;
