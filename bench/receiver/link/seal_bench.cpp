@@ -45,8 +45,9 @@ Cost sealed(Cast cast) {
   const Bytes content = body();
   Bytes datagram;
   const double seal_us = microseconds([&] { datagram = sender.seal(1, envelope, content); });
-  return {datagram.size(), seal_us,
-          microseconds([&] { require(receiver.open(receiver.unveil(datagram).value_or(Sealed{})).has_value()); })};
+  return {datagram.size(), seal_us, microseconds([&] {
+            require(receiver.open(receiver.unveil(datagram).value_or(Sealed{})).has_value());
+          })};
 }
 
 // One tag for each receiver, after a byte of its id. It is the cheapest form that libsodium offers: Poly1305

@@ -18,9 +18,15 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kNotCertified, "not_certified",
      "this device's identity is revoked, or is not in the network's member list"},
     {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
+    {kOtherVersion, "other_version",
+     "a neighbour runs a release with another version of the wire format, so the two cannot pool: upgrade "
+     "the older"},
     {kSendsFailing, "sends_failing",
      "datagrams cannot be sent: the network interface is down or gone, it has lost the address of --udp, or "
      "a neighbour has no address"},
+    {kClientIsolation, "client_isolation",
+     "ranging shows devices nearby, and the link hears none: the access point may isolate its clients or "
+     "filter multicast"},
     {kPeersSilent, "peers_silent",
      "no neighbour has answered: they are off or out of reach, or their lists of peers lack this device's "
      "id"},
@@ -72,11 +78,14 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const bool heard = link.accepted > before.health.link.accepted;
   const bool refused =
       link.unauthentic + link.uncertified > before.health.link.unauthentic + before.health.link.uncertified;
+  const bool hears_other_version = link.other_version > before.health.link.other_version;
   const bool has_had_neighbours = !now.solo && before.health.neighbours > 0 && now.health.neighbours > 0;
   const std::uint64_t unsent = now.send_errors - before.send_errors;
   const std::uint64_t sent = link.sent - before.health.link.sent;
   const bool cannot_send = full && unsent > (heard ? sent / 2 : 0);
   const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
+  const bool is_silent = !heard && !refused && !hears_other_version && !cannot_send;
+  const bool has_ranged = !now.solo && before.inputs.rangings > 0 && rangings > 0;
 
   std::vector<Problem> found;
   const auto add_if = [&](bool present, Problem problem) {
@@ -89,8 +98,10 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(now.members_old, kMembersOld);
   add_if(!link.certified && !now.members_old, kNotCertified);
   add_if(link.certified && !heard && refused, kWrongKey);
+  add_if(hears_other_version, kOtherVersion);
   add_if(cannot_send, kSendsFailing);
-  add_if(has_had_neighbours && !heard && !refused && !cannot_send, kPeersSilent);
+  add_if(link.certified && has_ranged && is_silent, kClientIsolation);
+  add_if(has_had_neighbours && is_silent, kPeersSilent);
   add_if(link.unlisted > before.health.link.unlisted, kPeerUnlisted);
   add_if(now.inputs.dropped_sensor_lines > before.inputs.dropped_sensor_lines, kSensorLinesDropped);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);

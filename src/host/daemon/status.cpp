@@ -7,6 +7,7 @@
 #include "daemon/diagnosis.h"
 #include "daemon/version.h"
 #include "gnss/signal.h"
+#include "link/envelope.h"
 
 namespace canopy::daemon {
 namespace {
@@ -43,6 +44,7 @@ std::vector<Figure> figures(const Status& status) {
       {"ranging_has_timestamps", health.ranging == relative_nav::RangingState::kTimestamps ? 1 : 0,
        "1 if ranging gives the peers' clocks as well as their distances"},
       {"log_failing", status.log_failing ? 1 : 0, "1 if the log's latest write or sync failed"},
+      {"wire_version", link::kWireVersion, "Version of the wire format that this device sends and reads"},
       {"members_revision", status.members_revision, "Revision of the newest member list that has been used"},
       {"deadline_lead_seconds", rounded(health.deadline_lead_s),
        "What doubt and the samples' delay take off the deadline"},
@@ -62,12 +64,19 @@ std::vector<Figure> figures(const Status& status) {
       {"unauthentic_total", health.link.unauthentic,
        "Datagrams dropped as forged, or sealed with another key"},
       {"uncertified_total", health.link.uncertified, "Datagrams dropped as from a device that is no member"},
+      {"other_version_total", health.link.other_version,
+       "Datagrams dropped as of another version of the wire format"},
       {"repeated_total", health.link.repeated, "Datagrams dropped as seen before"},
       {"stale_total", health.link.stale, "Datagrams dropped as old"},
       {"over_limit_total", health.link.over_limit, "Datagrams dropped as past their sender's limit"}};
   if (std::ranges::count(status.problems, Problem::kPeerUnlisted) > 0) {
     list.push_back({"unlisted_device", health.link.last_unlisted,
                     "The latest device that asked for a link and is not listed"});
+  }
+  if (std::ranges::count(status.problems, Problem::kOtherVersion) > 0) {
+    list.push_back({"other_version_device", health.link.last_other_version_id,
+                    "The latest device that sent another version of the wire format"});
+    list.push_back({"other_wire_version", health.link.last_other_version, "The version that it sent"});
   }
   if (const auto left_s = status.inputs.ephemeris_left_s) {
     list.push_back(

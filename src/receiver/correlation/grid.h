@@ -60,7 +60,8 @@ struct Basis {
 
 using Trend = std::array<double, 2>;
 
-// The vote on the time and the two requests are not in its payload. They travel beside it, and are not logged.
+// The vote on the time and the two requests are not in its payload. They travel beside it, and are not
+// logged.
 struct Grid {
   Reference reference;
   LockState lock_state = LockState::kFollowing;

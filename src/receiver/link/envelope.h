@@ -1,8 +1,9 @@
 // The outside of a datagram: a clear byte for its version and type, then the preamble that names its sender,
 // and at the end its proof. Every version keeps this much, so that each can name a peer of any other.
 //
-// The preamble is veiled as QUIC protects its headers (RFC 9001, 5.4): by a key stream whose nonce is a sample
-// of the proof. Proofs look random, so no two datagrams of a sender have anything in common to an outsider.
+// The preamble is veiled as QUIC protects its headers (RFC 9001, 5.4): by a key stream whose nonce is a
+// sample of the proof. Proofs look random, so no two datagrams of a sender have anything in common to an
+// outsider.
 #pragma once
 
 #include "link/identity/keys.h"
@@ -31,7 +32,7 @@ struct Sealed {
   std::array<std::uint8_t, kMostHeadBytes> unveiled{};
   std::size_t head_bytes = 0;
   ByteView secret{};
-  ByteView proof{};  // a tag or a signature
+  ByteView proof{};            // a tag or a signature
   std::size_t generation = 0;  // in the reader's keyring, of the key that unveiled it
 
   // The first byte and the preamble, as the proof covers them.

@@ -32,9 +32,9 @@ struct Requests {
 // most 255 in each.
 struct Message {
   std::optional<SharedGrid> grid{};
-  Bytes report{};              // raw ranging and sensor measurements
-  Bytes shortlist{};           // cold-start candidates
-  bool withholds_grid = false;  // the sender has signal, but no grid that it may publish
+  Bytes report{};                                // raw ranging and sensor measurements
+  Bytes shortlist{};                             // cold-start candidates
+  bool withholds_grid = false;                   // the sender has signal, but no grid that it may publish
   std::optional<SharedGrid> provisional_grid{};  // its epoch is only a guess
   Bytes time_vote{};                             // of either grid
   Requests requests{};

@@ -23,7 +23,8 @@ std::optional<OtherVersions::Peer> OtherVersions::hear(ByteView datagram, const 
 bool OtherVersions::follows_another(const Header& header) {
   if (counters_.size() >= kMostSessions) counters_.clear();
   const std::uint32_t counter = header.counter & kCounterMask;
-  const auto latest = counters_.try_emplace(std::uint64_t{header.from} << 32U | header.session, counter).first;
+  const auto latest =
+      counters_.try_emplace(std::uint64_t{header.from} << 32U | header.session, counter).first;
   const std::uint32_t step = counter - std::exchange(latest->second, counter);
   return step > 0 && step <= kMostBetween;
 }

@@ -235,7 +235,8 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now))
       messages.push_back(std::move(*received));
   }
-  // Bulk data gets the verifications that messages have left over, and at least one, so that it cannot starve.
+  // Bulk data gets the verifications that messages have left over, and at least one, so that it cannot
+  // starve.
   while (const std::optional<Bytes> datagram = state.bulk.take()) {
     state.herald.hear_bulk(*datagram, now);
     if (end.sealer.public_key_operations() >= last_operation) break;

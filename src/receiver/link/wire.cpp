@@ -45,7 +45,8 @@ void put_ranging(BitWriter& out, int share) {
 }
 
 ByteView within_limit(ByteView field) {
-  if (field.size() > kMaxFieldBytes) throw std::length_error("a field of a peer message is longer than 255 bytes");
+  if (field.size() > kMaxFieldBytes)
+    throw std::length_error("a field of a peer message is longer than 255 bytes");
   return field;
 }
 
@@ -86,7 +87,8 @@ void put_requests(Bytes& body, const Requests& requests) {
   BitWriter out(content);
   out.put_flag(requests.whole_windows);
   out.put_flag(requests.predictions);
-  out.put(std::min(requests.head_start_blocks, (1U << Requests::kHeadStartBits) - 1), Requests::kHeadStartBits);
+  out.put(std::min(requests.head_start_blocks, (1U << Requests::kHeadStartBits) - 1),
+          Requests::kHeadStartBits);
   put_section(body, SectionType::kRequests, content);
 }
 
@@ -245,6 +247,8 @@ std::optional<Opened> decode(const Header& preamble, ByteView secret) {
   return opened;
 }
 
-std::size_t terms_bytes(Cast cast) { return cast == Cast::kUnicast ? kUnicastTermsBytes : kMulticastTermsBytes; }
+std::size_t terms_bytes(Cast cast) {
+  return cast == Cast::kUnicast ? kUnicastTermsBytes : kMulticastTermsBytes;
+}
 
 }  // namespace canopy::link

@@ -80,7 +80,8 @@ struct Opened {
   std::optional<Message> message;  // none in a greeting or a beacon
 };
 
-// Its sections, of which there is at least one. Throws std::logic_error if a field is longer than 255 bytes, or the part is not one of a to n.
+// Its sections, of which there is at least one. Throws std::logic_error if a field is longer than 255 bytes,
+// or the part is not one of a to n.
 Bytes encode_message(const Message& message, std::uint32_t second);
 // The message whole, and then ever less of it for a budget that is used up.
 std::vector<Bytes> encode_variants(Message message, std::uint32_t second);

@@ -31,7 +31,7 @@ void Inbox::add(const link::Received& received) {
   if (message.provisional_grid) add_grid(received, *message.provisional_grid, true);
   has_request_ = has_request_ || message.requests.predictions;
   if (!message.shortlist.empty() &&
-             (shortlists_.size() < kMostSenders || shortlists_.contains(received.from))) {
+      (shortlists_.size() < kMostSenders || shortlists_.contains(received.from))) {
     if (auto shortlist = decode_shortlist(message.shortlist))
       shortlists_.insert_or_assign(received.from, std::move(*shortlist));
   }

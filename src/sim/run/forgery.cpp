@@ -166,7 +166,8 @@ link::Message forge(const Lie& lie, link::Message message) {
   if (!message.report.empty() && event.reports != Forgery::kHonest) {
     message.report = forge_report(lie, std::move(message.report));
   }
-  if (event.grids == Forgery::kNoise || event.grids == Forgery::kGarbage) fill_with_garbage(lie, message.shortlist);
+  if (event.grids == Forgery::kNoise || event.grids == Forgery::kGarbage)
+    fill_with_garbage(lie, message.shortlist);
   return message;
 }
 

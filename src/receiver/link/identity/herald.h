@@ -16,7 +16,8 @@ namespace canopy::link {
 
 class Herald {
  public:
-  Herald(Endpoint& endpoint, Bulk& bulk, const Keyring& keyring) : end_(endpoint), bulk_(bulk), random_(endpoint.session) {
+  Herald(Endpoint& endpoint, Bulk& bulk, const Keyring& keyring)
+      : end_(endpoint), bulk_(bulk), random_(endpoint.session) {
     set_keyring(keyring);
   }
 

@@ -83,8 +83,8 @@ class MemberList {
   bool has_unknown_sections() const { return has_unknown_sections_; }
   // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.
   std::optional<Notice> end_of(const PublicKey& issuer) const;
-  // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member, or no receiver. It
-  // does not refer to this object. Throws InputError if a key does not match its entry.
+  // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member, or
+  // no receiver. It does not refer to this object. Throws InputError if a key does not match its entry.
   Keyring keyring(std::span<const DeviceKey> keys) const;
 
  private:

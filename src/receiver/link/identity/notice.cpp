@@ -112,7 +112,8 @@ std::optional<Telling> read_telling(ByteView datagram) {
     if (type != SectionType::kNoticeToOne && type != SectionType::kNoticeToAll) continue;
     ByteReader in(content);
     const auto salt = in.get<std::uint32_t>();
-    const Telling telling{in.get<DeviceId>(), type == SectionType::kNoticeToAll, in.get_bytes(in.remaining()), salt};
+    const Telling telling{in.get<DeviceId>(), type == SectionType::kNoticeToAll, in.get_bytes(in.remaining()),
+                          salt};
     if (is_notice(telling.notice)) return telling;
   }
   return std::nullopt;

@@ -21,8 +21,7 @@ static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kSignatur
 // A pair has a key for each direction, so its nonce need not name the ends.
 auto pair_nonce(const Header& header) {
   using Nonce = std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
-  return std::bit_cast<Nonce>(
-      std::array{header.second, header.session, header.counter | kWireVersion << 24});
+  return std::bit_cast<Nonce>(std::array{header.second, header.session, header.counter | kWireVersion << 24});
 }
 
 // Encrypts or decrypts a multicast's secret part. The signature, which covers the result, is its
@@ -174,7 +173,8 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
   if (header.cast == Cast::kMulticast) {
     std::uint8_t* secret = datagram.data() + head_bytes;
     apply_group_key(keys->credentials.group_key, header, {secret, secret_bytes}, secret);
-    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(signed_content(keys->veil, {datagram.data(), head_bytes}, {secret, secret_bytes})));
+    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(
+        signed_content(keys->veil, {datagram.data(), head_bytes}, {secret, secret_bytes})));
     veil_preamble(datagram, keys->veil);
     return datagram;
   }

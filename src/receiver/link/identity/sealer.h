@@ -83,8 +83,8 @@ class Sealer {
 
   DeviceId self_;
   std::vector<Keys> generations_;
-  std::uint32_t opened_until_ = 0;  // the end of the keys that were tried last
-  std::uint32_t sealed_second_ = 0;  // of its latest datagram
+  std::uint32_t opened_until_ = 0;                  // the end of the keys that were tried last
+  std::uint32_t sealed_second_ = 0;                 // of its latest datagram
   std::optional<std::uint32_t> unreadable_second_;  // the same, when a datagram last had an unknown veil
   std::uint64_t public_key_operations_ = 0;
 };
