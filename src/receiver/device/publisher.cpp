@@ -106,6 +106,8 @@ link::Message Publisher::durable_message() {
   const NamedGrid* const sum = context_.navigator.own_sum(writer_.durable_parts());
   link::Message message = sum != nullptr ? remarks_of(sum->grid) : link::Message{};
   (is_provisional_ ? message.provisional_grid : message.grid) = writer_.durable();
+  // Only the log marks a provisional grid by its part. A message has a section for it.
+  if (message.provisional_grid) message.provisional_grid->part = hal::kFirstPart;
   message.report = context_.neighbourhood.make_report(now());
   message.requests.predictions = context_.navigator.records().needs_predictions();
   return message;
