@@ -74,7 +74,8 @@ Device::Device(const World& world, const Member& member)
       hardware_key_(Key(world.scenario().hardware_seed()).with("device").with(member.id)),
       trajectory_(walk_of(world.scenario(), world.population().sites, member, last_s(world, member))),
       oscillator_(hardware_key_.with("oscillator"), world.scenario().clock, member.enter_s,
-                  last_s(world, member), clock_jumps(world, member)) {
+                  last_s(world, member), clock_jumps(world, member),
+ world.scenario().owners ? std::optional(key_.with("oscillator")) : std::nullopt) {
   if (member.moves.empty()) return;
   gnss::SatelliteSet seen;
   for (const gnss::SatelliteId satellite : sky().satellites()) seen.insert(satellite);

@@ -142,7 +142,25 @@ TEST(Transfer, NeedsAVenueThatExists) {
   }
 }
 
-TEST(UsedDevices, HadTheSameOscillatorOnAnEarlierDayElsewhere) {
+TEST(UsedDevices, HadTheSameTunerAndAnOscillatorAtAnotherTemperature) {
+  const World world(parse_scenario("clock.carrier_offset_hz = [-1200, 1200]\n" + venue("hall", "devices = 12")));
+  std::vector<DeviceId> ids;
+  for (std::size_t k = 0; k < kEarlierCrowd; ++k) ids.push_back(world.population().members[k].id);
+  const World earlier(earlier_day(world, ids));
+  double squares = 0;
+  for (const DeviceId id : ids) {
+    const Oscillator& then = earlier.device(id).oscillator();
+    const Oscillator& now = world.device(id).oscillator();
+    EXPECT_EQ(then.carrier_offset_hz(), now.carrier_offset_hz());
+    EXPECT_NE(then.origin_ns(), now.origin_ns());
+    const double apart_ppm = 1e6 * (then.frequency_error(0) - now.frequency_error(0));
+    EXPECT_LT(std::abs(apart_ppm), 1.01);
+    squares += square(apart_ppm);
+  }
+  EXPECT_NEAR(std::sqrt(squares / kEarlierCrowd), 0.41, 0.2);
+}
+
+TEST(UsedDevices, HadAnEarlierDayElsewhere) {
   const World world(
       parse_scenario("sparse_ids = true\ndevice.used = 0.5\n" + venue("hall", "devices = 400")));
   const std::vector<Member>& members = world.population().members;
@@ -150,8 +168,6 @@ TEST(UsedDevices, HadTheSameOscillatorOnAnEarlierDayElsewhere) {
   const DeviceId id = members[7].id;
   const World earlier(earlier_day(world, std::array{members[9].id, id}));
   EXPECT_LT(earlier.first_epoch(), world.first_epoch() - 36'000);
-  EXPECT_EQ(earlier.device(id).oscillator().frequency_error(0),
-            world.device(id).oscillator().frequency_error(0));
   EXPECT_GT((earlier.device(id).ecef(35) - world.device(id).ecef(0)).norm(), 1800);
   EXPECT_FALSE(truth_at(earlier, id, 20, 0).signal);
   EXPECT_GE(count_witnesses(earlier, earlier.device(id), 35), kWitnessesNeeded);

@@ -6,6 +6,8 @@ namespace canopy::world {
 namespace {
 
 constexpr double kMeanRampS = 60;
+// A compensated crystal keeps within 0.5 ppm of its mean at any temperature, so two days differ by up to twice that.
+constexpr Interval kTemperaturePpm{-0.5, 0.5};
 
 // Flicker frequency noise has phase wander in proportion to the time scale. It is built as a sum of
 // quadratic B-splines with random knots, each level three times slower and larger than the last.
@@ -60,12 +62,19 @@ double Oscillator::Piece::frequency_at(double time_s) const {
 }
 
 Oscillator::Oscillator(Key key, const ClockSettings& settings, double from_s, double to_s,
-                       std::vector<ClockJump> jumps)
-    : noise_(key.with("noise")), carrier_offset_hz_(key.with("tuner").uniform(settings.carrier_offset_hz)) {
+                       std::vector<ClockJump> jumps, std::optional<Key> other_day)
+    : noise_(other_day.value_or(key).with("noise")), carrier_offset_hz_(key.with("tuner").uniform(settings.carrier_offset_hz)) {
   Random random(key.with("ramps"));
   origin_ns_ = static_cast<LocalNs>(random.uniform(1e6, 1e9)) * kNsPerMs;
-  const double first_bias_s = random.uniform(0, 1e-3);
-  const double first_frequency = 1e-6 * random.next().uniform(settings.offset_ppm);
+  double first_bias_s = random.uniform(0, 1e-3);
+  double first_frequency = 1e-6 * random.next().uniform(settings.offset_ppm);
+  if (other_day) {
+    random = Random(*other_day);
+    origin_ns_ = static_cast<LocalNs>(random.uniform(1e6, 1e9)) * kNsPerMs;
+    first_bias_s = random.uniform(0, 1e-3);
+    first_frequency -= 1e-6 * random.next().uniform(kTemperaturePpm);
+    first_frequency += 1e-6 * random.next().uniform(kTemperaturePpm);
+  }
   // The first piece ends before any jump, so that it also serves for all earlier times.
   pieces_.push_back({from_s - 1, first_bias_s, first_frequency, 0});
   const auto start_piece = [this](double at_s) -> Piece& {
