@@ -12,6 +12,9 @@ namespace {
 constexpr double kMeasuredHz = 100;
 // The radio that stamps the ranging may have a crystal of its own, so a recent fix is the better guide.
 constexpr double kRecentHz = 2 * kMeasuredHz;
+// However long ago the fix was, a compensated crystal is seldom further off than 0.5 ppm. Its temperature moves it by
+// that much, and it ages by about 1 ppm in a year.
+constexpr double kSettledHz = 0.5e-6 * gnss::kCarrierHz;
 
 // Stamps that are good to 2 m give a rate to 15 Hz in this time.
 constexpr LocalNs kLeastSpanNs = 900 * kNsPerMs;
@@ -19,16 +22,23 @@ constexpr LocalNs kPairLastsNs = 20 * kNsPerSecond;
 // Their median passes over a step of either count.
 constexpr std::size_t kRates = 3;
 
-// Ends a state that holds a carrier. As a float it is not a number, and the monitor's state ends in none.
-constexpr std::uint32_t kStateTag = 0xFFC0'0001;
-constexpr std::size_t kStateBytes = sizeof(Epoch) + 2 * sizeof(float) + sizeof kStateTag;
+// The state ends in the place and then the carrier, each followed by its tag. As floats the tags are not numbers, and the
+// monitor's state ends in none.
+constexpr std::uint32_t kCarrierTag = 0xFFC0'0001;
+constexpr std::size_t kCarrierBytes = sizeof(Epoch) + 2 * sizeof(float);
+constexpr std::uint32_t kPlaceTag = 0xFFC0'0002;
+constexpr std::size_t kPlaceBytes = 5 * sizeof(float);
+
+// Takes a part off the end of a state, if the state ends in its tag.
+std::optional<ByteReader> take_last(ByteView& state, std::size_t bytes, std::uint32_t tag) {
+  if (state.size() < bytes + sizeof tag || ByteReader(state.last(sizeof tag)).get<std::uint32_t>() != tag)
+    return std::nullopt;
+  const ByteView part = state.last(bytes + sizeof tag);
+  state = state.first(state.size() - part.size());
+  return ByteReader(part);
+}
 
 }  // namespace
-
-void LikelyCarrier::note_proven(const Reference& reference) {
-  proven_in_ = reference.epoch;
-  proven_ = {reference.clock_rate, reference.carrier_offset_hz};
-}
 
 void LikelyCarrier::note_exchanges(std::span<const hal::RangingResult> results, LocalNs now) {
   if (results.empty()) return;
@@ -69,11 +79,11 @@ std::optional<double> LikelyCarrier::rate_by_peers(const hal::Assistance& assist
 std::optional<CarrierBand> LikelyCarrier::band(Epoch epoch, const hal::Assistance& assistance,
                                                std::span<const NamedGrid* const> grids) const {
   std::optional<CarrierBand> band;
-  if (proven_in_ && is_oscillators_rate(proven_.clock_rate, assistance) &&
-      std::abs(proven_.carrier_offset_hz) <= assistance.tuner_limit_hz + kMeasuredHz) {
-    band = proven_;
-    band->limit_hz = kMeasuredHz + kUsualRampHzPerS * std::abs(static_cast<double>(epoch) -
-                                                               static_cast<double>(*proven_in_));
+  if (proven_ && is_oscillators_rate(proven_->clock_rate, assistance) &&
+      std::abs(proven_->carrier_offset_hz) <= assistance.tuner_limit_hz + kMeasuredHz) {
+    const double age_s = std::abs(static_cast<double>(epoch) - static_cast<double>(proven_->epoch));
+    band = {proven_->clock_rate, proven_->carrier_offset_hz,
+            std::min(kMeasuredHz + kUsualRampHzPerS * age_s, kSettledHz)};
     if (band->limit_hz <= kRecentHz) return band;
   }
   const std::optional<double> rate = rate_by_peers(assistance, grids);
@@ -81,23 +91,29 @@ std::optional<CarrierBand> LikelyCarrier::band(Epoch epoch, const hal::Assistanc
 }
 
 void LikelyCarrier::append_to(Bytes& state) const {
-  if (!proven_in_) return;
+  if (!proven_) return;
   ByteWriter out(state);
-  out.put(*proven_in_);
-  out.put(static_cast<float>(proven_.clock_rate));
-  out.put(static_cast<float>(proven_.carrier_offset_hz));
-  out.put(kStateTag);
+  for (const double m : proven_->ecef) out.put(static_cast<float>(m));
+  for (const double m_s : proven_->velocity_m_s) out.put(static_cast<float>(m_s));
+  out.put(kPlaceTag);
+  out.put(proven_->epoch);
+  out.put(static_cast<float>(proven_->clock_rate));
+  out.put(static_cast<float>(proven_->carrier_offset_hz));
+  out.put(kCarrierTag);
 }
 
 ByteView LikelyCarrier::restore(ByteView state) {
-  if (state.size() < kStateBytes) return state;
-  ByteReader in(state.last(kStateBytes));
-  const auto epoch = in.get<Epoch>();
-  const CarrierBand proven{in.get<float>(), in.get<float>()};
-  if (in.get<std::uint32_t>() != kStateTag) return state;
-  proven_in_ = epoch;
-  proven_ = proven;
-  return state.first(state.size() - kStateBytes);
+  std::optional<ByteReader> carrier = take_last(state, kCarrierBytes, kCarrierTag);
+  if (!carrier) return state;
+  Reference& proven = proven_.emplace();
+  proven.epoch = carrier->get<Epoch>();
+  proven.clock_rate = carrier->get<float>();
+  proven.carrier_offset_hz = carrier->get<float>();
+  if (std::optional<ByteReader> place = take_last(state, kPlaceBytes, kPlaceTag)) {
+    for (double& m : proven.ecef) m = place->get<float>();
+    for (double& m_s : proven.velocity_m_s) m_s = place->get<float>();
+  }
+  return state;
 }
 
 }  // namespace canopy::device

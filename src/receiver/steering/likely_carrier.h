@@ -26,12 +26,17 @@ struct CarrierBand {
 class LikelyCarrier {
  public:
   // This reference has given fixes, and holds most of its satellites.
-  void note_proven(const Reference& reference);
+  void note_proven(const Reference& reference) { proven_ = reference; }
   // Timestamps that lie off the samples give no clock, but they still tie the rates of two oscillators.
   void note_exchanges(std::span<const hal::RangingResult> results, LocalNs now);
   // By the last fixes, or else by the confirmed senders of `grids`. Nothing that the assistance rules out.
   std::optional<CarrierBand> band(Epoch epoch, const hal::Assistance& assistance,
                                   std::span<const NamedGrid* const> grids) const;
+  // The place, velocity and carrier of the last fix. After a restart its `middle` means nothing. A state of an
+  // earlier version holds no place, and gives nothing here.
+  std::optional<Reference> last_fix() const {
+    return proven_ && is_valid(*proven_) ? proven_ : std::nullopt;
+  }
 
   // Adds what must outlast a restart to the end of a state.
   void append_to(Bytes& state) const;
@@ -49,8 +54,7 @@ class LikelyCarrier {
   std::optional<double> rate_by_peers(const hal::Assistance& assistance,
                                       std::span<const NamedGrid* const> grids) const;
 
-  std::optional<Epoch> proven_in_;
-  CarrierBand proven_;
+  std::optional<Reference> proven_;
   std::map<DeviceId, Pair> pairs_;
 };
 

@@ -41,6 +41,7 @@ LikelyCarrier proven_at(double clock_rate) {
   Reference reference = some_reference();
   reference.clock_rate = clock_rate;
   reference.carrier_offset_hz = 220;
+  reference.velocity_m_s = {25, -3};
   LikelyCarrier likely;
   likely.note_proven(reference);
   return likely;
@@ -62,7 +63,8 @@ TEST(LikelyCarrier, TakesNoRateThatTheAssistanceRulesOut) {
 
 TEST(LikelyCarrier, TheLastFixesWidenWithAgeAndThenYieldToPeers) {
   LikelyCarrier likely = proven_at(1e-6);
-  EXPECT_GT(beside_peer(likely, kEpoch + 600).value_or(CarrierBand{}).limit_hz, hz(600 * 1.9e-9));
+  EXPECT_GT(beside_peer(likely, kEpoch + 200).value_or(CarrierBand{}).limit_hz, hz(200 * 1.9e-9));
+  EXPECT_NEAR(beside_peer(likely, kEpoch + 86400).value_or(CarrierBand{}).limit_hz, hz(0.5e-6), 1);
   range(likely, kPeersRate);
   EXPECT_EQ(beside_peer(likely, kEpoch + 10).value_or(CarrierBand{}).clock_rate, 1e-6);
   const CarrierBand later = beside_peer(likely, kEpoch + 600).value_or(CarrierBand{});
@@ -83,7 +85,25 @@ TEST(LikelyCarrier, OutlastsARestartAndLeavesTheMonitorItsState) {
     const CarrierBand band = beside_peer(restarted, kEpoch + 5).value_or(CarrierBand{});
     EXPECT_NEAR(hz(band.clock_rate), hz(kOwnRate), 0.1);
     EXPECT_EQ(band.carrier_offset_hz, 220);
+    const Reference last = restarted.last_fix().value_or(Reference{});
+    EXPECT_EQ(last.epoch, kEpoch);
+    EXPECT_LT((last.ecef - some_reference().ecef).norm(), 1);
+    EXPECT_EQ(last.velocity_m_s, Vec2(25, -3));
   }
+}
+
+TEST(LikelyCarrier, ReadsAnEarlierVersionsStateWhichHasNoPlace) {
+  const Bytes monitors(56, 7);
+  Bytes state = monitors;
+  ByteWriter out(state);
+  out.put(kEpoch);
+  out.put(static_cast<float>(kOwnRate));
+  out.put(220.0F);
+  out.put(std::uint32_t{0xFFC0'0001});
+  LikelyCarrier restarted;
+  EXPECT_TRUE(std::ranges::equal(restarted.restore(state), monitors));
+  EXPECT_EQ(beside_peer(restarted, kEpoch).value_or(CarrierBand{}).carrier_offset_hz, 220);
+  EXPECT_FALSE(restarted.last_fix());
 }
 
 }  // namespace
