@@ -44,8 +44,8 @@ void RecordedHardware::require_order() {
 }
 
 hal::Readings RecordedHardware::poll() {
-  add_assistance();
   receiver_.settings.sensors.empty() ? add_standing_readings() : add_logged_readings();
+  add_assistance();
   return std::exchange(pending_, {});
 }
 
@@ -58,7 +58,8 @@ void RecordedHardware::request_ranging(DeviceId peer, hal::RangingToken token) {
 void RecordedHardware::add_assistance() {
   if (now_ < next_assistance_) return;
   next_assistance_ = now_ + kNsPerSecond;
-  pending_.assistance = standalone::assistance_at(receiver_.settings, trial_.navigation, now_);
+  pending_.assistance = standalone::with_position(
+      standalone::assistance_at(receiver_.settings, trial_.navigation, now_), position_);
   if (now_ < next_navigation_) return;
   next_navigation_ = now_ + kNavigationPeriodNs;
   pending_.navigation = std::make_shared<const gnss::NavigationData>(
@@ -86,6 +87,7 @@ void RecordedHardware::add_logged_readings() {
       pending_.acceleration.push_back(*felt);
     if (const auto* height = std::get_if<hal::BarometerSample>(reading))
       pending_.barometer.push_back(*height);
+    if (const auto* position = std::get_if<standalone::RoughPosition>(reading)) position_ = *position;
     if (const auto* ranging = std::get_if<hal::RangingResult>(reading)) pending_.ranging.push_back(*ranging);
   }
 }

@@ -41,6 +41,7 @@ class RecordedHardware final : public hal::Hardware {
   std::ifstream log_;
   std::vector<char> line_;
   std::size_t line_number_ = 0;
+  std::optional<standalone::RoughPosition> position_;
   std::optional<standalone::SensorLine> next_line_;
 };
 

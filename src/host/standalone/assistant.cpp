@@ -90,13 +90,14 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
   gnss::require_coverage(vetted_, time, settings_.navigation, settings_.systems);
 }
 
-void Assistant::run(const Oscillator& oscillator, const std::stop_token& stop) {
+void Assistant::run(const Oscillator& oscillator, const SensorFeed& sensors, const std::stop_token& stop) {
   while (!stop.stop_requested() && !oscillator.now()) nap(20 * kNsPerMs);
   if (settings_.live()) nap(kBacklogDrainsNs);
   LocalNs file_checked = 0;
   while (!stop.stop_requested()) {
     const LocalNs now = oscillator.now().value_or(0);
-    const hal::Assistance assistance = assistance_at(settings_, file_, now);
+    const hal::Assistance assistance =
+        with_position(assistance_at(settings_, file_, now), sensors.position());
     feeder_.set_assistance(assistance);
     try {
       if (reload_ || now - file_checked >= kFileCheckNs) {

@@ -1,10 +1,10 @@
-// Assistance from the settings, the wall clock and a RINEX file, which may be replaced while the device runs.
+// Assistance from the settings, the wall clock, a driver's rough position and a RINEX file, which may be
+// replaced while the device runs.
 #pragma once
 
 #include <stop_token>
 
-#include "standalone/oscillator.h"
-#include "standalone/settings.h"
+#include "standalone/sensor_feed.h"
 
 namespace canopy::standalone {
 
@@ -13,7 +13,7 @@ class Assistant {
   // Throws InputError unless the navigation file covers the time at `first`.
   Assistant(const Settings& settings, const Warn& warn, frontend::Feeder& feeder, LocalNs first);
 
-  void run(const Oscillator& oscillator, const std::stop_token& stop);
+  void run(const Oscillator& oscillator, const SensorFeed& sensors, const std::stop_token& stop);
   // For live samples, `now` must be the present.
   gnss::GpsTime time_at(LocalNs now) const;
   // Throws InputError if the file has become unreadable or stale. The records given before stay in force,

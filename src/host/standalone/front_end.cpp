@@ -34,8 +34,8 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
     SampleFeed feed{settings_, warn_, feeder_, oscillator_, slipped_ms_};
     settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
   });
-  assistance_worker_ =
-      std::make_unique<Worker>([this](const std::stop_token& stop) { assistant_.run(oscillator_, stop); });
+  assistance_worker_ = std::make_unique<Worker>(
+      [this](const std::stop_token& stop) { assistant_.run(oscillator_, sensors_, stop); });
   sensor_worker_ =
       std::make_unique<Worker>([this](const std::stop_token& stop) { sensors_.run(oscillator_, stop); });
 }

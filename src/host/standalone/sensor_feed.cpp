@@ -39,19 +39,23 @@ SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Fee
   if (lines_.is_followed_file()) find_earlier_list();
 }
 
-// What the file holds already is from before the first sample, so only its lists can count. It may be a log
-// of months, and the other lines are not even parsed, except that the last shows a driver which names no
-// boot.
+// What the file holds already is from before the first sample, so only its lists and its last position can
+// count. It may be a log of months, and the other lines are not even parsed, except that the last shows a
+// driver which names no boot.
 void SensorFeed::find_earlier_list() {
   std::string last;
+  std::pair<std::string, std::uint64_t> position;
   std::uint64_t number = 0;
   while (const std::optional<LineSource::Line> line = lines_.next()) {
     const bool may_be_list = line->text.find("neighbours") != std::string_view::npos;
     if (may_be_list) take(*line);
-    last = may_be_list ? "" : line->text;
+    const bool may_be_position = line->text.find("position") != std::string_view::npos;
+    if (may_be_position) position = {std::string(line->text), line->number};
+    last = may_be_list || may_be_position ? "" : line->text;
     number = line->number;
     if (!line->was_there) break;
   }
+  take({position.first, position.second, true});
   take({last, number, true});
 }
 
@@ -73,6 +77,21 @@ void SensorFeed::pump(LocalNs now) {
     if (!line) break;
     take(*line);
   }
+  date_position();
+}
+
+// A live line is dated anew in each turn, because it also ages while a suspend stops the oscillator.
+void SensorFeed::date_position() {
+  if (!position_line_) return;
+  RoughPosition position = std::get<RoughPosition>(position_line_->reading);
+  if (position_line_->is_live()) position.at = gate_.local(position.at);
+  const std::scoped_lock lock(position_mutex_);
+  position_ = position;
+}
+
+std::optional<RoughPosition> SensorFeed::position() const {
+  const std::scoped_lock lock(position_mutex_);
+  return position_;
 }
 
 void SensorFeed::write_requests(LocalNs now) {
@@ -154,6 +173,7 @@ void SensorFeed::hand_over(const SensorLine& line) {
   if (const auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) feeder_.push(*felt);
   if (const auto* height = std::get_if<hal::BarometerSample>(&line.reading)) feeder_.push(*height);
   if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) feeder_.push(*ranging, line.at);
+  if (line.is_position()) position_line_ = line;
   if (const auto* list = std::get_if<std::vector<frontend::Neighbour>>(&line.reading))
     feeder_.set_neighbours(*list);
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <mutex>
 #include <stop_token>
 
 #include "standalone/line_source.h"
@@ -23,6 +24,8 @@ class SensorFeed {
   void pump(LocalNs now);
   // The lines so far that were malformed, or could not be shown to be of this run. For any thread.
   std::uint64_t dropped_lines() const { return dropped_; }
+  // The latest that has been handed over. For any thread.
+  std::optional<RoughPosition> position() const;
 
  private:
   void find_earlier_list();
@@ -31,6 +34,7 @@ class SensorFeed {
   void take_recorded(SensorLine line, std::uint64_t number);
   void hand_over_due(LocalNs now);
   void hand_over(const SensorLine& line);
+  void date_position();
   void drop(std::uint64_t line_number, std::string_view why);
   void complain(std::uint64_t line_number, std::string_view text);
   void write_requests(LocalNs now);
@@ -48,6 +52,10 @@ class SensorFeed {
   std::multimap<LocalNs, SensorLine> waiting_;
   LocalNs last_at_ = 0;      // of the last reading that was read
   LocalNs handed_over_ = 0;  // the latest
+
+  std::optional<SensorLine> position_line_;
+  mutable std::mutex position_mutex_;
+  std::optional<RoughPosition> position_;  // of that line, dated on the oscillator
 
   os::Descriptor requests_;
   bool are_requests_piped_ = false;

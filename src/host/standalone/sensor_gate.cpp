@@ -30,10 +30,11 @@ void SensorGate::set_time(LocalNs now) {
 SensorGate::Verdict SensorGate::admit(SensorLine& line) {
   if (line.boot_id != boot_.id) return Verdict::kOtherBoot;
   if (line.at > boot_.now_ns() + kMostLeadNs) return Verdict::kFuture;
-  // A driver may give its list only on a change, so the latest holds however old it is.
-  if (line.is_list()) {
-    if (line.at < listed_at_ns_) return Verdict::kSuperseded;
-    listed_at_ns_ = line.at;
+  // A driver may give its list or its position only on a change, so the latest holds however old it is.
+  if (line.is_list() || line.is_position()) {
+    std::int64_t& latest_ns = line.is_list() ? listed_at_ns_ : placed_at_ns_;
+    if (line.at < latest_ns) return Verdict::kSuperseded;
+    latest_ns = line.at;
     return Verdict::kAdmitted;
   }
   if (line.at < horizon_ns_) return Verdict::kOld;

@@ -34,16 +34,19 @@ class SensorGate {
 
   explicit SensorGate(Boot boot) : boot_(std::move(boot)) {}
 
-  // The oscillator reads `now`. Until the first call only lists are admitted.
+  // The oscillator reads `now`. Until the first call only lists and positions are admitted.
   void set_time(LocalNs now);
-  // Moves the times of a line that it admits to the oscillator.
+  // Moves the times of a line that it admits to the oscillator, unless it is a list or a position.
   Verdict admit(SensorLine& line);
+  // The oscillator's reading at a time on CLOCK_BOOTTIME, as of the last set_time().
+  LocalNs local(std::int64_t boottime_ns) const { return boottime_ns - origin_ns_.value_or(0); }
   const Boot& boot() const { return boot_; }
 
  private:
   Boot boot_;
   std::optional<std::int64_t> origin_ns_;  // when the oscillator read zero
   std::int64_t listed_at_ns_ = 0;
+  std::int64_t placed_at_ns_ = 0;
   // Every reading from `horizon_ns_` on that has been admitted: its time, and a hash of its content.
   std::set<std::pair<std::int64_t, std::size_t>> seen_;
   std::int64_t horizon_ns_ = 0;

@@ -16,6 +16,7 @@ constexpr std::int64_t kMaxNs = std::int64_t{1} << 60;
 constexpr double kMaxSpeedMS = 1000;
 constexpr double kMaxAccelerationMS2 = 100'000;
 constexpr double kMaxHeightM = 100'000;
+constexpr double kMostPositionLimitM = 30'000;
 constexpr double kLeastDistanceM = -20;  // noise can make a distance negative
 constexpr double kMostDistanceM = 50'000;
 
@@ -112,6 +113,15 @@ hal::BarometerSample parse_barometer(Object object, LocalNs at) {
   return sample;
 }
 
+RoughPosition parse_position(Object object, LocalNs at) {
+  RoughPosition position{.at = at,
+                         .lat_deg = number(object, "lat_deg", -90.0, 90.0),
+                         .lon_deg = number(object, "lon_deg", -180.0, 180.0),
+                         .limit_m = number(object, "limit_m", 1.0, kMostPositionLimitM)};
+  if (has(object, "height_m")) position.height_m = number(object, "height_m", -kMaxHeightM, kMaxHeightM);
+  return position;
+}
+
 Neighbours parse_neighbours(Object object) {
   simdjson::dom::array list;
   if (object.at_key("peers").get(list) != simdjson::SUCCESS || list.size() > frontend::kMaxNeighbours) {
@@ -136,8 +146,9 @@ SensorLine parse_object(Object object) {
   if (kind == "acceleration") return {at, parse_acceleration(object, at), boot_id};
   if (kind == "barometer") return {at, parse_barometer(object, at), boot_id};
   if (kind == "ranging") return {at, parse_ranging(object, at, !boot_id.empty()), boot_id};
+  if (kind == "position") return {at, parse_position(object, at), boot_id};
   if (kind == "neighbours") return {at, parse_neighbours(object), boot_id};
-  throw InputError("`kind` must be motion, acceleration, barometer, ranging or neighbours");
+  throw InputError("`kind` must be motion, acceleration, barometer, ranging, position or neighbours");
 }
 
 std::string members(const hal::MotionSample& sample) {
@@ -163,6 +174,12 @@ std::string members(const hal::RangingResult& r) {
   return fmt::format(
       R"("ranging","peer":{},"sent_ns":{},"peer_received_ns":{},"peer_replied_ns":{},"received_ns":{})",
       r.peer, r.sent, r.peer_received, r.peer_replied, r.received);
+}
+
+std::string members(const RoughPosition& position) {
+  return fmt::format(R"("position","lat_deg":{:.7f},"lon_deg":{:.7f},"limit_m":{})", position.lat_deg,
+                     position.lon_deg, position.limit_m) +
+         (position.height_m ? fmt::format(R"(,"height_m":{:.3f})", *position.height_m) : "");
 }
 
 std::string members(const Neighbours& neighbours) {

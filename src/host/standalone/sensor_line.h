@@ -1,4 +1,5 @@
-// Ranging, neighbours, motion and height as lines of JSON, as docs/hardware.md describes them.
+// Ranging, neighbours, motion, height and a rough position as lines of JSON, as docs/hardware.md describes
+// them.
 #pragma once
 
 #include <optional>
@@ -6,6 +7,7 @@
 #include <variant>
 
 #include "frontend/feeder.h"
+#include "standalone/rough_position.h"
 
 namespace canopy::standalone {
 
@@ -17,11 +19,12 @@ inline constexpr LocalNs kMostDisorderNs = 2 * kNsPerSecond;
 struct SensorLine {
   LocalNs at = 0;  // when the device may first know it
   std::variant<hal::MotionSample, hal::AccelerationSample, hal::BarometerSample, hal::RangingResult,
-               std::vector<frontend::Neighbour>>
+               RoughPosition, std::vector<frontend::Neighbour>>
       reading;
   std::string boot_id{};  // of a live line
 
   bool is_live() const { return !boot_id.empty(); }
+  bool is_position() const { return std::holds_alternative<RoughPosition>(reading); }
   bool is_list() const { return std::holds_alternative<std::vector<frontend::Neighbour>>(reading); }
 };
 

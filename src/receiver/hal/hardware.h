@@ -43,6 +43,9 @@ struct Assistance {
   // That took one device behind a slow radio from 30 missed epochs of 30 to none. It is off because a false
   // yes makes deadlines late. See journal/bugs/pooler-06-delay-counted-twice.md.
   bool time_covers_present = false;
+  // Whether `position` moves in jumps, as that of a cell or an access point does. Its changes then show no
+  // ride.
+  bool position_jumps = false;
 };
 
 // The oscillator's reading is good to a millisecond, so two readings of one instant differ by up to this.

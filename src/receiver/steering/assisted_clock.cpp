@@ -43,6 +43,7 @@ std::optional<Renewal> AssistedClock::renew(const hal::Assistance& assistance) {
     renewal = follow_oscillator(assistance);
     velocities_m_s_ = {reference_.offset_to(there).head<2>() / std::max(renewal->elapsed_s, 0.5),
                        velocities_m_s_[0]};
+    if (assistance.position_jumps) velocities_m_s_[0].setZero();
   } else {
     reference_.epoch = assistance.time.seconds;
     reference_.middle =

@@ -12,8 +12,8 @@ namespace {
 constexpr double kMeasuredHz = 100;
 // The radio that stamps the ranging may have a crystal of its own, so a recent fix is the better guide.
 constexpr double kRecentHz = 2 * kMeasuredHz;
-// However long ago the fix was, a compensated crystal is seldom further off than 0.5 ppm. Its temperature moves it by
-// that much, and it ages by about 1 ppm in a year.
+// However long ago the fix was, a compensated crystal is seldom further off than 0.5 ppm. Its temperature
+// moves it by that much, and it ages by about 1 ppm in a year.
 constexpr double kSettledHz = 0.5e-6 * gnss::kCarrierHz;
 
 // Stamps that are good to 2 m give a rate to 15 Hz in this time.
@@ -22,8 +22,8 @@ constexpr LocalNs kPairLastsNs = 20 * kNsPerSecond;
 // Their median passes over a step of either count.
 constexpr std::size_t kRates = 3;
 
-// The state ends in the place and then the carrier, each followed by its tag. As floats the tags are not numbers, and the
-// monitor's state ends in none.
+// The state ends in the place and then the carrier, each followed by its tag. As floats the tags are not
+// numbers, and the monitor's state ends in none.
 constexpr std::uint32_t kCarrierTag = 0xFFC0'0001;
 constexpr std::size_t kCarrierBytes = sizeof(Epoch) + 2 * sizeof(float);
 constexpr std::uint32_t kPlaceTag = 0xFFC0'0002;

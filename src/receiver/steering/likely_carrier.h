@@ -32,11 +32,9 @@ class LikelyCarrier {
   // By the last fixes, or else by the confirmed senders of `grids`. Nothing that the assistance rules out.
   std::optional<CarrierBand> band(Epoch epoch, const hal::Assistance& assistance,
                                   std::span<const NamedGrid* const> grids) const;
-  // The place, velocity and carrier of the last fix. After a restart its `middle` means nothing. A state of an
-  // earlier version holds no place, and gives nothing here.
-  std::optional<Reference> last_fix() const {
-    return proven_ && is_valid(*proven_) ? proven_ : std::nullopt;
-  }
+  // The place, velocity and carrier of the last fix. After a restart its `middle` means nothing. A state of
+  // an earlier version holds no place, and gives nothing here.
+  std::optional<Reference> last_fix() const { return proven_ && is_valid(*proven_) ? proven_ : std::nullopt; }
 
   // Adds what must outlast a restart to the end of a state.
   void append_to(Bytes& state) const;

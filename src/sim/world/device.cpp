@@ -75,7 +75,7 @@ Device::Device(const World& world, const Member& member)
       trajectory_(walk_of(world.scenario(), world.population().sites, member, last_s(world, member))),
       oscillator_(hardware_key_.with("oscillator"), world.scenario().clock, member.enter_s,
                   last_s(world, member), clock_jumps(world, member),
- world.scenario().owners ? std::optional(key_.with("oscillator")) : std::nullopt) {
+                  world.scenario().owners ? std::optional(key_.with("oscillator")) : std::nullopt) {
   if (member.moves.empty()) return;
   gnss::SatelliteSet seen;
   for (const gnss::SatelliteId satellite : sky().satellites()) seen.insert(satellite);

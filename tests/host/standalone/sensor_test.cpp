@@ -53,6 +53,8 @@ TEST(SensorLine, FaultsAreNamed) {
       {R"({"at_ns":1,"kind":"ranging","peer":2,"distance_m":3,"token":5})", "`token` must be the string"},
       {R"({"at_ns":1,"kind":"acceleration","east_m_s2":0})", "`north_m_s2`"},
       {R"({"at_ns":1,"kind":"acceleration","east_m_s2":0,"north_m_s2":0,"span_ns":100})", "`span_ns`"},
+      {R"({"at_ns":1,"kind":"position","lat_deg":47.6,"lon_deg":-122.3})", "`limit_m`"},
+      {R"({"at_ns":1,"kind":"position","lat_deg":-122.3,"lon_deg":47.6,"limit_m":50})", "`lat_deg`"},
       {R"({"at_ns":1,"kind":"motion","east_m_s":1e9,"north_m_s":0})", "`east_m_s`"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":1.5})", "`sent_ns` must be an integer"},
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":9,"peer_received_ns":1,"peer_replied_ns":2,"received_ns":3})",
@@ -142,6 +144,28 @@ TEST_F(Sensors, ALiveRunTakesOnlyTheLatestListOfThisBootFromWhatADriverWroteBefo
   EXPECT_THAT(first.neighbours, ::testing::Optional(ElementsAre(7)));
   EXPECT_THAT(warnings_, IsEmpty());
   EXPECT_EQ(feed.dropped_lines(), 0);
+}
+
+std::string live_position(double second, double lat_deg) {
+  return live_line(second, RoughPosition{.lat_deg = lat_deg, .lon_deg = 8, .limit_m = 50});
+}
+
+TEST_F(Sensors, TheLatestPositionCountsWithItsAgeEvenFromBeforeTheRun) {
+  scratch_.write("sensors", live_position(-60, 1) + live_position(-40, 2) + live_height(-1, 10));
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  const auto position_at = [&](double seconds) {
+    at(feed, seconds);
+    const RoughPosition position = feed.position().value_or(RoughPosition{});
+    return std::pair(position.at / kNsPerSecond, position.lat_deg);
+  };
+  EXPECT_EQ(position_at(1), std::pair(LocalNs{-40}, 2.0));
+  scratch_.write("sensors", live_position(2, 3) + live_position(1, 4));
+  EXPECT_EQ(position_at(3), std::pair(LocalNs{2}, 3.0));
+  // The host sleeps for 100 s, which the oscillator does not count.
+  now_ += 100 * kNsPerSecond;
+  feed.pump(3 * kNsPerSecond);
+  EXPECT_EQ(feed.position().value_or(RoughPosition{}).at, -98 * kNsPerSecond);
+  EXPECT_THAT(warnings_, IsEmpty());
 }
 
 TEST_F(Sensors, ALiveLineThatDoesNotShowItsRunIsDroppedCountedAndExplained) {

@@ -20,6 +20,7 @@ class RideModelTest : public testing::Test {
     assistance.at = second_ * kNsPerSecond;
     assistance.time = {second_, kMiddleS};
     assistance.position = gnss::to_geodetic(origin_.moved({assisted_east_m_, 0, 0}).ecef);
+    assistance.position_jumps = position_jumps_;
     assisted_.renew(assistance);
     ride_.roll(assisted_, true);
     reference_ = reference_.moved({ride_.velocity_m_s().x(), 0, 0});
@@ -36,6 +37,7 @@ class RideModelTest : public testing::Test {
   double east_m() const { return origin_.offset_to(reference_).x(); }
 
   RideModel ride_;
+  bool position_jumps_ = false;
 
  private:
   const Reference origin_{.ecef = gnss::to_ecef({47.6, -122.3, 20})};
@@ -67,6 +69,14 @@ TEST_F(RideModelTest, IgnoresAssistanceThatHasStepped) {
   run(3, 0, true);
   epoch(5000, false);
   run(2, 60, false);
+  EXPECT_NEAR(east_m(), 0, 1);
+}
+
+TEST_F(RideModelTest, TakesNoRideFromAPlaceThatJumpsToAnotherAccessPoint) {
+  position_jumps_ = true;
+  run(3, 0, true);
+  epoch(90, false);
+  EXPECT_EQ(ride_.velocity_m_s().x(), 0);
   EXPECT_NEAR(east_m(), 0, 1);
 }
 

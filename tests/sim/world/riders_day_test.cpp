@@ -143,7 +143,8 @@ TEST(Transfer, NeedsAVenueThatExists) {
 }
 
 TEST(UsedDevices, HadTheSameTunerAndAnOscillatorAtAnotherTemperature) {
-  const World world(parse_scenario("clock.carrier_offset_hz = [-1200, 1200]\n" + venue("hall", "devices = 12")));
+  const World world(
+      parse_scenario("clock.carrier_offset_hz = [-1200, 1200]\n" + venue("hall", "devices = 12")));
   std::vector<DeviceId> ids;
   for (std::size_t k = 0; k < kEarlierCrowd; ++k) ids.push_back(world.population().members[k].id);
   const World earlier(earlier_day(world, ids));

@@ -6,7 +6,8 @@ namespace canopy::world {
 namespace {
 
 constexpr double kMeanRampS = 60;
-// A compensated crystal keeps within 0.5 ppm of its mean at any temperature, so two days differ by up to twice that.
+// A compensated crystal keeps within 0.5 ppm of its mean at any temperature, so two days differ by up to
+// twice that.
 constexpr Interval kTemperaturePpm{-0.5, 0.5};
 
 // Flicker frequency noise has phase wander in proportion to the time scale. It is built as a sum of
@@ -63,7 +64,8 @@ double Oscillator::Piece::frequency_at(double time_s) const {
 
 Oscillator::Oscillator(Key key, const ClockSettings& settings, double from_s, double to_s,
                        std::vector<ClockJump> jumps, std::optional<Key> other_day)
-    : noise_(other_day.value_or(key).with("noise")), carrier_offset_hz_(key.with("tuner").uniform(settings.carrier_offset_hz)) {
+    : noise_(other_day.value_or(key).with("noise")),
+      carrier_offset_hz_(key.with("tuner").uniform(settings.carrier_offset_hz)) {
   Random random(key.with("ramps"));
   origin_ns_ = static_cast<LocalNs>(random.uniform(1e6, 1e9)) * kNsPerMs;
   double first_bias_s = random.uniform(0, 1e-3);

@@ -16,8 +16,9 @@ struct ClockJump {
 // At true time t it reads origin_ns() + 1e9 * (t + bias_s(t)). Each call takes about 100 ns.
 class Oscillator {
  public:
-  // The ramp is redrawn between `from_s` and `to_s`; the oscillator also runs outside them. With `other_day` it is
-  // the same crystal and tuner at another temperature, with other ramps, and counting from another start.
+  // The ramp is redrawn between `from_s` and `to_s`; the oscillator also runs outside them. With `other_day`
+  // it is the same crystal and tuner at another temperature, with other ramps, and counting from another
+  // start.
   Oscillator(Key key, const ClockSettings& settings, double from_s, double to_s,
              std::vector<ClockJump> jumps = {}, std::optional<Key> other_day = {});
 
