@@ -48,6 +48,7 @@ Predictor::Predictor(File file, Epoch epoch) : file_(std::move(file)), epoch_(ep
 
 // The epoch is hashed too, so that two files do not go on sharing a digest.
 std::optional<std::uint16_t> Predictor::digest(const Grid& grid) const {
+  if (last_digest_ && std::ranges::equal(grid.slices, last_satellites_, {}, &Slice::id)) return last_digest_;
   Bytes bytes;
   ByteWriter out(bytes);
   out.put(epoch_);
@@ -62,7 +63,9 @@ std::optional<std::uint16_t> Predictor::digest(const Grid& grid) const {
   constexpr std::array<std::uint8_t, crypto_shorthash_KEYBYTES> kKey{};
   std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
   crypto_shorthash(hash.data(), bytes.data(), bytes.size(), kKey.data());
-  return static_cast<std::uint16_t>(BitReader(hash).get(Basis::kDigestBits));
+  last_satellites_.clear();
+  std::ranges::transform(grid.slices, std::back_inserter(last_satellites_), &Slice::id);
+  return last_digest_ = static_cast<std::uint16_t>(BitReader(hash).get(Basis::kDigestBits));
 }
 
 std::vector<double> Predictor::ranges_m(const Grid& grid) const {

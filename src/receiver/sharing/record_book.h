@@ -25,6 +25,9 @@ class Predictor {
   File file_;
   Epoch epoch_;
   std::array<const gnss::Ephemeris*, gnss::kSatelliteIndices> records_{};
+  // Most peers' grids have the same satellites, and so the same digest as the last grid.
+  mutable std::vector<gnss::SatelliteId> last_satellites_;
+  mutable std::optional<std::uint16_t> last_digest_;
 };
 
 class RecordBook {

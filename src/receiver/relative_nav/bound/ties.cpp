@@ -1,5 +1,6 @@
 #include "relative_nav/bound/ties.h"
 
+#include <cstring>
 #include <utility>
 
 namespace canopy::relative_nav {
@@ -12,6 +13,26 @@ constexpr double kNoiseSigmas = 2;
 Ties::ByDirection reversed(const Ties::ByDirection& values) {
   Ties::ByDirection result;
   result << values.tail<Ties::kDirections / 2>(), values.head<Ties::kDirections / 2>();
+  return result;
+}
+
+// `below` where `values` are under `limits`, and `otherwise` elsewhere. Eigen's select() takes a branch for each
+// direction, which the processor cannot predict. This takes none.
+Ties::ByDirection where_below(const Ties::ByDirection& values, const Ties::ByDirection& limits,
+                              const Ties::ByDirection& below, const Ties::ByDirection& otherwise) {
+  using Lanes = float __attribute__((vector_size(16)));
+  constexpr int kLanes = sizeof(Lanes) / sizeof(float);
+  static_assert(Ties::kDirections % kLanes == 0);
+  Ties::ByDirection result;
+  for (int first = 0; first < Ties::kDirections; first += kLanes) {
+    const auto lanes_of = [&](const Ties::ByDirection& all) {
+      Lanes lanes;
+      std::memcpy(&lanes, &all[first], sizeof lanes);
+      return lanes;
+    };
+    const Lanes chosen = lanes_of(values) < lanes_of(limits) ? lanes_of(below) : lanes_of(otherwise);
+    std::memcpy(&result[first], &chosen, sizeof chosen);
+  }
   return result;
 }
 
@@ -104,7 +125,7 @@ Ties::Parting Ties::parting_through_m(const Tie& tie) const {
     // A range also fits after a move right through the hole, unless other ties have excluded so long a move.
     ByDirection step_m = tie.outer_m;
     if (group != tie.blocked_group)
-      step_m = (partings_m_[tie.to].col(group) < tie.far_m).select(tie.near_m, tie.outer_m);
+      step_m = where_below(partings_m_[tie.to].col(group), tie.far_m, tie.near_m, tie.outer_m);
     // Ties add up across a device that the layout has moved part of the way, to suit the riders and the rest
     // at once. It may have done so to all that are unsettled, and to any one that no sky position confirms.
     const ByDirection from_m = partings_m_[tie.from].col(group);
