@@ -202,8 +202,10 @@ class Device::Core {
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
       inbox_.compare_records(clock_.epoch, navigator_.records());
-      deliver(navigator_.answer(inbox_, publisher_.named_parts(), publisher_.why_unlogged(),
-                                link_.sample(now())));
+      navigator_.prepare(inbox_, publisher_.named_parts(), link_.sample(now()));
+      Navigator::Answer answer = navigator_.answer(publisher_.why_unlogged());
+      navigator_.commit(answer);
+      deliver(std::move(answer));
       for (const NamedGrid* peer : inbox_.all_grids())
         schedule_.note_request(peer->id.device, peer->grid.head_start_s);
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);

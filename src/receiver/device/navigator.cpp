@@ -120,14 +120,14 @@ void Navigator::choose_grids(const Inbox& inbox, bool own_is_durable) {
 }
 
 // Why a fix may not go out, if any.
-hal::Reason Navigator::objection(const Fusion& fusion) {
-  if (steering_.sky(tracker().clock(epoch_)).size() < kLeastSatellites) return hal::Reason::kNoEphemeris;
+hal::Reason Navigator::objection(const Fusion& fusion, const Tracker& tracker) const {
+  if (steering_.sky(tracker.clock(epoch_)).size() < kLeastSatellites) return hal::Reason::kNoEphemeris;
   if (!fusion.fix) return fusion.reason;
-  if (!tracker().proven() && !fusion.proves_lock) return hal::Reason::kSatellitesDisagree;
+  if (!tracker.proven() && !fusion.proves_lock) return hal::Reason::kSatellitesDisagree;
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
-  const bool moved = std::abs(tracker().clock(epoch_).since_middle_s(instant_)) > Tracker::kMostFixDoubtS;
-  if (!tracker().knows_time() || tracker().may_have_lost_samples() || moved || provisional_)
+  const bool moved = std::abs(tracker.clock(epoch_).since_middle_s(instant_)) > Tracker::kMostFixDoubtS;
+  if (!tracker.knows_time() || tracker.may_have_lost_samples() || moved || provisional_)
     return hal::Reason::kFindingTime;
   if (!std::isfinite(fusion.fix->confidence + fusion.fix->sigma_enu_m.sum()))
     return hal::Reason::kBoundTooWide;
@@ -136,13 +136,14 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
 
 // Strong peers that are too few to confirm one another still give a place, and the assistance bounds it. That
 // fix must not steer, since a signal that only possible liars show must not end the search for the true one.
-std::optional<Fusion> Navigator::fuse_without_trust() {
-  if (fusion_.fix || !fusion_.solution || !monitor_.only_doubts_finders()) return std::nullopt;
+std::optional<Fusion> Navigator::fuse_without_trust(const Steering::View& view) const {
+  if (view.fusion.fix || !view.fusion.solution || !monitor_.only_doubts_finders()) return std::nullopt;
   FusionInput distrustful = input();
   distrustful.trusts_no_signal = true;
-  const Reference clock = tracker().clock(epoch_);
-  Fusion wide = fuse(distrustful, clock, steering_.sky(clock), tracker().time_limit_s());
-  if (objection(wide) != hal::Reason::kNone) return std::nullopt;
+  distrustful.carried_m_s = view.tracker->carried_m_s();
+  const Reference clock = view.tracker->clock(epoch_);
+  Fusion wide = fuse(distrustful, clock, steering_.sky(clock), view.tracker->time_limit_s());
+  if (objection(wide, *view.tracker) != hal::Reason::kNone) return std::nullopt;
   return wide;
 }
 
@@ -169,8 +170,7 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                    tracker().carried_m_s(), sample});
 }
 
-Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_parts, hal::Reason unlogged,
-                                    const link::Sample& sample) {
+void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample) {
   durable_parts_ = durable_parts;
   const bool own_is_durable = durable_parts > 0;
   own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());
@@ -183,25 +183,40 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
   neighbourhood_.solve(instant_, clock.local_at(1), places);
   if (const auto carried_m_s = find_carried_m_s(input(), places)) steering_.carry(*carried_m_s);
   update_monitor(clock, inbox, places, sample);
-  fusion_ = steering_.fuse(input(), inbox);
+  steering_.prepare(input(), inbox);
+}
+
+Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
+  Answer answer{.view = steering_.fuse(input())};
+  const auto give = [&](Fusion& fusion) {
+    answer.output = {settings_.id, epoch_, hal::Status::kFix, "", *fusion.fix};
+    answer.alignment = std::move(fusion.alignment);
+  };
+  const hal::Reason reason = objection(answer.view.fusion, *answer.view.tracker);
+  answer.is_of_view = reason == hal::Reason::kNone;
+  if (answer.is_of_view) {
+    give(answer.view.fusion);
+  } else if (std::optional<Fusion> wide = fuse_without_trust(answer.view)) {
+    give(*wide);
+  } else {
+    const hal::Reason cause = own_ != nullptr && durable_parts_ == 0 && grids_.empty() ? unlogged : reason;
+    answer.output = (cause == hal::Reason::kLate ? hal::missed : hal::no_fix)(settings_.id, epoch_, cause);
+  }
+  return answer;
+}
+
+void Navigator::commit(Answer& answer) {
+  steering_.adopt(answer.view);
+  fusion_ = std::move(answer.view.fusion);
   grids_gated_ += fusion_.gated;
-  const hal::Reason reason = objection(fusion_);
-  duty_cycle_.observe(fusion_, reason == hal::Reason::kNone, grids_);
-  if (reason == hal::Reason::kNone) {
+  duty_cycle_.observe(fusion_, answer.is_of_view, grids_);
+  if (answer.is_of_view) {
     const Solution& solution = *fusion_.solution;
     neighbourhood_.observe_height(
         fusion_.fix->position.height_m - solution.position_m.z() + solution.signal_up_m,
         solution.signal_up_sigma_m, solution.lasting_up_sigma_m);
-    return give(fusion_);
   }
-  if (std::optional<Fusion> wide = fuse_without_trust()) return give(*wide);
-  const hal::Reason cause = own_ != nullptr && !own_is_durable && grids_.empty() ? unlogged : reason;
-  return {(cause == hal::Reason::kLate ? hal::missed : hal::no_fix)(settings_.id, epoch_, cause), {}};
-}
-
-Navigator::Answer Navigator::give(Fusion& fusion) {
-  monitor_.note(*fusion.fix);
-  return {{settings_.id, epoch_, hal::Status::kFix, "", *fusion.fix}, std::move(fusion.alignment)};
+  if (answer.output.status == hal::Status::kFix) monitor_.note(answer.output.fix);
 }
 
 void Navigator::close(const Inbox& inbox) {

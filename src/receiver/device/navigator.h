@@ -60,14 +60,22 @@ class Navigator {
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches() { return steering_.finish_searches(); }
 
+  // The four calls below end an epoch, in this order.
+  // Solves the neighbourhood and brings the monitor and the time up to date, from all that has been taken in.
+  // A fix may name the first `durable_parts` of the own parts.
+  void prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample);
   struct Answer {
-    hal::Output output;
-    Bytes alignment;
+    hal::Output output{};
+    Bytes alignment{};
+    Steering::View view;
+    bool is_of_view = false;  // the output is the view's own fix
   };
-  // A fix may name the first `durable_parts` of the own parts. `unlogged` says why none is, if none is.
-  Answer answer(const Inbox& inbox, std::size_t durable_parts, hal::Reason unlogged,
-                const link::Sample& sample);
-  // The work after the answer, which has no deadline.
+  // `unlogged` says why no own part is durable, if none is.
+  Answer answer(hal::Reason unlogged) const;
+  // Takes the view out of the answer, and makes its clock the device's. The output's deadline is on that
+  // clock.
+  void commit(Answer& answer);
+  // Steers by the view, once the output has gone out.
   void close(const Inbox& inbox);
 
  private:
@@ -76,9 +84,8 @@ class Navigator {
   std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
                       std::span<const relative_nav::SkyPosition> places, const link::Sample& sample);
-  hal::Reason objection(const Fusion& fusion);
-  std::optional<Fusion> fuse_without_trust();
-  Answer give(Fusion& fusion);
+  hal::Reason objection(const Fusion& fusion, const Tracker& tracker) const;
+  std::optional<Fusion> fuse_without_trust(const Steering::View& view) const;
 
   Settings settings_;
   relative_nav::Neighbourhood& neighbourhood_;

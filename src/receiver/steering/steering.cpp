@@ -54,7 +54,7 @@ Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
 
 }  // namespace
 
-const Sky& Steering::sky(const Reference& reference) {
+const Sky& Steering::sky(const Reference& reference) const {
   if (!sky_ || sky_->first.epoch != reference.epoch || sky_->first.ecef != reference.ecef)
     sky_ = {reference, sky_at(navigation_, reference, context_.systems)};
   sky_->second.sought = sought_;
@@ -108,24 +108,30 @@ void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is
   records_.state_basis(grid);
 }
 
-Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
-  if (!tracker_.reference()) return no_fusion(hal::Reason::kSearching);
-  const Epoch epoch = context_.epoch;
-  input.carried_m_s = tracker_.carried_m_s();
-  const std::vector<PeerTime> votes = time_votes(input, inbox.grids_of(epoch, true), tracker_.clock(epoch),
-                                                 tracker_.fresh_ranging_from(input.instant));
-  tracker_.settle_time({votes, context_.neighbours});
-  const Reference reference = tracker_.clock(epoch);
-  // Timestamps that have just been refuted still align this epoch's grids.
-  if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS ||
-      tracker_.time().refutes_stamps())
-    return no_fusion(hal::Reason::kFindingTime);
-  return device::fuse(input, reference, sky(reference), tracker_.time_limit_s());
+// Each tracker reads the peers' votes against its own clock.
+void Steering::settle_time(Tracker& tracker, FusionInput input, const Inbox& inbox) const {
+  if (!tracker.reference()) return;
+  input.carried_m_s = tracker.carried_m_s();
+  const std::vector<PeerTime> votes =
+      time_votes(input, inbox.grids_of(context_.epoch, true), tracker.clock(context_.epoch),
+                 tracker.fresh_ranging_from(input.instant));
+  tracker.settle_time({votes, context_.neighbours});
 }
 
-Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
+Fusion Steering::fuse_at(const Tracker& tracker, FusionInput input) const {
+  if (!tracker.reference()) return no_fusion(hal::Reason::kSearching);
+  input.carried_m_s = tracker.carried_m_s();
+  const Reference reference = tracker.clock(context_.epoch);
+  // Timestamps that have just been refuted still align this epoch's grids.
+  if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS ||
+      tracker.time().refutes_stamps())
+    return no_fusion(hal::Reason::kFindingTime);
+  return device::fuse(input, reference, sky(reference), tracker.time_limit_s());
+}
+
+void Steering::prepare(const FusionInput& input, const Inbox& inbox) {
   const std::optional<bool> shows = shows_own_signal(input);
-  const bool has_own_signal = shows.value_or(showed_own_signal_);
+  has_own_signal_ = shows.value_or(showed_own_signal_);
   showed_own_signal_ = shows.value_or(false);
   std::optional<PeerAid> aid =
       tracker_.refutes_timestamps()
@@ -139,36 +145,48 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
   // An epoch without a fix does not end the claim of a reference that still holds the own signal.
   const bool has_own_view =
-      tracker_.lock_state() != LockState::kFollowing || (tracker_.proven() && has_own_signal);
-  if (!differs || (has_own_view && aid_ != Aid::kGiven)) return fuse_at_reference(input, inbox);
+      tracker_.lock_state() != LockState::kFollowing || (tracker_.proven() && has_own_signal_);
+  if (differs && !has_own_view) tracker_.follow(*aid);
+  settle_time(tracker_, input, inbox);
 
-  Fusion own_view = has_own_view ? fuse_at_reference(input, inbox) : Fusion{};
-  if (own_view.fix && (own_view.findings.by_peers || input.monitor.trusts_own_signal())) return own_view;
-  const Tracker before = tracker_;
-  tracker_.follow(*aid);
-  Fusion followed = fuse_at_reference(input, inbox);
-  if (!has_own_view) return followed;
+  follower_.reset();
+  if (!differs || !has_own_view || aid_ != Aid::kGiven) return;
+  aids_other_window_ = std::abs(aid->reference.since_middle_s(tracker_.clock(aid->reference.epoch).middle)) >
+                       Tracker::kSameWindowS;
+  Tracker& follower = follower_.emplace(tracker_);
+  follower.follow(*aid);
+  settle_time(follower, input, inbox);
+}
+
+// Whether the device should leave its own reference, which gave `own`, for the peers', which gave `followed`.
+bool Steering::prefers_peers(const Tracker& follower, const Fusion& own, const Fusion& followed) const {
+  const Reference own_clock = tracker_.clock(context_.epoch);
   // Grids of another window cannot be fused to compare the two. A weak lock that has no time then yields.
-  const bool is_other_window =
-      std::abs(aid->reference.since_middle_s(before.clock(aid->reference.epoch).middle)) >
-      Tracker::kSameWindowS;
-  const bool yields = is_other_window && !own_view.fix && !before.knows_time();
+  const bool yields = aids_other_window_ && !own.fix && !tracker_.knows_time();
   // Peers that cannot give the time are no reason to leave a reference that holds the own signal. After a
   // loss of samples their clocks may be stale, and the device does better alone.
-  if (!tracker_.knows_time() && has_own_signal && (before.proven() || !yields)) {
-    tracker_ = before;
-    return own_view;
-  }
-  if (yields) return followed;
+  if (!follower.knows_time() && has_own_signal_ && (tracker_.proven() || !yields)) return false;
+  if (yields) return true;
   // Ranging may leave open on which side of distant peers the device is. Its own signal then says that best.
   const auto& by_peers = followed.findings.by_peers;
-  const bool peers_allow_own =
-      own_view.proves_lock && by_peers &&
-      (by_peers->ecef - before.clock(context_.epoch).ecef).norm() < by_peers->lasting_m &&
-      by_peers->lasting_m > kFollowBeyondM;
-  if (followed.fix && !peers_allow_own && (by_peers || !own_view.fix)) return followed;
-  tracker_ = before;
-  return own_view;
+  const bool peers_allow_own = own.proves_lock && by_peers &&
+                               (by_peers->ecef - own_clock.ecef).norm() < by_peers->lasting_m &&
+                               by_peers->lasting_m > kFollowBeyondM;
+  return followed.fix && !peers_allow_own && (by_peers || !own.fix);
+}
+
+Steering::View Steering::fuse(const FusionInput& input) const {
+  Fusion own = fuse_at(tracker_, input);
+  const bool is_sure = own.fix && (own.findings.by_peers || input.monitor.trusts_own_signal());
+  if (follower_ && !is_sure) {
+    if (Fusion followed = fuse_at(*follower_, input); prefers_peers(*follower_, own, followed))
+      return {std::move(followed), &*follower_};
+  }
+  return {std::move(own), &tracker_};
+}
+
+void Steering::adopt(const View& view) {
+  if (view.tracker != &tracker_) tracker_ = *view.tracker;
 }
 
 // Without peers' clocks, their grids give a solution wherever this device's clock is. Only its own signal
@@ -189,7 +207,8 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
   const auto fuse_again = [&] {
     FusionInput changed = input;
     changed.grids = grids;
-    fusion = fuse_at_reference(changed, inbox);
+    settle_time(tracker_, changed, inbox);
+    fusion = fuse_at(tracker_, changed);
   };
   // To look where the peers say would blind the only witness against them.
   if (fusion.is_disputed && own.grid != nullptr) {

@@ -30,7 +30,7 @@ class Steering {
   void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
-  const Sky& sky(const Reference& reference);
+  const Sky& sky(const Reference& reference) const;
 
   // Moves the reference on to an epoch, and starts the searches that it needs.
   void begin(const SearchContext& context, const Vec2& walking_m_s);
@@ -42,27 +42,41 @@ class Steering {
   // show. The time solver takes in the tracks once in an epoch, at the call that `is_last`.
   void annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last);
 
-  // Settles the time, and fuses at the own reference or at the peers', whichever serves better.
-  Fusion fuse(const FusionInput& input, const Inbox& inbox);
+  // Settles the time, and works out where the peers would have the device look.
+  void prepare(const FusionInput& input, const Inbox& inbox);
+  struct View {
+    Fusion fusion;
+    const Tracker* tracker = nullptr;  // at whose reference it was made. It lasts until the next prepare()
+  };
+  // Fuses at the own reference or at the peers', whichever serves better.
+  View fuse(const FusionInput& input) const;
+  // Makes the view's reference and time the device's own.
+  void adopt(const View& view);
   // Steers by that fusion, or else coasts and takes up what the searches found. True if the own grid was
   // centred on a signal.
   bool close(const FusionInput& input, const Inbox& inbox, Fusion fusion, const OwnCorrelations& own);
 
  private:
-  Fusion fuse_at_reference(FusionInput input, const Inbox& inbox);
+  void settle_time(Tracker& tracker, FusionInput input, const Inbox& inbox) const;
+  Fusion fuse_at(const Tracker& tracker, FusionInput input) const;
+  bool prefers_peers(const Tracker& follower, const Fusion& own, const Fusion& followed) const;
   bool holds_own_clock(const Solution& solution);
 
   RecordBook records_;
   gnss::NavigationData navigation_;  // the book's present file
   gnss::SystemSet sought_;           // of which `context_` keeps those that have valid records
-  std::optional<std::pair<Reference, Sky>> sky_;
+  mutable std::optional<std::pair<Reference, Sky>> sky_;  // the last that was asked for
   Tracker tracker_;
+  // The tracker as it would be if it followed confirmed peers, in an epoch in which they look elsewhere.
+  std::optional<Tracker> follower_;
+  bool aids_other_window_ = false;  // their reference is of another stretch of time than the own
   SearchScheduler searches_;
   std::optional<Window> count_;  // of the subframe that began in this epoch or the last
   SearchContext context_;
   bool has_finished_ = false;         // this epoch's searches
   std::optional<bool> keeps_pilots_;  // in all parts of this epoch, or they could not be summed
   double own_signal_sigmas_ = 0;      // lately
+  bool has_own_signal_ = false;       // in this epoch, or in the last if this one has no own slices
   bool showed_own_signal_ = false;    // in the last epoch
   Aid aid_ = Aid::kNone;
 };

@@ -16,8 +16,8 @@ Ties::ByDirection reversed(const Ties::ByDirection& values) {
   return result;
 }
 
-// `below` where `values` are under `limits`, and `otherwise` elsewhere. Eigen's select() takes a branch for each
-// direction, which the processor cannot predict. This takes none.
+// `below` where `values` are under `limits`, and `otherwise` elsewhere. Eigen's select() takes a branch for
+// each direction, which the processor cannot predict. This takes none.
 Ties::ByDirection where_below(const Ties::ByDirection& values, const Ties::ByDirection& limits,
                               const Ties::ByDirection& below, const Ties::ByDirection& otherwise) {
   using Lanes = float __attribute__((vector_size(16)));
