@@ -8,9 +8,9 @@ its last wrong fix, the pseudoranges, the assisted place, the list, the peers th
 | Ten under a liar meet a crowd; a `--solo` device under a liar | "Any sound crowd after a tunnel" was too strong. The signal moves and an assistance that follows the device does not, which shows a fault of one or the other. The daemon's constant assistance shows nothing | They ride through the tunnel, and their assistance stays behind |
 | Beacons list only the liars | An own signal of 3 dB-Hz cannot contradict them within an epoch | All four stand where the liar's signal is from |
 | Brief witnesses by beacons | Yes, if [any of them is heard](../bugs/brief-witnesses-by-beacons.md) | A device that is alone |
-| The extreme storm | [Nearly all](../position/steep-storms.md) | None yet |
+| The extreme storm | [All that a calm sky cannot explain](../bugs/storm-behind-a-reflection.md) | A calm sky 68 m away |
 
 A device whose assistance follows it could widen its bound when only its signal has moved. That was not built. It would add a rule to the track, and wrong assistance beside the liar defeats it.
 
-A twin for `open/storm_behind_a_reflection` failed this test. Without one satellite its ranges lie within 6.5 m of a calm sky's at a place 103 m away, but that satellite is 41 m early, which no reflection is.
+A twin for `storm_behind_a_reflection` failed this test. Without one satellite its ranges lie within 6.5 m of a calm sky's at a place 103 m away, but that satellite is 41 m early, which no reflection is. That is the evidence that has since mended it.
 The test does not compare the assisted height, which no event can set.

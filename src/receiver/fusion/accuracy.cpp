@@ -145,10 +145,10 @@ double height95_by_signal_m(const Solution& solution, double geometry_m2) {
 }
 
 Bounds bound_error(const Solution& solution) {
-  const integrity::ProtectionLevels levels =
-      integrity::separate(solution.ranges,
-                          {solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}})
-          .levels;
+  integrity::SeparationInput question{
+      solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}};
+  question.earlier.storm = solution.storm;
+  const integrity::ProtectionLevels levels = integrity::separate(solution.ranges, question).levels;
   return {levels.horizontal.metres, levels.vertical.metres, solution.expected_m2.diagonal().cwiseSqrt(),
           expected_accuracy(error_model(solution, {}, Mat2::Zero()))};
 }

@@ -5,6 +5,7 @@
 
 #include "base/statistics.h"
 #include "fusion/true_lock.h"
+#include "integrity/separation.h"
 
 namespace canopy::device {
 namespace {
@@ -280,8 +281,13 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   solution.expected_m2 = fit.covariance.topLeftCorner<3, 3>() + solution.unseen_m2;
   if (barometer) allow_for_barometer(solution, fit, priors);
   for (const Pseudorange& range : rows->ranges) solution.residuals_m.push_back(fit.residual_m(range));
-  for (const std::size_t s : all.satellites)
-    if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);
+  std::vector<Pseudorange> to_explain = rows->ranges;
+  for (std::size_t i = 0; i < all.satellites.size(); ++i) {
+    if (std::ranges::binary_search(rows->satellites, all.satellites[i])) continue;
+    solution.excluded.push_back(sky[all.satellites[i]].id);
+    if (all.ranges[i].deflection >= integrity::kSureDeflection) to_explain.push_back(all.ranges[i]);
+  }
+  solution.storm = integrity::storm_by_misfit(std::move(to_explain), priors.time_limit_s);
   solution.used = std::move(rows->satellites);
   solution.ranges = std::move(rows->ranges);
   solution.time_limit_s = priors.time_limit_s;

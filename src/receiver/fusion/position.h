@@ -47,6 +47,7 @@ struct Solution {
   // What the ranges are to be bounded under.
   double time_limit_s = 0;
   int wrong_satellites = 1;
+  double storm = -std::numeric_limits<double>::infinity();  // as storm_by_misfit() gives it
 
   Vec2 velocity_m_s = Vec2::Zero();  // of all devices alike, if it stands out from the noise
   double ignored_m_s = 0;            // its size if it does not

@@ -21,6 +21,11 @@ constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
 constexpr double kLeastStormEvidence = 1;
 constexpr double kPlainStormEvidence = 4;
 constexpr double kMostSteepness = 2;
+// How far such a storm lies off its plane, for each degree to a pierce point. It is a fifth of the slope.
+constexpr double kBendMDeg = 1.4;
+// A misfit begins to count as a storm at so many deviations, and is a plain one at one more. The envelope's
+// harshest venue reaches that in about one epoch of 100.
+constexpr double kLeastMisfitSigmas = 1;
 // A typical venue's variance counts as this many residuals in the scale of that evidence.
 constexpr int kTypicalFreedom = 6;
 
@@ -176,17 +181,38 @@ void cover_storm(std::span<const Pseudorange> ranges, double steepness, const Su
       .cover_each(fit, question.wrong_satellites, separation);
 }
 
+// No delay is negative, so a steep storm bends where it meets the calm part of the sky. These ranges have an
+// error for `share` of that bend, which grows with their pierce points' distance.
+std::vector<Pseudorange> off_plane(std::span<const Pseudorange> ranges, double share, const Venue& venue) {
+  std::vector<Pseudorange> bent(ranges.begin(), ranges.end());
+  for (Pseudorange& range : bent) {
+    const double sigma_m = share * kBendMDeg * gnss::storm_errors_m(range.direction).tail<2>().norm();
+    // Small residuals scale a range's variance down, to a typical venue's share at least.
+    range.shared_m2.overbound += square(sigma_m) / venue.expected_share;
+  }
+  return bent;
+}
+
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
 // Wrong satellites are no rarer in a storm, and can hide it. A storm that shows may be far steeper than the
-// fit says, since the fit's prior holds it back. It is therefore covered again with steeper slopes.
+// fit says, since the fit's prior holds it back. It is therefore covered again with steeper slopes, and
+// one that is more than plain also with a bend.
 void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const SeparationInput& question,
                   const Venue& venue, Separation& separation) {
   cover_storm(ranges, 1, calm, question, venue, separation);
   const double shown =
       (question.earlier.storm - kLeastStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
-  if (shown > 0)
-    cover_storm(ranges, std::lerp(1, kMostSteepness, std::min(shown, 1.0)), calm, question, venue,
+  if (!(shown > 0)) return;
+  cover_storm(ranges, std::lerp(1, kMostSteepness, std::min(shown, 1.0)), calm, question, venue, separation);
+  if (shown > 1)
+    cover_storm(off_plane(ranges, std::min(shown - 1, 1.0), venue), kMostSteepness, calm, question, venue,
                 separation);
+}
+
+int wrong_among(std::span<const Pseudorange> ranges) {
+  gnss::SystemSet systems;
+  for (const Pseudorange& range : ranges) systems.insert(range.system);
+  return venue_limits(systems).wrong_satellites;
 }
 
 // The allowance is an error of the step from the grids to the device, which moves no peak within its image.
@@ -219,14 +245,10 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
 // Akaike's weight for two slopes, against a storm that has only a level. The residuals give the scale, since
 // a mild venue shows what a typical one hides.
 double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s) {
-  gnss::SystemSet systems;
   std::vector<Pseudorange> ranges(measured.begin(), measured.end());
-  for (Pseudorange& range : ranges) {
-    systems.insert(range.system);
-    // A storm's own misfit makes the pilots pass for side peaks, which would leave GPS alone to show it.
-    range.ambiguity_m2 = 0;
-  }
-  const int wrong = venue_limits(systems).wrong_satellites;
+  // A storm's own misfit makes the pilots pass for side peaks, which would leave GPS alone to show it.
+  for (Pseudorange& range : ranges) range.ambiguity_m2 = 0;
+  const int wrong = wrong_among(ranges);
   if (std::ssize(ranges) <= kTime + wrong) return 0;
   const Subset calm = Downdates(ranges, NormalEquations(ranges, time_limit_s)).best_without(wrong);
   const double share = venue_of(ranges, misfit_of(calm)).expected_share;
@@ -240,6 +262,19 @@ double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s
   // A wrong satellite can hide a slope, and so can leaving out the lowest sound ones.
   return std::max(evidence(sloping.all(), level.all()),
                   evidence(sloping.best_without(wrong), level.best_without(wrong)));
+}
+
+double storm_by_misfit(std::vector<Pseudorange> ranges, double time_limit_s) {
+  const int wrong = wrong_among(ranges);
+  const auto freedom = static_cast<double>(std::ssize(ranges) - kTime - wrong);
+  if (freedom < 1) return kNoStorm;
+  for (Pseudorange& range : ranges) range.echo_margin_m2 = 0;
+  // Fisher's approximation makes a chi-square Gaussian.
+  const auto sigmas = [&](double chi2) { return std::sqrt(2 * chi2) - std::sqrt(2 * freedom - 1); };
+  const NormalEquations equations(ranges, time_limit_s);
+  if (!(sigmas(equations.solve().subset.chi2) > kLeastMisfitSigmas)) return kNoStorm;
+  const double beyond = sigmas(Downdates(ranges, equations).chi2_with_late(wrong)) - kLeastMisfitSigmas;
+  return beyond > 0 ? std::lerp(kLeastStormEvidence, kPlainStormEvidence, beyond) : kNoStorm;
 }
 
 void Separator::add(std::span<const Pseudorange> ranges) {

@@ -38,6 +38,13 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 // The log odds by which the ranges favour the slopes of an ionospheric storm.
 double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s);
 
+// No plane fits a storm that leaves half of the sky calm, and a fit takes the satellites that show it best
+// for outliers. So a misfit that neither the envelope's harshest venue nor its reflections explain counts as
+// a storm. This gives it on the scale of storm_evidence(). The `ranges` include the outliers that cannot be
+// noise.
+double storm_by_misfit(std::vector<Pseudorange> ranges, double time_limit_s);
+inline constexpr double kNoStorm = -std::numeric_limits<double>::infinity();
+
 // Covers the threats from satellites, from one whole system and from a step of the time, for each set of
 // ranges that is added. Any one of those sets may be the sound one.
 class Separator {

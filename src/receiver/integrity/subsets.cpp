@@ -120,4 +120,22 @@ Subset Downdates::best_without(int wrong) const {
   return wrong == 1 ? without(first) : without(without(first), first, second);
 }
 
+double Downdates::chi2_with_late(int wrong) const {
+  double most = 0;  // that the delays take off the chi-square
+  for (Eigen::Index i = 0; i < time(); ++i) {
+    // Each of `first` and `second` is a range's fitted advance over its variance.
+    const double first = misfits_(i, 0) / std::max(misfit_covariance_(i, i), kUncheckedM2);
+    if (first < 0) most = std::max(most, first * misfits_(i, 0));
+    for (Eigen::Index j = 0; wrong > 1 && j < i; ++j) {
+      const double link = misfit_covariance_(j, i) / std::max(misfit_covariance_(i, i), kUncheckedM2);
+      const double misfit_m = misfits_(j, 0) - link * misfits_(i, 0);
+      const double second =
+          misfit_m / std::max(misfit_covariance_(j, j) - link * misfit_covariance_(j, i), kUncheckedM2);
+      if (second < 0 && first < link * second)
+        most = std::max(most, first * misfits_(i, 0) + second * misfit_m);
+    }
+  }
+  return std::max(all_.chi2 - most, 0.0);
+}
+
 }  // namespace canopy::integrity

@@ -82,6 +82,10 @@ class Downdates {
     }
   }
 
+  // The least chi-square if up to `wrong` satellites, which is 1 or 2, are late by any amount. No reflection
+  // is early.
+  double chi2_with_late(int wrong) const;
+
  private:
   // Stands for the residual variance of a measurement that no other checks.
   static constexpr double kUncheckedM2 = 1e-12;

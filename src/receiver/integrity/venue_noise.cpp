@@ -62,16 +62,16 @@ Earlier VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
   return is_like(ranges) ? earlier_ : Earlier{{}, earlier_.scatter};
 }
 
-void StormMemory::learn(std::span<const Pseudorange> ranges, double time_limit_s) {
-  const double evidence =
-      std::clamp(storm_evidence(ranges, time_limit_s), -kMostStormEvidence, kMostStormEvidence);
+void StormMemory::learn(std::span<const Pseudorange> ranges, double time_limit_s, double by_misfit) {
+  const double evidence = std::clamp(std::max(storm_evidence(ranges, time_limit_s), by_misfit),
+                                     -kMostStormEvidence, kMostStormEvidence);
   if (std::isnan(evidence)) return;
   evidence_ =
       std::lerp(evidence_, evidence, 1 / (evidence > evidence_ ? kStormRiseEpochs : kStormFallEpochs));
 }
 
-Earlier StormMemory::added_to(Earlier earlier) const {
-  earlier.storm = evidence_;
+Earlier StormMemory::added_to(Earlier earlier, double by_misfit) const {
+  earlier.storm = std::max(evidence_, by_misfit);
   return earlier;
 }
 

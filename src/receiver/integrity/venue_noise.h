@@ -24,10 +24,10 @@ class VenueNoise {
 // A storm lasts, and noise hides it in single epochs. The pool shows one that the own grid alone does not.
 class StormMemory {
  public:
-  // Once an epoch, with the best ranges that it had.
-  void learn(std::span<const Pseudorange> ranges, double time_limit_s);
-  // With the storm_evidence() of the last epochs.
-  Earlier added_to(Earlier earlier) const;
+  // Once an epoch, with the best ranges that it had and their storm_by_misfit().
+  void learn(std::span<const Pseudorange> ranges, double time_limit_s, double by_misfit = kNoStorm);
+  // With the evidence of the last epochs, or this epoch's misfit if that says more.
+  Earlier added_to(Earlier earlier, double by_misfit = kNoStorm) const;
 
  private:
   double evidence_ = 0;

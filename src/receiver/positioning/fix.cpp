@@ -286,6 +286,11 @@ std::vector<const Contribution*> Sums::grids() const {
   return all;
 }
 
+double Sums::storm() const {
+  return std::max(own ? own->solution.storm : integrity::kNoStorm,
+                  pool ? pool->solution.storm : integrity::kNoStorm);
+}
+
 Verdict make_fix(const Setting& setting, const Sums& sums) {
   const integrity::Evidence evidence = evidence_of(setting, sums);
   const Rivals rivals = rivals_of(setting, sums, evidence);

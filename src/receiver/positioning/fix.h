@@ -72,6 +72,8 @@ struct Sums {
 
   // Each grid once: the pool's, the dissenting, and then the device's own.
   std::vector<const Contribution*> grids() const;
+  // Both sums have one sky, so a storm that the misfit of either shows counts for both.
+  double storm() const;
 };
 
 struct Verdict {

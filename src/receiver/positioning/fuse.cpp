@@ -227,6 +227,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   }
 
   fusion.findings.time_limit_s = time_limit_s;
+  fusion.findings.storm = sums.storm();
 
   Verdict verdict = make_fix(setting, sums);
   const integrity::Bound bound = verdict.bound;

@@ -116,7 +116,7 @@ integrity::Place Monitor::place_of(const Solution& own, const Reference& referen
                                             own.time_limit_s,
                                             own.wrong_satellites,
                                             {},
-                                            storm_.added_to(own_harshness_.earlier(own.ranges))};
+                                            storm_.added_to(own_harshness_.earlier(own.ranges), own.storm)};
   const integrity::ProtectionLevels levels = integrity::separate(own.ranges, question).levels;
   return {reference.moved(own.position_m).ecef, levels.horizontal.metres, levels.vertical.metres};
 }
@@ -160,8 +160,10 @@ void Monitor::follow_unlogged(const Own& own) {
 void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) const {
   setting.wrong_peers = trusts_no_peer ? witnesses_.wrong_peers : wrong_peers();
   setting.usual_power = power_.usual();
-  if (sums.pool) setting.earlier = storm_.added_to(venue_noise_.earlier(sums.pool->solution.ranges));
-  if (sums.own) setting.own_earlier = storm_.added_to(own_harshness_.earlier(sums.own->solution.ranges));
+  const double storm = sums.storm();
+  if (sums.pool) setting.earlier = storm_.added_to(venue_noise_.earlier(sums.pool->solution.ranges), storm);
+  if (sums.own)
+    setting.own_earlier = storm_.added_to(own_harshness_.earlier(sums.own->solution.ranges), storm);
 
   // The bound may rest on a solution that is sharper than the sighting, and must then show its jumps.
   std::optional<integrity::Place> own = own_;
@@ -307,7 +309,8 @@ void Monitor::learn(const Findings& findings) {
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);
-  storm_.learn(findings.ranges.empty() ? own_ranges_ : findings.ranges, findings.time_limit_s);
+  storm_.learn(findings.ranges.empty() ? own_ranges_ : findings.ranges, findings.time_limit_s,
+               findings.storm);
 }
 
 }  // namespace canopy::device

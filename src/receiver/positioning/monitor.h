@@ -82,6 +82,7 @@ class Monitor {
     std::vector<integrity::Power> powers;  // of the pool
     std::vector<integrity::Pseudorange> ranges;
     double time_limit_s = 0;
+    double storm = integrity::kNoStorm;  // by the misfit
   };
   // After the fix, if no own part was durable: keeps the signal's track going for later epochs.
   void follow_unlogged(const Own& own);

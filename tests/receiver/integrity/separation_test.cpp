@@ -192,6 +192,22 @@ TEST(StormMemory, AStormThatEarlierRangesShowedWidensTheLevelsOfRangesThatHideIt
   EXPECT_EQ(level_m(memory), usual_m);
 }
 
+TEST(StormByMisfit, CountsWhatNoReflectionExplains) {
+  for (const int systems : {1, 3}) {
+    const int wrong = systems == 1 ? 1 : 2;
+    std::vector<Pseudorange> ranges = some_ranges(10 * systems, systems, 1, 4);
+    EXPECT_EQ(storm_by_misfit(ranges, 0), kNoStorm);
+    for (int late = 0; late < wrong; ++late) ranges[3 * late].advance_m -= 100;
+    EXPECT_EQ(storm_by_misfit(ranges, 0), kNoStorm);
+
+    std::vector<Pseudorange> one_more = ranges;
+    one_more[7].advance_m -= 100;
+    EXPECT_GT(storm_by_misfit(one_more, 0), 7);
+    ranges[0].advance_m += 200;
+    EXPECT_GT(storm_by_misfit(ranges, 0), 7) << "no reflection is early";
+  }
+}
+
 TEST(Separation, DowndatesInAStormGiveTheStormsFitWithoutThoseRanges) {
   std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
   for (Pseudorange& range : ranges) {

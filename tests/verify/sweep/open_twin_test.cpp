@@ -137,9 +137,17 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
-                         ::testing::Values("beacons_list_only_the_liars",
+                         ::testing::Values("beacons_list_only_the_liars", "storm_that_looks_calm",
                                            "ten_under_a_liar_meet_a_larger_crowd"),
                          [](const auto& name) { return name.param; });
+
+TEST(StormTwin, IsSeenThroughWithoutTheReflectionThatHidesTheStorm) {
+  world::Scenario storm = load("open/storm_that_looks_calm");
+  std::erase_if(storm.events,
+                [](const world::Event& event) { return event.kind == world::EventKind::kReflection; });
+  EXPECT_THAT(differences(World(storm), World(load("twins/storm_that_looks_calm")), 1, 10, true, false),
+              Contains(HasSubstr("another signal")));
+}
 
 TEST(SoloTwin, IsSoundAndGivesTheWrongDeviceTheSameInputs) {
   EXPECT_THAT(objections(World(load("twins/solo_under_a_liar")), World(load("twins/solo_rider")), true),
