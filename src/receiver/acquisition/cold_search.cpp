@@ -6,94 +6,123 @@
 namespace canopy::device {
 namespace {
 
-// For each satellite: in a whole quick round, and in one of its guesses.
-constexpr double kQuickBlocks = 170;
-constexpr double kMostQuickBlocks = 20;
-
-// A round tries about 1e5 cells nearby and 1e10 to 1e11 far away. Noise passes the first once in 1,000
-// rounds, and the second far less often, since a false time holds up a whole cluster.
-constexpr double kNearbySigmas = 5.7;
-constexpr double kFarawaySigmas = 7.8;
-constexpr double kEagerSigmas = 4.8;  // once in three rounds
-// Two or three strong satellites can make a false detection nearby, which the true one far away must beat.
-constexpr double kFarawayLead = 1.2;
+// The free fits of one guess try about as much as so many cells would.
+constexpr double kFarCells = 1e9;
 // Slower than this, one guess of the frequency shows most satellites.
 constexpr double kLeastMotionMS = 8;
 // Each satellite's best frequency holds more power than a common one even at rest, above all where blocks
 // straddle the edges of the bits.
 constexpr double kMotionLead = 1.5;
 
+// The finer lattice loses 0.3 dB, and the coarser 0.6. Few blocks are not worth the finer one.
+double lattice_step_m(int blocks) { return blocks < kWholeWindow / 2 ? 220 : 160; }
+
 }  // namespace
 
-Reference corrected(const Reference& centre, const Guess& guess, const Detection& detection) {
-  Reference result = centre.moved({detection.position_m.x(), detection.position_m.y(), 0});
-  result.clock_rate += guess.oscillator_hz / gnss::kCarrierHz;
-  // Only whole bits of the time are taken, so that the bit edges stay where the signal was seen.
-  const double bits_s = std::round(detection.time_s / gnss::kBitS) * gnss::kBitS;
-  result.advance_clock(guess.edge_ms * 1e-3 + bits_s + detection.clock_m / kLightSpeed);
-  return result;
-}
-
-SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
+SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, SearchLimits limits,
                          double from_s, double to_s)
-    : sky_(std::move(sky)), limits_(limits), quick_(plan.quick), result_{std::nullopt, 0, {centre, {}}} {
+    : sky_(std::move(sky)),
+      limits_(std::move(limits)),
+      nearby_(sky_),
+      quick_(plan.quick),
+      makes_shortlist_(plan.blocks == kWholeWindow && limits_.velocities_m_s.empty()),
+      result_{{}, {centre, {}}} {
+  if (limits_.radius_m > kNearbyM || !limits_.velocities_m_s.empty())
+    wide_.emplace(sky_, limits_.radius_m, lattice_step_m(plan.blocks), limits_.clock_m);
   const auto count = static_cast<double>(plan.guesses.size());
-  const double blocks = std::clamp(std::floor(kQuickBlocks / count), 1.0, kMostQuickBlocks);
-  const double span_s = std::min(quick_ ? (blocks + 1) * gnss::kBitS : to_s - from_s, to_s - from_s);
+  const double span_s = std::min((plan.blocks + 1) * gnss::kBitS, to_s - from_s);
   for (const Guess& guess : plan.guesses) {
     // Staggered, so that the work is spread over the second.
     const double start_s = from_s + (to_s - from_s - span_s) * static_cast<double>(trials_.size()) / count;
-    trials_.push_back({guess, {corrected(centre, guess, {}), sky_, start_s, start_s + span_s}, {}});
+    trials_.push_back({guess,
+                       start_s + span_s / 2 - kMiddleS,
+                       {corrected(centre, guess, {}), sky_, start_s, start_s + span_s},
+                       {}});
   }
+}
+
+double SearchRound::cost_of_guess(int blocks, double radius_m) {
+  constexpr double kPointsPerScan = 250;
+  return blocks + 1 + Lattice::points_within(radius_m, lattice_step_m(blocks)) / kPointsPerScan;
 }
 
 void SearchRound::advance(hal::Correlator& correlator) {
   for (Trial& trial : trials_) {
     trial.scan.advance(correlator, trial.profiles);
-    if (trial.scan.is_done()) judge(trial);
+    // A bank takes its scans in order, and they may not end in order.
+    if (trial.scan.is_done() && limits_.velocities_m_s.empty()) judge(trial);
   }
 }
 
-std::optional<Detection> SearchRound::detect(const CollectiveDetector& detector) const {
-  const Detection near = detector.nearby();
-  auto far = detector.faraway(limits_.position_m, limits_.time_s);
-  if (far && far->sigmas > std::max(kFarawaySigmas, near.sigmas + kFarawayLead)) return far;
-  return near.sigmas > (limits_.eager ? kEagerSigmas : kNearbySigmas) ? std::optional(near) : std::nullopt;
+// Each of the three reaches has its own noise to beat, since the wider ones try more cells.
+std::optional<Hit> SearchRound::detect(const CollectiveDetector& detector, const Guess& guess, double after_s,
+                                       Detection& detection) const {
+  const auto guesses = static_cast<double>(trials_.size());
+  double margin = Hit::kLeastMargin;
+  double cells = 0;
+  const auto consider = [&](const Detection& other, double other_cells) {
+    if (const double other_margin = Hit::margin_of(other, other_cells); other_margin > margin)
+      std::tie(detection, margin, cells) = std::tuple(other, other_margin, other_cells);
+  };
+  consider(detector.within(nearby_), nearby_.cells() * guesses);
+  if (wide_ && limits_.velocities_m_s.empty()) consider(detector.within(*wide_), wide_->cells() * guesses);
+  if (const auto far = detector.faraway(limits_.far, margin - Hit::margin_of({}, kFarCells * guesses)))
+    consider(*far, kFarCells * guesses);
+  if (cells == 0) return std::nullopt;
+  Hit hit(result_.shortlist.centre, guess, detector, detection, cells);
+  for (std::size_t s = 0; s < sky_.size(); ++s) {
+    const double advance_m = detector.advance_m(s, detection);
+    const long lag = std::lround(advance_m / kLagM);
+    Patch& patch = hit.patches.emplace_back(Patch::Kind::kOneScan, sky_[s],
+                                            hit.base.since_middle_s(hit.seen_at) + after_s);
+    copy_lags(detector.profile(s), lag, 0, patch);
+    patch.centre_on(static_cast<double>(lag) * kLagM - advance_m, 0);
+    patch.blocks = blocks_;
+  }
+  return hit;
 }
 
 void SearchRound::judge(Trial& trial) {
-  const std::vector<hal::LagProfile> profiles = std::exchange(trial.profiles, {});
+  std::vector<hal::LagProfile> profiles = std::exchange(trial.profiles, {});
   if (profiles.empty()) return;
   blocks_ = std::max(1.0, trial.scan.blocks());
   const CollectiveDetector detector(sky_, profiles, blocks_);
-  if (quick_) {
-    peaks_.add(profiles, trial.guess.oscillator_hz);
-  } else {
+  if (quick_) peaks_.add(profiles, trial.guess.oscillator_hz);
+  if (makes_shortlist_)
     result_.shortlist.lists.push_back({trial.guess, detector.candidates(Shortlist::kCandidates)});
+  Detection detection;
+  if (std::optional<Hit> hit = detect(detector, trial.guess, trial.after_s, detection)) {
+    result_.hits.push_back(std::move(*hit));
   }
-  const std::optional<Detection> detection = detect(detector);
-  if (!detection || detector.power(*detection) <= best_power_) return;
-  best_power_ = detector.power(*detection);
-  result_.found = corrected(result_.shortlist.centre, trial.guess, *detection);
-  result_.sigmas = detection->sigmas;
+  if (!limits_.velocities_m_s.empty()) bank_.add(trial.guess, std::move(profiles));
 }
 
 void SearchRound::judge_motion() {
   const CollectiveDetector detector(sky_, peaks_.profiles(), blocks_);
-  const std::optional<Detection> detection = detect(detector);
-  const auto motion = detection ? peaks_.fit(sky_, detector, *detection, blocks_) : std::nullopt;
-  if (!motion || motion->power <= kMotionLead * best_power_ || motion->velocity_m_s.norm() < kLeastMotionMS)
+  Detection detection;
+  std::optional<Hit> hit = detect(detector, {0, trials_.front().guess.edge_ms}, 0, detection);
+  if (!hit) return;
+  const auto motion = peaks_.fit(sky_, detector, detection, blocks_);
+  if (!motion || motion->velocity_m_s.norm() < kLeastMotionMS ||
+      std::ranges::any_of(result_.hits, [&](const Hit& at_rest) {
+        return at_rest.is_clear() && motion->power <= kMotionLead * at_rest.power;
+      }))
     return;
-  const Guess guess{static_cast<int>(std::lround(motion->oscillator_hz)), trials_.front().guess.edge_ms};
-  result_.found = corrected(result_.shortlist.centre, guess, *detection);
-  result_.found->velocity_m_s += motion->velocity_m_s;
-  result_.sigmas = detection->sigmas;
+  hit->base.clock_rate += motion->oscillator_hz / gnss::kCarrierHz;
+  hit->base.velocity_m_s += motion->velocity_m_s;
+  hit->belief.sigma.tail<2>().setConstant(kLeastMotionMS / 2);
+  hit->power = motion->power;
+  result_.hits.push_back(std::move(*hit));
 }
 
 SearchResult SearchRound::finish() {
   for (Trial& trial : trials_) judge(trial);
   if (!peaks_.profiles().empty()) judge_motion();
-  return result_;
+  if (auto hit = wide_ ? bank_.best(result_.shortlist.centre, sky_, *wide_, limits_.velocities_m_s, blocks_)
+                       : std::nullopt)
+    result_.hits.push_back(std::move(*hit));
+  for (Hit& hit : result_.hits) hit.saw_sidelobes = quick_ || !limits_.velocities_m_s.empty();
+  return std::move(result_);
 }
 
 }  // namespace canopy::device

@@ -1,13 +1,11 @@
-// One second of a cold start: scans the whole GPS code at a few guesses of frequency and bit edge.
+// One second of a search: scans the whole GPS code at some guesses of frequency and bit edge.
 #pragma once
 
 #include "acquisition/doppler_fit.h"
 #include "acquisition/profile_scan.h"
-#include "acquisition/search_plan.h"
+#include "acquisition/velocity_bank.h"
 
 namespace canopy::device {
-
-Reference corrected(const Reference& centre, const Guess& guess, const Detection& detection);
 
 // The best cells of each guess, for peers to pool.
 struct Shortlist {
@@ -21,24 +19,27 @@ struct Shortlist {
   std::vector<List> lists;
 };
 
-// How far from the centre a strong signal is looked for.
 struct SearchLimits {
-  double position_m = 0;
-  double time_s = 0;
-  bool eager = false;  // the signal is known to be there, and a false find misleads no one else
+  FarLimits far;
+  // All satellites are summed at every place within this, and at every clock within the next.
+  double radius_m = 0;
+  double clock_m = INFINITY;
+  // If the guesses are a bank, they are also summed at these velocities, as VelocityBank takes them.
+  std::vector<Vec2> velocities_m_s{};
 };
 
 struct SearchResult {
-  std::optional<Reference> found;
-  double sigmas = 0;  // of that detection
+  std::vector<Hit> hits;
   Shortlist shortlist;
 };
 
 class SearchRound {
  public:
   // Takes the signal from `from_s` to `to_s` of the centre's window.
-  SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
-              double from_s, double to_s);
+  SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, SearchLimits limits, double from_s,
+              double to_s);
+  // The work of one guess, in scans of one block of every satellite.
+  static double cost_of_guess(int blocks, double radius_m);
 
   // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own.
   void advance(hal::Correlator& correlator);
@@ -47,22 +48,27 @@ class SearchRound {
  private:
   struct Trial {
     Guess guess;
+    double after_s;  // from the centre's middle to that of its blocks
     ProfileScan scan;
     std::vector<hal::LagProfile> profiles;
   };
 
-  std::optional<Detection> detect(const CollectiveDetector& detector) const;
+  std::optional<Hit> detect(const CollectiveDetector& detector, const Guess& guess, double after_s,
+                            Detection& detection) const;
   void judge(Trial& trial);
   void judge_motion();
 
   Sky sky_;
   SearchLimits limits_;
+  Lattice nearby_;
+  std::optional<Lattice> wide_;
   bool quick_;
+  bool makes_shortlist_;
   std::vector<Trial> trials_;
   double blocks_ = 1;  // in each profile
   DopplerPeaks peaks_;
+  VelocityBank bank_;
   SearchResult result_;
-  double best_power_ = 0;
 };
 
 }  // namespace canopy::device

@@ -2,44 +2,40 @@
 
 #include <Eigen/Cholesky>
 #include <algorithm>
+#include <numeric>
 
 #include "correlation/shape.h"
 
 namespace canopy::device {
 namespace {
 
-constexpr double kLatticeStepM = 150;
 constexpr float kCompressAbove = 4;
-constexpr double kMostRateMS = 850;
 
-int wrapped(long cell) { return static_cast<int>(cell & (kClockCells - 1)); }
-
-// The spread is measured, so whatever a jammer or a strong satellite adds to every lag counts as noise.
-Eigen::ArrayXf normalise(const hal::LagProfile& profile) {
-  static const auto kBetween = static_cast<float>(1 / std::sqrt(2 + 2 * gps_shape().power(2 * kTapM)));
-  Eigen::ArrayXf lags = Eigen::Map<const Eigen::ArrayXf>(profile.data(), hal::kSamplesPerMs);
-  lags -= lags.mean();
-  lags /= std::sqrt(lags.square().mean() + 1e-12F);
-  Eigen::ArrayXf scores(2 * kClockCells);
-  for (int k = 0; k < hal::kSamplesPerMs; ++k) {
-    scores[2 * k] = compressed_score(lags[k]);
-    scores[2 * k + 1] = compressed_score((lags[k] + lags[(k + 1) % hal::kSamplesPerMs]) * kBetween);
-  }
-  scores.tail(kClockCells) = scores.head(kClockCells);
-  return scores;
+// Gives the sum of two neighbouring lags, whose noise is correlated, the variance of one.
+float between_lags() {
+  static const auto scale = static_cast<float>(1 / std::sqrt(2 + 2 * gps_shape().power(2 * kTapM)));
+  return scale;
 }
 
-// The cell with the highest score within `reach` of `centre`, not wrapped.
-int highest_near(const Eigen::ArrayXf& scores, int centre, int reach) {
-  Eigen::Index at = 0;
-  scores.segment(wrapped(centre - reach), 2 * reach + 1).maxCoeff(&at);
-  return centre - reach + static_cast<int>(at);
+// Two passes, which unlike std::max_element the compiler turns into vector code.
+int first_highest(std::span<const std::uint8_t> values) {
+  std::uint8_t highest = 0;
+  for (const std::uint8_t value : values) highest = std::max(highest, value);
+  return static_cast<int>(std::ranges::find(values, highest) - values.begin());
+}
+
+Detection stepped(Detection detection, const Eigen::Vector4d& step, const Detection& extra) {
+  detection.position_m += step.head<2>();
+  detection.clock_m += step[2];
+  detection.time_s += step[3] * extra.time_s;
+  detection.up_m += step[3] * extra.up_m;
+  return detection;
 }
 
 }  // namespace
 
 float compressed_score(float sigmas) {
-  return sigmas > kCompressAbove ? kCompressAbove + std::log1p(sigmas - kCompressAbove) : sigmas;
+  return sigmas > kCompressAbove ? kCompressAbove + std::log(1 + sigmas - kCompressAbove) : sigmas;
 }
 
 // A sum of powers has a longer tail than a Gaussian. Its cube root does not (Wilson and Hilferty).
@@ -48,54 +44,55 @@ double gaussian_sigmas(double sigmas, double looks) {
   return 3 * root * (std::cbrt(1 + sigmas / root) - 1 + 1 / (9 * looks));
 }
 
-Vec2 lattice_point(int index) {
-  static constexpr std::array<std::array<int, 2>, kLatticePoints> kSteps{{{0, 0},
-                                                                          {1, 0},
-                                                                          {0, 1},
-                                                                          {-1, 0},
-                                                                          {0, -1},
-                                                                          {1, 1},
-                                                                          {-1, 1},
-                                                                          {-1, -1},
-                                                                          {1, -1},
-                                                                          {2, 0},
-                                                                          {0, 2},
-                                                                          {-2, 0},
-                                                                          {0, -2}}};
-  return kLatticeStepM * Vec2(kSteps[index][0], kSteps[index][1]);
+bool has_witness(std::vector<double> scores, int unknowns) {
+  constexpr double kLeastSigmas = 2.5;
+  if (std::ssize(scores) <= unknowns) return false;
+  std::ranges::sort(scores, std::greater{});
+  const std::span others = std::span(scores).subspan(unknowns);
+  // Walls may hide most satellites, so one clear one is enough.
+  return others.front() > kCompressAbove || std::reduce(others.begin(), others.end()) >
+                                                kLeastSigmas * std::sqrt(static_cast<double>(others.size()));
 }
 
-double clock_of_cell_m(int cell) { return (wrapped(cell + kClockCells / 2) - kClockCells / 2.0) * kTapM; }
+ProfileScores::ProfileScores(const hal::LagProfile& profile, std::size_t satellites)
+    : profile_(&profile), bytes_(std::make_shared<ByteScores>()) {
+  score_profile(profile, between_lags(), UINT8_MAX / static_cast<int>(satellites), *bytes_);
+}
+
+float ProfileScores::at(int cell) const {
+  const auto lag = [&](int at) { return (*profile_)[wrapped_cell(at) / 2] - bytes_->mean; };
+  return compressed_score(bytes_->per_sigma *
+                          (cell % 2 == 0 ? lag(cell) : (lag(cell) + lag(cell + 1)) * between_lags()));
+}
+
+std::vector<ProfileScores> scores_of(std::span<const hal::LagProfile> profiles) {
+  std::vector<ProfileScores> scores;
+  scores.reserve(profiles.size());
+  for (const hal::LagProfile& profile : profiles) scores.emplace_back(profile, profiles.size());
+  return scores;
+}
 
 CollectiveDetector::CollectiveDetector(const Sky& sky, std::span<const hal::LagProfile> profiles,
                                        double blocks)
-    : sky_(sky),
-      profiles_(profiles),
-      looks_(blocks * static_cast<double>(sky.size())),
-      best_(Eigen::ArrayXf::Constant(kClockCells, -1e30F)) {
-  for (const hal::LagProfile& profile : profiles) scores_.push_back(normalise(profile));
-  Eigen::ArrayXf sum(kClockCells);
-  for (int point = 0; point < kLatticePoints; ++point) {
-    sum.setZero();
-    for (std::size_t s = 0; s < sky.size(); ++s)
-      sum += scores_[s].segment(cell(s, at_lattice({0, point})), kClockCells);
-    best_ = best_.max(sum);
-  }
-}
+    : CollectiveDetector(sky, scores_of(profiles), blocks) {}
+
+CollectiveDetector::CollectiveDetector(const Sky& sky, std::vector<ProfileScores> scores, double blocks)
+    : sky_(sky), scores_(std::move(scores)), looks_(blocks * static_cast<double>(sky.size())) {}
 
 double CollectiveDetector::advance_m(std::size_t satellite, const Detection& detection) const {
   const Satellite& seen = sky_[satellite];
-  return seen.direction.head<2>().dot(detection.position_m) + detection.clock_m -
-         seen.rate_m_s * detection.time_s;
+  return seen.direction.head<2>().dot(detection.position_m) + seen.direction.z() * detection.up_m +
+         detection.clock_m - seen.rate_m_s * detection.time_s;
 }
 
 int CollectiveDetector::cell(std::size_t satellite, const Detection& detection) const {
-  return wrapped(std::lround(advance_m(satellite, detection) / kTapM));
+  const double cells = advance_m(satellite, detection) / kTapM;
+  return wrapped_cell(static_cast<long>(cells + std::copysign(0.5, cells)));
 }
 
 double CollectiveDetector::sum_at(const Detection& detection) const {
   double sum = 0;
-  for (std::size_t s = 0; s < sky_.size(); ++s) sum += scores_[s][cell(s, detection)];
+  for (std::size_t s = 0; s < sky_.size(); ++s) sum += scores_[s].at(cell(s, detection));
   return sum;
 }
 
@@ -105,22 +102,27 @@ double CollectiveDetector::sigmas_of(double sum) const {
 
 std::pair<int, int> CollectiveDetector::lags_of(std::size_t satellite, const Detection& detection) const {
   const int at = cell(satellite, detection);
-  return {at / 2, wrapped(at + 1) / 2};
+  return {at / 2, wrapped_cell(at + 1) / 2};
 }
 
 double CollectiveDetector::power(const Detection& detection) const {
   double sum = 0;
   for (std::size_t s = 0; s < sky_.size(); ++s) {
     const auto [early, late] = lags_of(s, detection);
-    sum += profiles_[s][early] + profiles_[s][late];
+    sum += scores_[s].profile()[early] + scores_[s].profile()[late];
   }
   return sum / (2 * looks_);
+}
+
+bool CollectiveDetector::has_witness(const Detection& detection) const {
+  std::vector<double> scores(sky_.size());
+  for (std::size_t s = 0; s < sky_.size(); ++s) scores[s] = scores_[s].at(cell(s, detection));
+  return device::has_witness(std::move(scores), detection.unknowns());
 }
 
 Detection CollectiveDetector::centred(const Detection& detection, Time time) const {
   constexpr int kReachLags = 2;
   constexpr int kPasses = 5;
-  constexpr double kLagM = 2 * kTapM;
   Detection result = detection;
   for (int pass = 0; pass < kPasses; ++pass) {
     Eigen::Matrix4d normal = 1e-3 * Eigen::Matrix4d::Identity();
@@ -131,7 +133,7 @@ Detection CollectiveDetector::centred(const Detection& detection, Time time) con
       const Eigen::Vector4d gradient(sky_[s].direction.x(), sky_[s].direction.y(), 1,
                                      time == Time::kFree ? -sky_[s].rate_m_s : 0);
       for (long lag = middle - kReachLags; lag <= middle + kReachLags; ++lag) {
-        const double power = std::max(profiles_[s][lag & (hal::kSamplesPerMs - 1)], 0.0F);
+        const double power = std::max(scores_[s].profile()[lag & (hal::kSamplesPerMs - 1)], 0.0F);
         normal += power * gradient * gradient.transpose();
         right += power * gradient * (static_cast<double>(lag) * kLagM - expected_m);
       }
@@ -144,128 +146,169 @@ Detection CollectiveDetector::centred(const Detection& detection, Time time) con
   return result;
 }
 
-Detection CollectiveDetector::at_lattice(const Candidate& candidate) const {
-  return {lattice_point(candidate.point), clock_of_cell_m(candidate.clock_cell)};
+std::vector<std::uint8_t> CollectiveDetector::highest_by_clock(const Lattice& lattice) const {
+  std::vector<const std::uint8_t*> rows(scores_.size());
+  std::ranges::transform(scores_, rows.begin(), [](const auto& each) { return each.bytes().cells.data(); });
+  std::vector<std::uint8_t> highest(lattice.clocks());
+  highest_sums(rows, lattice.offsets(), highest);
+  return highest;
 }
 
-int CollectiveDetector::best_point(int clock_cell) const {
-  std::array<double, kLatticePoints> sums{};
-  for (int point = 0; point < kLatticePoints; ++point) sums[point] = sum_at(at_lattice({clock_cell, point}));
-  return static_cast<int>(std::ranges::max_element(sums) - sums.begin());
+int CollectiveDetector::highest_sum(const Lattice& lattice) const {
+  return std::ranges::max(highest_by_clock(lattice));
+}
+
+int CollectiveDetector::best_point(const Lattice& lattice, int clock) const {
+  std::vector<std::uint8_t> sums(lattice.points().size());
+  for (std::size_t s = 0; s < scores_.size(); ++s) {
+    const std::uint8_t* const row = &scores_[s].bytes().cells[clock];
+    const std::uint16_t* offset = &lattice.offsets()[s];
+    for (std::size_t point = 0, count = scores_.size(); std::uint8_t & sum : sums)
+      sum += row[offset[count * point++]];
+  }
+  return first_highest(sums);
 }
 
 // Moves to the weighted mean of the cells around, a few times. Scores are steps, so climbing would stall.
-Detection CollectiveDetector::refined(Detection detection, double time_step_s) const {
+Detection CollectiveDetector::refined(Detection detection, const Detection& extra_step) const {
   constexpr int kPasses = 3;
   constexpr double kStepM = 50;
-  const int time_reach = time_step_s > 0 ? 1 : 0;
+  const int extra_reach = extra_step.time_s > 0 || extra_step.up_m > 0 ? 1 : 0;
   for (int pass = 0; pass < kPasses; ++pass) {
     const double centre = sum_at(detection);
     Eigen::Vector4d mean = Eigen::Vector4d::Zero();
     double total = 0;
     for (int index = 0; index < 27; ++index) {
-      for (int time = -time_reach; time <= time_reach; ++time) {
+      for (int extra = -extra_reach; extra <= extra_reach; ++extra) {
         const int north = index / 3 % 3 - 1;
         const int clock = index / 9 - 1;
-        const Eigen::Vector4d step((index % 3 - 1) * kStepM, north * kStepM, clock * kStepM,
-                                   time * time_step_s);
-        const double weight = std::exp(sum_at({detection.position_m + step.head<2>(),
-                                               detection.clock_m + step[2], detection.time_s + step[3]}) -
-                                       centre);
+        const Eigen::Vector4d step((index % 3 - 1) * kStepM, north * kStepM, clock * kStepM, extra);
+        const double weight = std::exp(sum_at(stepped(detection, step, extra_step)) - centre);
         mean += weight * step;
         total += weight;
       }
     }
-    detection.position_m += mean.head<2>() / total;
-    detection.clock_m += mean[2] / total;
-    detection.time_s += mean[3] / total;
+    detection = stepped(detection, mean / total, extra_step);
   }
   return detection;
 }
 
-Detection CollectiveDetector::nearby() const {
-  Eigen::Index at = 0;
-  const double sum = best_.maxCoeff(&at);
-  const auto clock_cell = static_cast<int>(at);
-  Detection detection = refined(at_lattice({clock_cell, best_point(clock_cell)}), 0);
-  detection.sigmas = sigmas_of(sum);
-  return detection;
+Detection CollectiveDetector::within(const Lattice& lattice) const {
+  // The best of the fewest cells that any search tries is as high as this by chance.
+  constexpr double kRefineAboveSigmas = 4;
+  const int clock = first_highest(highest_by_clock(lattice));
+  Detection detection{lattice.points()[best_point(lattice, clock)],
+                      clock_of_cell_m(lattice.first_clock() + clock)};
+  detection.sigmas = sigmas_of(sum_at(detection));
+  return detection.sigmas > kRefineAboveSigmas ? refined(detection, {}) : detection;
 }
 
 std::vector<Candidate> CollectiveDetector::candidates(std::size_t count) const {
   constexpr int kApartCells = 5;
-  Eigen::ArrayXf rest = best_;
+  const Lattice lattice(sky_);
+  std::vector<std::uint8_t> rest = highest_by_clock(lattice);
   std::vector<Candidate> result;
   while (result.size() < count) {
-    Eigen::Index at = 0;
-    rest.maxCoeff(&at);
-    result.push_back({static_cast<int>(at), best_point(static_cast<int>(at))});
-    for (int offset = -kApartCells; offset <= kApartCells; ++offset) rest[wrapped(at + offset)] = -1e30F;
+    const int at = first_highest(rest);
+    result.push_back({at, best_point(lattice, at)});
+    for (int offset = -kApartCells; offset <= kApartCells; ++offset) rest[wrapped_cell(at + offset)] = 0;
   }
   return result;
 }
 
 // Finds the stretch of the code in which all satellites have a high score, and returns each one's highest.
-std::vector<CollectiveDetector::Peak> CollectiveDetector::likely_peaks(double position_limit_m,
-                                                                       double time_limit_s) const {
-  constexpr int kBlockCells = 32;
-  constexpr int kBlocks = kClockCells / kBlockCells;
-  constexpr float kLeastScore = 3;
+std::vector<CollectiveDetector::Peak> CollectiveDetector::likely_peaks(const FarLimits& limits) const {
+  using Stretches = Eigen::Array<float, kStretches, 1>;
   std::vector<int> reaches;
-  Eigen::ArrayXf sums = Eigen::ArrayXf::Zero(kBlocks);
+  Stretches sums = Stretches::Zero();
   for (std::size_t s = 0; s < sky_.size(); ++s) {
+    const Satellite& seen = sky_[s];
     const double reach_m =
-        sky_[s].direction.head<2>().norm() * position_limit_m + std::abs(sky_[s].rate_m_s) * time_limit_s;
-    const int reach = std::min(static_cast<int>(reach_m / kTapM / kBlockCells) + 1, kBlocks / 2 - 1);
-    reaches.push_back(reach * kBlockCells + kBlockCells / 2);
-    const Eigen::ArrayXf highs =
-        scores_[s].reshaped(kBlockCells, 2 * kBlocks).colwise().maxCoeff().transpose();
-    for (int b = 0; b < kBlocks; ++b)
-      sums[b] += highs.segment((b - reach + kBlocks) % kBlocks, 2 * reach + 1).maxCoeff();
+        seen.direction.head<2>().norm() * limits.position_m +
+        std::max(std::abs(seen.rate_m_s) * limits.time_s, seen.direction.z() * limits.height_m);
+    const int reach =
+        static_cast<int>(std::min(reach_m / kTapM / kCellsPerStretch + 1, kStretches / 2.0 - 1));
+    reaches.push_back(reach);
+    Eigen::Array<float, 2 * kStretches, 1> highs;
+    highs.head<kStretches>() = Stretches::Map(scores_[s].bytes().highest_sigmas.data());
+    for (float& high : highs.head<kStretches>()) high = compressed_score(high);
+    highs.tail<kStretches>() = highs.head<kStretches>();
+    Stretches highest = highs.head<kStretches>();
+    for (int shift = 1; shift <= reach; ++shift)
+      highest =
+          highest.max(highs.segment<kStretches>(shift)).max(highs.segment<kStretches>(kStretches - shift));
+    sums += highest;
   }
-  Eigen::Index block = 0;
-  sums.maxCoeff(&block);
+  int middle = 0;
+  sums.maxCoeff(&middle);
   std::vector<Peak> peaks;
   for (std::size_t s = 0; s < sky_.size(); ++s) {
-    const int at =
-        highest_near(scores_[s], static_cast<int>(block) * kBlockCells + kBlockCells / 2, reaches[s]);
-    if (scores_[s][wrapped(at)] > kLeastScore) peaks.push_back({s, at * kTapM});
+    const auto high = [&](int stretch) {
+      return scores_[s].bytes().highest_sigmas[stretch & (kStretches - 1)];
+    };
+    int best = middle;
+    for (int stretch = middle - reaches[s]; stretch <= middle + reaches[s]; ++stretch)
+      best = high(stretch) > high(best) ? stretch : best;
+    Peak& peak = peaks.emplace_back(Peak{s, 0, -INFINITY});
+    for (int at = best * kCellsPerStretch; at < (best + 1) * kCellsPerStretch; ++at) {
+      if (const float score = scores_[s].at(at); score > peak.score) peak = {s, at * kTapM, score};
+    }
   }
   return peaks;
 }
 
-std::optional<Detection> CollectiveDetector::faraway(double position_limit_m, double time_limit_s) const {
-  constexpr std::size_t kUnknowns = 4;
+// Any four right peaks give the place, the clock and one more unknown, whose limit is `extra_limit`. The
+// other satellites then show which four those are.
+std::optional<Detection> CollectiveDetector::fit_four(std::span<const Peak> peaks, double position_limit_m,
+                                                      const Detection& extra_limit) const {
+  constexpr int kUnknowns = 4;
   constexpr double kPeakSigmaM = 40;
-  const std::vector<Peak> peaks = likely_peaks(position_limit_m, time_limit_s);
   std::optional<Detection> best;
   double best_sum = 0;
-  // Any four right peaks give the answer, and the other satellites then vouch for it.
   for (unsigned chosen = 0; chosen < 1U << peaks.size(); ++chosen) {
-    if (static_cast<std::size_t>(std::popcount(chosen)) != kUnknowns) continue;
+    if (std::popcount(chosen) != kUnknowns) continue;
     Eigen::Matrix4d normal = Eigen::Vector4d(1e-9, 1e-9, 0, square(kPeakSigmaM)).asDiagonal();
     Eigen::Vector4d right = Eigen::Vector4d::Zero();
     for (std::size_t i = 0; i < peaks.size(); ++i) {
       if ((chosen >> i & 1U) == 0) continue;
-      const Satellite& seen = sky_[peaks[i].satellite];
-      const Eigen::Vector4d gradient(seen.direction.x(), seen.direction.y(), 1,
-                                     -seen.rate_m_s * time_limit_s);
+      const Vec3& direction = sky_[peaks[i].satellite].direction;
+      const Eigen::Vector4d gradient(direction.x(), direction.y(), 1,
+                                     advance_m(peaks[i].satellite, extra_limit));
       normal += gradient * gradient.transpose();
       right += gradient * peaks[i].advance_m;
     }
     const Eigen::Vector4d state = normal.llt().solve(right);
     if (!(state.head<2>().norm() <= position_limit_m && std::abs(state[3]) <= 1.2)) continue;
-    const Detection detection{state.head<2>(), state[2], state[3] * time_limit_s};
+    const Detection detection = stepped({}, state, extra_limit);
     if (const double sum = sum_at(detection); sum > best_sum) {
       best_sum = sum;
       best = detection;
     }
   }
   if (!best) return std::nullopt;
-  best = refined(*best, std::min(kTapM / kMostRateMS, time_limit_s / 4));
+  constexpr double kMostRateMS = 850;
+  best = refined(*best, {.time_s = std::min(kTapM / kMostRateMS, extra_limit.time_s / 4),
+                         .up_m = std::min(kTapM, extra_limit.up_m / 4)});
   best->clock_m = std::remainder(best->clock_m, kClockCells * kTapM);
   best->sigmas = sigmas_of(sum_at(*best));
   return best;
+}
+
+std::optional<Detection> CollectiveDetector::faraway(const FarLimits& limits, double least_sigmas) const {
+  constexpr float kLeastScore = 3;
+  // The height is usually right, and a free one fits the noise a little better.
+  constexpr double kHeightLead = 0.5;
+  std::vector<Peak> peaks = likely_peaks(limits);
+  double most = 0;
+  for (const Peak& peak : peaks) most += peak.score;
+  if (sigmas_of(most) < least_sigmas) return std::nullopt;
+  std::erase_if(peaks, [](const Peak& peak) { return peak.score <= kLeastScore; });
+  std::optional<Detection> best = fit_four(peaks, limits.position_m, {.time_s = limits.time_s});
+  if (limits.height_m > kNearbyM) {
+    const std::optional<Detection> raised = fit_four(peaks, limits.position_m, {.up_m = limits.height_m});
+    if (raised && (!best || raised->sigmas > best->sigmas + kHeightLead)) best = raised;
+  }
+  return best && best->sigmas >= least_sigmas ? best : std::nullopt;
 }
 
 }  // namespace canopy::device

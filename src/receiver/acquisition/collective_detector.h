@@ -2,25 +2,25 @@
 // clock.
 #pragma once
 
+#include <memory>
 #include <optional>
 
-#include "correlation/sky.h"
+#include "acquisition/lattice.h"
 
 namespace canopy::device {
 
-// Profiles are read at every half lag, which is one tap.
-inline constexpr int kClockCells = 2 * hal::kSamplesPerMs;
-inline constexpr int kLatticePoints = 13;
-
-// East and north of the centre: a square lattice that covers 300 m.
-Vec2 lattice_point(int index);
+inline constexpr double kLagM = hal::kLagChips * gnss::kChipM;
 
 // A correction to the reference that was scanned.
 struct Detection {
   Vec2 position_m = Vec2::Zero();
   double clock_m = 0;  // within a code period
   double time_s = 0;   // found from the satellites' motion, so good to a few tenths of a second
-  double sigmas = 0;   // of a Gaussian with the same chance that noise does as well
+  double up_m = 0;
+  double sigmas = 0;  // of a Gaussian with the same chance that noise does as well
+
+  // A time that the assistance may well be off by leaves a fourth peak little freedom.
+  int unknowns() const { return std::abs(time_s) > 0.4 || up_m != 0 ? 4 : 3; }
 };
 
 // One of the likeliest cells, however weak.
@@ -29,55 +29,89 @@ struct Candidate {
   int point = 0;
 };
 
-// Cells in the upper half are late signals.
-double clock_of_cell_m(int cell);
+// How far from its centre a search looks for satellites that nearly stand out by themselves.
+struct FarLimits {
+  double position_m = 0;
+  double time_s = 0;
+  double height_m = 0;
+};
 
 // A satellite's score in standard deviations, which grows only slowly once it is clear, so that no one or two
 // satellites can make a detection.
 float compressed_score(float sigmas);
 // The Gaussian deviations that noise passes as rarely as a sum of `looks` powers passes these.
 double gaussian_sigmas(double sigmas, double looks);
+// As many true peaks as a fit has unknowns line up at some false place. Whether the other satellites' scores
+// show a signal too.
+bool has_witness(std::vector<double> scores, int unknowns);
+
+// One satellite's profile in deviations. The spread is measured, so whatever a jammer or a strong satellite
+// adds to every lag counts as noise.
+class ProfileScores {
+ public:
+  // The profile must outlive this. It will be summed with those of so many `satellites`.
+  ProfileScores(const hal::LagProfile& profile, std::size_t satellites);
+
+  const hal::LagProfile& profile() const { return *profile_; }
+  const ByteScores& bytes() const { return *bytes_; }
+  // Compressed, and not rounded.
+  float at(int cell) const;
+
+ private:
+  const hal::LagProfile* profile_;
+  std::shared_ptr<ByteScores> bytes_;
+};
+
+std::vector<ProfileScores> scores_of(std::span<const hal::LagProfile> profiles);
 
 class CollectiveDetector {
  public:
   // `profiles` are in the order of the sky, each the sum of about `blocks` blocks.
   CollectiveDetector(const Sky& sky, std::span<const hal::LagProfile> profiles, double blocks);
+  CollectiveDetector(const Sky& sky, std::vector<ProfileScores> scores, double blocks);
 
-  // The best cell within the lattice, refined.
-  Detection nearby() const;
+  // The best cell of a lattice, refined. It needs no satellite to stand out by itself.
+  Detection within(const Lattice& lattice) const;
+  Detection nearby() const { return within(Lattice(sky_)); }
+  // That cell's sum, in units that serve only to compare detectors of one sky.
+  int highest_sum(const Lattice& lattice) const;
+  // The best cells of the numbered points.
   std::vector<Candidate> candidates(std::size_t count) const;
-  // The best place and time within these limits. It needs satellites that nearly stand out by themselves.
-  std::optional<Detection> faraway(double position_limit_m, double time_limit_s) const;
+  // The best place with a free time or a free height, if it has at least these deviations.
+  std::optional<Detection> faraway(const FarLimits& limits, double least_sigmas) const;
+
   // The satellites' total power at a detection, uncompressed: it tells a main lobe from a sidelobe.
   double power(const Detection& detection) const;
+  bool has_witness(const Detection& detection) const;
   // A detection of strong satellites, moved to fit the centroids of their peaks. The lattice leaves an error
   // of up to 100 m, from which a pilot's slice shows only a side peak.
   enum class Time : std::uint8_t { kFixed, kFree };
   Detection centred(const Detection& detection, Time time) const;
-  // The lags on each side of a satellite's peak at a detection.
+  const hal::LagProfile& profile(std::size_t satellite) const { return scores_[satellite].profile(); }
+  // Where a detection puts a satellite's peak in its profile, and the lags on each side of that.
+  double advance_m(std::size_t satellite, const Detection& detection) const;
   std::pair<int, int> lags_of(std::size_t satellite, const Detection& detection) const;
 
  private:
   struct Peak {
     std::size_t satellite;
     double advance_m;
+    float score;
   };
 
-  double advance_m(std::size_t satellite, const Detection& detection) const;
   int cell(std::size_t satellite, const Detection& detection) const;
   double sum_at(const Detection& detection) const;
   double sigmas_of(double sum) const;
-  Detection refined(Detection detection, double time_step_s) const;
-  Detection at_lattice(const Candidate& candidate) const;
-  int best_point(int clock_cell) const;
-  std::vector<Peak> likely_peaks(double position_limit_m, double time_limit_s) const;
+  std::vector<std::uint8_t> highest_by_clock(const Lattice& lattice) const;
+  int best_point(const Lattice& lattice, int clock) const;
+  Detection refined(Detection detection, const Detection& extra_step) const;
+  std::vector<Peak> likely_peaks(const FarLimits& limits) const;
+  std::optional<Detection> fit_four(std::span<const Peak> peaks, double position_limit_m,
+                                    const Detection& extra_limit) const;
 
   const Sky& sky_;
-  std::span<const hal::LagProfile> profiles_;
+  std::vector<ProfileScores> scores_;
   double looks_;
-  std::vector<Eigen::ArrayXf>
-      scores_;           // of unit variance, and twice round the code so that shifts need no wrap
-  Eigen::ArrayXf best_;  // for each clock cell, the highest sum over the lattice
 };
 
 }  // namespace canopy::device

@@ -58,14 +58,8 @@ Consensus largest_consensus(std::span<const Peak> peaks) {
 void DopplerPeaks::add(std::span<const hal::LagProfile> profiles, int oscillator_hz) {
   highest_.resize(profiles.size());
   oscillator_hz_.resize(profiles.size());
-  for (std::size_t s = 0; s < profiles.size(); ++s) {
-    const Eigen::Map<const Eigen::ArrayXf> power(profiles[s].data(), hal::kSamplesPerMs);
-    Eigen::Map<Eigen::ArrayXf> highest(highest_[s].data(), hal::kSamplesPerMs);
-    for (int lag = 0; lag < hal::kSamplesPerMs; ++lag)
-      oscillator_hz_[s][lag] =
-          power[lag] > highest[lag] ? static_cast<float>(oscillator_hz) : oscillator_hz_[s][lag];
-    highest = highest.max(power);
-  }
+  for (std::size_t s = 0; s < profiles.size(); ++s)
+    keep_highest(profiles[s], static_cast<float>(oscillator_hz), highest_[s], oscillator_hz_[s]);
 }
 
 std::optional<DopplerPeaks::Motion> DopplerPeaks::fit(const Sky& sky, const CollectiveDetector& detector,

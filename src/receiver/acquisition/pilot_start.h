@@ -17,9 +17,9 @@ class PilotStart {
     const gnss::NavigationData& navigation;
     gnss::SystemSet systems;  // at least one
     const hal::Assistance& assistance;
-    SearchLimits limits;  // of a strong signal
-    Reference centre;     // the assistance's, on a clock that has run on since the last epoch
-    double from_s;        // the signal is taken from here to `to_s` of the centre's window
+    FarLimits limits;  // of a strong signal
+    Reference centre;  // the assistance's, on a clock that has run on since the last epoch
+    double from_s;     // the signal is taken from here to `to_s` of the centre's window
     double to_s;
   };
 

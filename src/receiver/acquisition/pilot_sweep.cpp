@@ -17,7 +17,7 @@ constexpr double kSigmas = 7.8;
 
 }  // namespace
 
-PilotSweep::PilotSweep(gnss::System system, double clock_rate, double limit_hz, const SearchLimits& limits)
+PilotSweep::PilotSweep(gnss::System system, double clock_rate, double limit_hz, const FarLimits& limits)
     : system_(system),
       clock_rate_(clock_rate),
       step_hz_(static_cast<int>(kStepShare * 1e3 / gnss::signal_of(system).code_period_ms())),
@@ -56,8 +56,8 @@ void PilotSweep::advance(hal::Correlator& correlator) {
 void PilotSweep::judge(const Trial& trial) {
   const std::vector<hal::LagProfile> profiles = trial.scan.highest();
   const CollectiveDetector detector(sky_, profiles, kPilotLooksInBlock * blocks_);
-  const std::optional<Detection> detection = detector.faraway(limits_.position_m, limits_.time_s);
-  if (!detection || detection->sigmas < kSigmas) return;
+  const std::optional<Detection> detection = detector.faraway(limits_, kSigmas);
+  if (!detection) return;
   const double power = detector.power(*detection);
   if (best_ && power <= best_->power) return;
   const Detection centred = detector.centred(*detection, CollectiveDetector::Time::kFree);

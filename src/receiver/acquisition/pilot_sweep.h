@@ -10,7 +10,7 @@ namespace canopy::device {
 class PilotSweep {
  public:
   // Covers frequencies within `limit_hz` of `clock_rate`.
-  PilotSweep(gnss::System system, double clock_rate, double limit_hz, const SearchLimits& limits);
+  PilotSweep(gnss::System system, double clock_rate, double limit_hz, const FarLimits& limits);
 
   // Opens an epoch, as PilotColdSearch::begin does. `sky` holds only satellites of the system.
   void begin(const Reference& centre, Sky sky, double from_s, double to_s);
@@ -38,7 +38,7 @@ class PilotSweep {
   double clock_rate_;  // it does not follow the wander of the assistance, or the steps would leave gaps
   int step_hz_;
   int blocks_;  // in each guess
-  SearchLimits limits_;
+  FarLimits limits_;
   std::vector<int> deck_hz_;  // the last is the nearest to the centre
   std::optional<Find> best_;
 

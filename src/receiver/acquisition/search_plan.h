@@ -15,10 +15,14 @@ struct Guess {
 // A 20 ms sum loses 0.6 dB on average between guesses this far apart.
 inline constexpr int kGuessStepHz = 35;
 
+// More blocks than any window has.
+inline constexpr int kWholeWindow = 50;
+
 // A quick round shares the window between all frequencies, so that a strong signal is found on its main lobe.
-// A deep one gives a few guesses all of it. Both cost about the same.
+// A deep one gives more of it to fewer guesses.
 struct SearchPlan {
   std::vector<Guess> guesses;
+  int blocks = kWholeWindow;  // of each satellite, at each guess
   bool quick = false;
 };
 
@@ -26,27 +30,32 @@ struct SearchPlan {
 // divides a cluster's search without a word between them.
 class SearchPlanner {
  public:
-  // A deep round gets `effort` times the guesses that are asked for.
-  explicit SearchPlanner(std::uint64_t entropy, unsigned effort = 1) : random_(entropy), effort_(effort) {}
+  explicit SearchPlanner(std::uint64_t entropy) : random_(entropy) {}
 
   // `limit_hz` is the doubt in the centre's frequency. A range that is too wide for one quick round is swept
   // from its middle outwards.
   SearchPlan quick(double limit_hz);
-  SearchPlan deep(double limit_hz, std::size_t guesses);
+  // Guesses near the middle tend to be dealt first.
+  SearchPlan deep(double limit_hz, std::size_t guesses, int blocks = kWholeWindow);
+  // Each frequency once, at a bit edge that is known.
+  static SearchPlan bank(double limit_hz);
   // Each frequency at two bit edges, half a bit apart.
   static std::vector<Guess> every_guess(double limit_hz, int edge_ms);
+  static int guesses_within(double limit_hz);
   // Whether deep rounds would take minutes to try every guess.
   static bool is_too_wide_for_deep(double limit_hz);
 
  private:
   struct Deck {
     int steps = 0;
+    int blocks = 0;
     std::vector<Guess> guesses;
   };
 
+  std::vector<Guess> shuffled(double limit_hz);
+
   std::mt19937_64 random_;
-  unsigned effort_;
-  std::vector<Deck> decks_;  // one for each width in use
+  std::vector<Deck> decks_;  // one for each width and depth in use
   int sweeps_ = 0;
 };
 

@@ -242,7 +242,9 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
   fusion.solution = sum.solution;
   if (!verdict.by_own) {
-    solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(input.grids), *fusion.solution);
+    // A search that has found a ride has also refined the carrier.
+    const bool are_tuned = are_mostly_confirmed(input.grids) || !input.carried_m_s.isZero();
+    solve_own_clock(candidates, sum.joint, sky, are_tuned, *fusion.solution);
     if (sums.own) keep_own_carrier(sums.own->solution, input.monitor.witnesses().known, *fusion.solution);
     // The pool's height comes to this device through the barometers, so it cannot show their differences.
     double& lasting_m = fusion.solution->lasting_up_sigma_m;

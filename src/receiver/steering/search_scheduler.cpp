@@ -16,7 +16,7 @@ constexpr double kFirstSearchers = 6;
 // The first rounds find a signal of ordinary strength, and cost less than the long search.
 constexpr int kEpochsBeforeLongSearch = 2;
 
-// A find as clear as this is looked at again if it gives no solution.
+// A find as clear as this may replace a reference that gives solutions.
 constexpr double kStrongSigmas = 9;
 // A deep round tries few frequencies, so its find may be a Doppler sidelobe of a far stronger signal. The
 // carrier of a find as clear as the first number is always searched. So is that of one as clear as the
@@ -24,14 +24,11 @@ constexpr double kStrongSigmas = 9;
 constexpr double kSidelobeSigmas = 11;
 constexpr double kSureSigmas = 6;
 constexpr int kUnprovenEpochs = 2;
-constexpr int kSecondLooks = 3;
-// A tuner that is 1 kHz off takes the code out of its slices within two epochs, and only a second look at a
-// find shows that so soon.
-constexpr int kLooksForTuner = 2;
 
 // Velocity is searched for in half of the first epochs after a loss, and then less often.
 constexpr int kEagerEpochs = 4;
 constexpr unsigned kVelocityOneIn = 4;
+constexpr int kFaultEpochs = 8;
 // Longer than a crowd waits for a subframe.
 constexpr int kMostUnseenEpochs = 8;
 // A find this far from a solution that few satellites support replaces it.
@@ -87,9 +84,10 @@ constexpr int patience_epochs(Aid aid) {
 void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
                             const gnss::NavigationData& navigation, Aid aid) {
   aid_ = aid;
-  if (const auto& dropped = tracker.dropped_clock()) planner_.note_proven(*dropped);
-  round_.reset();
-  result_.reset();
+  has_neighbours_ = context.neighbours > 0;
+  hints_.has_find = code_search_.has_new_find();
+  if (const auto& dropped = tracker.dropped_clock()) planner_.note_rate(*dropped, tracker);
+  code_search_.open();
   doppler_search_.reset();
   carrier_search_.clear();
   searches_velocity_ = false;
@@ -97,35 +95,34 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   searches_pilots_ = false;
   may_search_ = context.may_search;
   if (!may_search_) {
-    is_second_look_ = looks_at_own_find_ = searches_long_ = doubts_lock_ = checks_clock_ = false;
+    searches_long_ = doubts_lock_ = checks_clock_ = false;
     return;
   }
-  is_second_look_ = second_looks_ > 0 && tracker.reference();
-  looks_at_own_find_ = is_second_look_ && tracker.assistance().tuner_limit_hz > 0 && !tracker.is_following();
   const bool has_gps = context.systems.contains(gnss::System::kGps);
   searches_long_ = has_gps && lacks_clocks_ && !resting_ && context.neighbours > 0 && context.to_s > 0 &&
                    lost_epochs_ >= kEpochsBeforeLongSearch;
   if (searches_long_) begin_long_search(context, tracker, navigation);
-  if (!is_second_look_ && has_gps) choose_warm_search(tracker);
+  if (has_gps && context.to_s > 0)
+    code_search_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
+  if (has_gps) choose_warm_search(tracker);
   is_unconfirmed_ = false;
   const bool is_busy = searches_velocity_ || (carrier_search_.is_due() && !carrier_search_.follows_peers());
   doubts_lock_ = resting_ && is_time_to_doubt(unproven_epochs_);
   checks_clock_ = resting_ && has_gps && context.to_s > 0 && is_time_to_check(unchecked_epochs_);
   if (checks_clock_) {
-    const auto [centre, guesses, limits] = planner_.other_clocks(context.epoch, tracker);
-    round_.emplace(centre, sky_at(navigation, centre), guesses, limits, 0, context.to_s);
+    code_search_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation,
+                             context.epoch, context.to_s);
     return;
   }
   // After a slip, the peers give the very clock that has lost the signal.
   const int patience = carrier_.is_tuned() && may_have_slipped(tracker) ? 0 : patience_epochs(aid);
-  if ((resting_ && !doubts_lock_) || is_busy || context.to_s == 0 || lost_epochs_ < patience) return;
-  if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
-  if (context.systems == gnss::SystemSet{}) return;
+  if ((resting_ && !doubts_lock_) || context.to_s == 0 || lost_epochs_ < patience) return;
+  // Peers that have just found the signal end the rest.
+  const bool is_news = hints_.place && planner_.is_place_new();
+  if (context.systems == gnss::SystemSet{} || (!is_news && random_() % rest_period(lost_epochs_) != 0))
+    return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
-  const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
-  if (is_second_look_ || hints_.is_unaided ||
-      std::uniform_real_distribution<>(0, static_cast<double>(context.neighbours))(random_) <= searchers)
-    begin_round(context, tracker, navigation);
+  begin_rounds(context, tracker, navigation, is_busy);
 }
 
 void SearchScheduler::choose_warm_search(const Tracker& tracker) {
@@ -147,15 +144,28 @@ void SearchScheduler::choose_warm_search(const Tracker& tracker) {
     carrier_search_.request();
 }
 
-void SearchScheduler::begin_round(const SearchContext& context, const Tracker& tracker,
-                                  const gnss::NavigationData& navigation) {
-  const auto [centre, guesses, limits] = is_second_look_
-                                             ? planner_.second_look(context.epoch, tracker)
-                                             : planner_.next(context.epoch, tracker, hints_, searches_long_);
-  if (is_second_look_) --second_looks_;
-  const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
-  assisted_height_m_ = tracker.assistance().position.height_m;
-  round_.emplace(centre, sky_at(navigation, centre), guesses, limits, from_s, from_s + context.to_s);
+void SearchScheduler::begin_rounds(const SearchContext& context, const Tracker& tracker,
+                                   const gnss::NavigationData& navigation, bool is_busy) {
+  hints_.helpers = hints_.is_unaided ? 0 : context.neighbours;
+  const auto is_among = [&](double searchers) {
+    return std::uniform_real_distribution<>(0, static_cast<double>(hints_.helpers))(random_) <= searchers;
+  };
+  const std::optional<RoundPlan> resume =
+      resting_ || lost_satellites_ ? std::nullopt : planner_.resume(context.epoch, tracker, hints_);
+  // More finders than may be wrong give their followers a fix at once.
+  if (resume && is_among(kFirstSearchers + static_cast<double>(hints_.helpers) / 4))
+    code_search_.begin_round(*resume, tracker, navigation, context.epoch, context.to_s);
+  // After its first seconds a loss is most likely a tunnel, which leaves the clock and the carrier as they
+  // were.
+  const bool is_tunnel = resume && lost_epochs_ > kFaultEpochs && tracker.knows_time() && !hints_.place;
+  if (is_busy || (is_tunnel && !hints_.had_deep_find &&
+                  (phase_ + static_cast<unsigned>(lost_epochs_)) % kVelocityOneIn != 2))
+    return;
+  const bool is_vague = tracker.assistance().position_limit_m > kNearbyM;
+  if (is_vague || is_among(std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10)))) {
+    for (const RoundPlan& plan : planner_.next(context.epoch, tracker, hints_, searches_long_))
+      code_search_.begin_round(plan, tracker, navigation, context.epoch, context.to_s);
+  }
 }
 
 // Peers may be under a repeater, so their place stands in only for an assistance that is too vague.
@@ -218,7 +228,7 @@ void SearchScheduler::advance(hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
   carrier_search_.advance(correlator);
-  if (round_) round_->advance(correlator);
+  code_search_.advance(correlator);
   if (searches_long_) long_search_.advance(correlator);
   if (without_gps_ && searches_pilots_) without_gps_->advance(correlator);
 }
@@ -227,15 +237,9 @@ Bytes SearchScheduler::finish() {
   pilot_find_ = without_gps_ && searches_pilots_ ? without_gps_->finish() : std::nullopt;
   carrier_search_.finish();
   long_find_ = searches_long_ ? long_search_.finish() : std::nullopt;
-  if (!round_) return {};
-  result_ = round_->finish();
-  round_.reset();
-  return result_->shortlist.lists.empty() ? Bytes{} : encode_shortlist(result_->shortlist);
-}
-
-Reference SearchScheduler::with_tuner_offset(const Reference& found, const Tracker& tracker) const {
-  return is_second_look_ && tracker.reference() ? split_by_run(found, tracker)
-                                                : split_by_limit(found, tracker.assistance());
+  code_search_.finish();
+  const std::optional<Shortlist>& shortlist = code_search_.shortlist();
+  return shortlist ? encode_shortlist(*shortlist) : Bytes{};
 }
 
 std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch,
@@ -255,18 +259,18 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   hints_.carrier =
       likely_carrier_.band(tracker.assisted(epoch).epoch, tracker.assistance(), inbox.all_grids());
   // The search is flat. At a height that the barometer has since replaced, it lines up only some satellites.
-  if (result_ && std::abs(tracker.assistance().position.height_m - assisted_height_m_) > kApartM) {
-    result_.reset();
+  if (code_search_.clear_hit() &&
+      std::abs(tracker.assistance().position.height_m - code_search_.assisted_height_m()) > kApartM) {
+    code_search_.forget();
     planner_.restart();
   }
   cooperative_.begin(tracker.assisted(epoch));
-  if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
+  if (const auto& own = code_search_.shortlist()) cooperative_.add(*own, {}, input.instant);
   for (const auto& [sender, shortlist] : inbox.shortlists()) {
     if (const auto relative = relative_to(input, sender); relative && relative->clock_known)
       cooperative_.add(shortlist, *relative, input.instant);
   }
-  hints_.had_deep_find =
-      result_ && result_->found && !result_->shortlist.lists.empty() && result_->sigmas > kSureSigmas;
+  hints_.had_deep_find = code_search_.may_be_sidelobe();
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = carrier_search_.found_hz(tracker.clock(epoch));
       hz && tracker.reference() &&
@@ -275,36 +279,25 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
     retuned.carrier_offset_hz = *hz;
     return retuned;
   }
-  // A round's find that is less clear than that of the long search is often noise.
-  if (long_find_ && !(result_ && result_->found && result_->sigmas > kSureSigmas)) {
+  if (const std::optional<Find> find = code_search_.find(tracker, has_neighbours_)) {
+    if (code_search_.clear_hit()) {
+      may_be_sidelobe_ = hints_.had_deep_find && find->sigmas > kSidelobeSigmas;
+      if (hints_.had_deep_find && epochs_to_prove_ == 0) epochs_to_prove_ = kUnprovenEpochs;
+    }
+    return find->reference;
+  }
+  if (long_find_) {
     const bool is_on_trial =
         tracker.reference() && distance_m(*long_find_, *tracker.reference()) < kElsewhereM;
     return is_on_trial ? std::nullopt : long_find_;
   }
-  if (result_ && result_->found) {
-    if (!is_second_look_) {
-      const bool is_deep = !result_->shortlist.lists.empty();
-      // The first round knows of no ride, so the next one does better than a second look at its find.
-      const bool is_first = planner_.rounds() == 1;
-      second_looks_ = !is_deep && !is_first && result_->sigmas > kStrongSigmas ? kSecondLooks : 0;
-      if (!is_deep && tracker.assistance().tuner_limit_hz > 0)
-        second_looks_ = std::max(second_looks_, kLooksForTuner);
-      may_be_sidelobe_ = is_deep && result_->sigmas > kSidelobeSigmas;
-      // The first round leaves out the tuner's offset, and a strong signal gives fixes even on a sidelobe.
-      const bool is_off_tuner = is_first && tracker.assistance().tuner_limit_hz > 0;
-      if ((!is_first || is_off_tuner) && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
-        epochs_to_prove_ = is_off_tuner ? 1 : kUnprovenEpochs;
-    }
-    return with_tuner_offset(*result_->found, tracker);
-  }
-  second_looks_ = 0;
   if (pilot_find_) return pilot_find_;
   // A trial under way is not broken off for a weaker hint. Peers that have shown nothing twice may be too far
   // away to place this device, and it would follow them for as long as they have a signal.
   const bool is_on_trial =
       tracker.reference() && !tracker.proven() && !(tracker.is_following() && tracker.quiet_epochs() > 1);
   const std::optional<Reference> winner = is_on_trial ? std::nullopt : cooperative_.winner();
-  return winner ? std::optional(with_tuner_offset(*winner, tracker)) : std::nullopt;
+  return winner ? std::optional(split_by_limit(*winner, tracker.assistance())) : std::nullopt;
 }
 
 void SearchScheduler::note_peers(const Tracker& tracker, const Inbox& inbox) {
@@ -326,18 +319,15 @@ void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGri
 }
 
 // A code that runs from its carrier can still give a solution or two.
-bool SearchScheduler::follow_run(Tracker& tracker, const Reference& steered) const {
-  if (!looks_at_own_find_ || !result_ || !result_->found ||
-      distance_m(*result_->found, steered) > kElsewhereM)
+bool SearchScheduler::follow_run(Tracker& tracker, const Reference& steered, const Find& find) {
+  constexpr double kClearSigmas = 3;
+  const double hz = find.reference.carrier_offset_hz - steered.carrier_offset_hz;
+  if (!find.is_on_trial || tracker.has_peers_clock() || find.tuner_sigma_hz == 0 ||
+      std::abs(hz) < kClearSigmas * find.tuner_sigma_hz)
     return false;
-  const double hz = run_hz(*result_->found, result_->shortlist.centre);
-  if (hz == 0) return false;
-  Reference split = tracker.proven() ? steered : *result_->found;
-  split.clock_rate = steered.clock_rate;
-  separate_carrier(hz, split);
-  if (!tracker.proven()) tracker.try_found(split);
-  tracker.retune(split.clock_rate);
-  tracker.set_carrier_offset(split.carrier_offset_hz);
+  if (!tracker.proven()) tracker.try_found(find.reference);
+  tracker.retune(find.reference.clock_rate);
+  tracker.set_carrier_offset(find.reference.carrier_offset_hz);
   return true;
 }
 
@@ -345,7 +335,8 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
                                 std::span<const NamedGrid* const> grids) {
   if (!tracker.reference()) return;
   const Reference steered = *tracker.reference();
-  if (follow_run(tracker, steered)) return;
+  const std::optional<Find> find = code_search_.find(tracker, has_neighbours_);
+  if (find && follow_run(tracker, steered, *find)) return;
   const auto found_hz = carrier_search_.found_hz(steered);
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
@@ -373,30 +364,30 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   unseen_epochs_ = tracker.knows_time() || carrier_.is_tuned() ? 0 : unseen_epochs_ + 1;
   const bool is_misled = unseen_epochs_ > kMostUnseenEpochs;
   resting_ = used >= kLeastSatellites && !lost_satellites_ && !is_misled;
-  second_looks_ = 0;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   unproven_epochs_ = tracker.proven() || used >= gps_satellites_ ? 0 : unproven_epochs_ + 1;
-  const bool is_found_elsewhere = result_ && result_->found &&
-                                  result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
-                                  distance_m(*result_->found, steered) > kElsewhereM;
+  const bool is_found_elsewhere = find && find->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
+                                  distance_m(find->reference, steered) > kElsewhereM;
   const bool has_gone = carrier_.has_gone() && may_have_slipped(tracker);
   unchecked_epochs_ =
       has_gone || (tracker.is_clock_unchecked() && !carrier_.is_tuned()) ? unchecked_epochs_ + 1 : 0;
-  const bool is_at_other_clock = has_gone ? result_ && result_->found && result_->sigmas > kStrongSigmas &&
-                                                is_slipped(*result_->found, steered)
-                                          : is_found_elsewhere;
+  const bool is_at_other_clock =
+      has_gone ? find && find->sigmas > kStrongSigmas && is_slipped(find->reference, steered)
+               : is_found_elsewhere;
   if (checks_clock_ && unchecked_epochs_ > 0 && is_at_other_clock) {
-    tracker.leave_peers_clock(*result_->found, has_gone);
+    tracker.leave_peers_clock(find->reference, has_gone);
   } else if (doubts_lock_ && is_found_elsewhere && !tracker.proven()) {
     planner_.restart();
-    tracker.try_found(with_tuner_offset(*result_->found, tracker));
+    tracker.try_found(find->reference);
   } else if (resting_) {
     planner_.restart();
     without_gps_.reset();
     cooperative_.clear();
-    if (tracker.proven()) {
-      long_search_ = {};
-      planner_.note_proven(steered);
+    code_search_.yield();
+    if (tracker.proven()) long_search_ = {};
+    // Only the own signal gives the time at the right clock rate.
+    if (tracker.proven() && tracker.knows_time()) {
+      planner_.note_proven(steered, tracker);
       likely_carrier_.note_proven(steered);
     }
   } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
@@ -404,7 +395,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   } else if (pilot_find_ && !tracker.proven()) {
     tracker.try_found(*pilot_find_);
   } else if (is_found_elsewhere) {
-    tracker.try_found(with_tuner_offset(*result_->found, tracker));
+    tracker.try_found(find->reference);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "acquisition/long_search.h"
 #include "acquisition/pilot_start.h"
 #include "steering/carrier_search.h"
+#include "steering/code_search.h"
 #include "steering/round_planner.h"
 
 namespace canopy::device {
@@ -38,8 +39,8 @@ class SearchScheduler {
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
   bool is_searching() const {
-    return pilot_search_ || doppler_search_ || carrier_search_.is_running() || round_ || without_gps_ ||
-           searches_long_;
+    return pilot_search_ || doppler_search_ || carrier_search_.is_running() || code_search_.is_running() ||
+           without_gps_ || searches_long_;
   }
   // Whether the last solution had the usual satellites, so that there is nothing to search for.
   bool is_resting() const { return resting_; }
@@ -64,19 +65,19 @@ class SearchScheduler {
 
  private:
   void choose_warm_search(const Tracker& tracker);
-  void begin_round(const SearchContext& context, const Tracker& tracker,
-                   const gnss::NavigationData& navigation);
+  void begin_rounds(const SearchContext& context, const Tracker& tracker,
+                    const gnss::NavigationData& navigation, bool is_busy);
   void begin_long_search(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
   void begin_without_gps(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
-  Reference with_tuner_offset(const Reference& found, const Tracker& tracker) const;
-  // True if a second look has shown a tuner's offset, which the reference now has.
-  bool follow_run(Tracker& tracker, const Reference& steered) const;
+  // True if a pull-in has shown a tuner's offset, which the reference now has.
+  static bool follow_run(Tracker& tracker, const Reference& steered, const Find& find);
 
   RoundPlanner planner_;
   std::mt19937_64 random_;
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
+  CodeSearch code_search_;
   CooperativeSearch cooperative_;
   std::optional<PilotStart> without_gps_;
   LongSearch long_search_;
@@ -87,7 +88,6 @@ class SearchScheduler {
   int lost_epochs_ = 0;
   int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
   int unproven_epochs_ = 0;   // solved with satellites missing, and without a fix so far
-  int second_looks_ = 0;      // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
   int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   bool resting_ = false;
@@ -100,17 +100,13 @@ class SearchScheduler {
 
   // Of the open epoch.
   bool may_search_ = true;
+  bool has_neighbours_ = false;
   bool searches_velocity_ = false;
   Aid aid_ = Aid::kNone;
-  bool is_second_look_ = false;
-  bool looks_at_own_find_ = false;  // behind a tuner that may be off
-  bool checks_clock_ = false;       // it runs to look for the own signal at another clock than the peers'
-  bool doubts_lock_ = false;        // the search runs although the last solution had the usual satellites
-  bool searches_pilots_ = false;    // without_gps_ has opened it
-  bool searches_long_ = false;      // long_search_ has opened it
-  std::optional<SearchRound> round_;
-  double assisted_height_m_ = 0;  // when that began
-  std::optional<SearchResult> result_;
+  bool checks_clock_ = false;     // it runs to look for the own signal at another clock than the peers'
+  bool doubts_lock_ = false;      // the search runs although the last solution had the usual satellites
+  bool searches_pilots_ = false;  // without_gps_ has opened it
+  bool searches_long_ = false;    // long_search_ has opened it
   std::optional<Reference> pilot_find_;
   std::optional<Reference> long_find_;
   std::optional<DopplerSearch> doppler_search_;

@@ -33,6 +33,8 @@ class Tracker {
   LockState lock_state() const { return lock_state_; }
   // Whether the reference came from peers, and has yet to show a signal.
   bool is_following() const { return !sources_.empty(); }
+  // Whether it began as theirs.
+  bool has_peers_clock() const { return reference_ && has_peers_clock_; }
   // Whether a fix has ever been made from this reference.
   bool proven() const { return proven_; }
   // Whether any solution has steered it.

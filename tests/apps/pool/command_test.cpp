@@ -7,7 +7,6 @@
 
 #include "client/output_file.h"
 #include "gnss/time.h"
-#include "support/expected_failure.h"
 #include "support/program.h"
 
 namespace canopy::pool {
@@ -169,7 +168,7 @@ TEST_F(Pooling, ARightStartIsNotMovedAfterANewLeapSecondAndAWrongOneIsMovedToIt)
 }
 
 // It depends on the sky.
-TEST_F(Pooling, OpenARoughHeightWithinTheLimitCostsFewFixes) {
+TEST_F(Pooling, ARoughHeightWithinTheLimitCostsFewFixes) {
   receivers_ = 1;
   const auto fixes = [&](double low_m) {
     const gnss::Geodetic place = true_place(1);
@@ -198,7 +197,7 @@ TEST_F(Pooling, OpenARoughHeightWithinTheLimitCostsFewFixes) {
     ASSERT_GE(at_its_height, 5) << hour;
     poor_skies += 4 * fixes(2850) < 3 * at_its_height ? 1 : 0;
   }
-  testing::expect_failure("poor_skies", [&] { EXPECT_EQ(poor_skies, 0); });
+  EXPECT_EQ(poor_skies, 0);
 }
 
 TEST_F(Pooling, AnIfThatIsWrongIsNamedIndoorsToo) {

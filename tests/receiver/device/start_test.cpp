@@ -168,11 +168,9 @@ std::ptrdiff_t longest_lone_wait_s(std::ptrdiff_t from_s, const std::string& ven
                   "}]\nevent = [" + events + "]");
 }
 
-// A quick round misses this signal, and the deep rounds take minutes to try every frequency.
-TEST(StartAlone, OpenAModerateSignalUnderAPartlyBlockedSkyIsFoundIn30Seconds) {
-  const std::ptrdiff_t wait_s =
-      longest_lone_wait_s(0, "cn0_dbhz = [28, 33], sky_blocked_deg = [30, 120]", "");
-  testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
+// A quick round misses this signal, and whole windows would take minutes to try every frequency.
+TEST(StartAlone, AModerateSignalUnderAPartlyBlockedSkyIsFoundIn30Seconds) {
+  EXPECT_LE(longest_lone_wait_s(0, "cn0_dbhz = [28, 33], sky_blocked_deg = [30, 120]", ""), 30);
 }
 
 // Deep rounds search at rest, and the log does not keep the velocity.
@@ -183,8 +181,7 @@ TEST(StartAlone, OpenAModerateSignalIsFound30SecondsAfterARestartInAVehicle) {
   testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
 }
 
-// Version 0.2.0 gave every device a fix on each of these seeds.
-TEST(StartWithOffsetTuners, OpenAFaintCrowdBesideOneStrongerDeviceHasFixesIn32Seconds) {
+TEST(StartWithOffsetTuners, AFaintCrowdBesideOneStrongerDeviceHasFixesIn32Seconds) {
   std::ptrdiff_t least = 1;
   for (const char* seed : {"145", "189", "193"})
     least = std::min(least, least_fixes(std::string("seed = ") + seed + R"(
@@ -222,7 +219,7 @@ TEST(StartWithOffsetTuners, OpenAFaintCrowdBesideOneStrongerDeviceHasFixesIn32Se
     floors = 1
     walking = 0
     churn_per_min = 0)"));
-  testing::expect_failure("least", [&] { EXPECT_GT(least, 0); });
+  EXPECT_GT(least, 0);
 }
 
 TEST(StartWithGpsAlone, AStrongSignalIsAvailable) {

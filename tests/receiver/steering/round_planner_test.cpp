@@ -21,7 +21,7 @@ TEST(RoundPlanner, AfterASuspendSearchesAtTheTimeOfTheWake) {
   wake.slept_s = kSleptS;
   tracker.add_readings(wake, 100 * kNsPerSecond);
   tracker.roll(kEpoch + 1, Vec2::Zero());
-  const Reference centre = RoundPlanner(1, 1).next(kEpoch + 1, tracker, {}, false).centre;
+  const Reference centre = RoundPlanner(1, 1).next(kEpoch + 1, tracker, {}, false).front().centre;
   EXPECT_NEAR(static_cast<double>(centre.epoch - before.epoch) + centre.since_middle_s(before.middle),
               kSleptS, 1e-3);
 }

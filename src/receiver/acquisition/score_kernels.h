@@ -1,0 +1,39 @@
+// The inner loops of collective detection, with the vector width chosen at run time. Scores are bytes, so
+// that one instruction adds a satellite at up to 64 clocks.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "hal/correlator.h"
+
+namespace canopy::device {
+
+// Profiles are read at every half lag, which is one tap.
+inline constexpr int kClockCells = 2 * hal::kSamplesPerMs;
+// The kernels work on whole multiples of so many cells.
+inline constexpr int kCellsPerVector = 64;
+inline constexpr int kCellsPerStretch = 32;
+inline constexpr int kStretches = kClockCells / kCellsPerStretch;
+
+struct ByteScores {
+  float mean = 0;  // of the profile
+  float per_sigma = 0;
+  // Twice round the code, so that shifts need no wrap.
+  std::array<std::uint8_t, std::size_t{2} * kClockCells> cells;
+  std::array<float, kStretches> highest_sigmas;  // in each stretch
+};
+
+// A cell between two lags gets their sum times `between`. No score exceeds `most`.
+void score_profile(const hal::LagProfile& profile, float between, int most, ByteScores& scores);
+
+// highest[c] becomes the greatest, over the places, of the sum over s of rows[s][offset + c]. `offsets` holds
+// one for each row at each place. No sum may exceed 255.
+void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
+                  std::span<std::uint8_t> highest);
+
+// Wherever `power` exceeds `highest`, replaces that and sets `labels` to `label`.
+void keep_highest(const hal::LagProfile& power, float label, hal::LagProfile& highest,
+                  hal::LagProfile& labels);
+
+}  // namespace canopy::device

@@ -1,0 +1,156 @@
+#include "steering/code_search.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr std::size_t kMostPullIns = 10;
+// A faint crowd needs about this long to find its carriers at one device's find.
+constexpr int kMostHeldEpochs = 15;
+// Two epochs give a tuner's offset well enough for the tracker to do the rest.
+constexpr int kEpochsForTuner = 2;
+// A hit with so much more power is not the signal that is being pulled in, or shows that to be a sidelobe.
+constexpr double kStronger = 2;
+// About 28 dB-Hz, at which a device needs no peers for a fix.
+constexpr double kStrongPower = 8;
+
+// Whether two references look at one signal. Their times may differ, which moves the place and the clock.
+bool is_same_signal(const Reference& a, const Reference& b) {
+  constexpr double kNearM = 400;
+  constexpr double kNearS = 0.5;
+  const double late_s = a.since_middle_s(b.for_epoch(a.epoch).middle);
+  return (a.ecef - b.ecef).norm() < kNearM && std::abs(split_time(late_s).rest_m) < kNearM &&
+         std::abs(late_s) < kNearS;
+}
+
+}  // namespace
+
+void CodeSearch::open() {
+  pulls_in_ = false;
+  rounds_.clear();
+  clear_hit_.reset();
+  shortlist_.reset();
+}
+
+void CodeSearch::begin_pull_ins(const Tracker& tracker, const gnss::NavigationData& navigation, Epoch epoch,
+                                double to_s) {
+  pulls_in_ = !pull_ins_.empty();
+  for (PullIn& each : pull_ins_) each.begin(navigation, tracker.clock(epoch).middle, to_s);
+}
+
+void CodeSearch::begin_round(const RoundPlan& plan, const Tracker& tracker,
+                             const gnss::NavigationData& navigation, Epoch epoch, double to_s) {
+  assistance_ = tracker.assistance();
+  knows_time_ = tracker.knows_time();
+  const double from_s = plan.centre.since_middle_s(tracker.clock(epoch).middle);
+  rounds_.push_back(
+      {{plan.centre, sky_at(navigation, plan.centre), plan.guesses, plan.limits, from_s, from_s + to_s},
+       plan.knows_tuner,
+       plan.most_hits});
+}
+
+void CodeSearch::advance(hal::Correlator& correlator) {
+  for (PullIn& each : pull_ins_) each.advance(correlator);
+  for (Round& round : rounds_) round.search.advance(correlator);
+}
+
+// A hit's carrier is the sum of the oscillator's error and the tuner's offset, each within its limit.
+void CodeSearch::add_doubts(bool knows_tuner, Hit& hit) const {
+  constexpr double kMostTimeSigmaS = 0.15;
+  double& time_sigma_s = hit.belief.sigma[term::kTimeS];
+  if (!knows_time_ && !hit.knows_edge)
+    time_sigma_s = std::max(time_sigma_s, std::min(assistance_.time_limit_s / 2, kMostTimeSigmaS));
+  const double tuner_hz = std::min(assistance_.tuner_limit_hz, hal::kMostCarrierOffsetHz);
+  if (knows_tuner || tuner_hz <= 0) return;
+  Reference& base = hit.base;
+  const double sum_hz =
+      base.carrier_offset_hz - (base.clock_rate - assistance_.frequency_ppm * 1e-6) * gnss::kCarrierHz;
+  const double oscillator_hz = assisted_limit_hz(assistance_) + 2 * kGuessStepHz;
+  const double least_hz = std::clamp(sum_hz - oscillator_hz, -tuner_hz, tuner_hz);
+  const double most_hz = std::clamp(sum_hz + oscillator_hz, -tuner_hz, tuner_hz);
+  const double middle_hz = (least_hz + most_hz) / 2;
+  if (base.carrier_offset_hz < least_hz || base.carrier_offset_hz > most_hz)
+    separate_carrier(middle_hz - base.carrier_offset_hz, base);
+  hit.belief.mean[term::kRunMS] = (base.carrier_offset_hz - middle_hz) * gnss::kWavelengthM;
+  hit.belief.sigma[term::kRunMS] = (most_hz - middle_hz) * gnss::kWavelengthM;
+}
+
+void CodeSearch::finish() {
+  for (PullIn& each : pull_ins_) each.finish();
+  std::erase_if(pull_ins_,
+                [](const PullIn& each) { return each.has_failed() || each.epochs() > kMostHeldEpochs; });
+  if (const PullIn* const best = confirmed(); best != nullptr && pull_ins_.size() > 1) {
+    const double power = best->power();
+    std::erase_if(pull_ins_, [&](const PullIn& each) { return each.power() < power; });
+  }
+  std::vector<Hit> hits;
+  for (Round& round : rounds_) {
+    SearchResult result = round.search.finish();
+    std::ranges::stable_sort(result.hits, is_better);
+    for (Hit& hit : std::span(result.hits).first(std::min(result.hits.size(), round.most_hits)))
+      add_doubts(round.knows_tuner, hits.emplace_back(std::move(hit)));
+    if (!result.shortlist.lists.empty()) shortlist_ = std::move(result.shortlist);
+  }
+  rounds_.clear();
+  std::ranges::stable_sort(hits, is_better);
+  take(std::move(hits));
+}
+
+void CodeSearch::take(std::vector<Hit> hits) {
+  if (hits.empty()) return;
+  const PullIn* const held = confirmed();
+  if (hits.front().is_clear() && (held == nullptr || hits.front().power > kStronger * held->power())) {
+    clear_hit_ = hits.front();
+    pull_ins_.clear();
+    pull_ins_.emplace_back(std::move(hits.front()));
+  } else if (held == nullptr) {
+    for (Hit& hit : hits) {
+      if (pull_ins_.size() < kMostPullIns) pull_ins_.emplace_back(std::move(hit));
+    }
+  }
+}
+
+const PullIn* CodeSearch::confirmed() const {
+  const auto best = std::ranges::max_element(
+      pull_ins_, {}, [](const PullIn& each) { return each.is_confirmed() ? each.power() : 0; });
+  return best != pull_ins_.end() && best->is_confirmed() ? &*best : nullptr;
+}
+
+std::optional<Find> CodeSearch::find(const Tracker& tracker, bool has_followers) const {
+  if (clear_hit_) {
+    const bool may_run = clear_hit_->belief.sigma[term::kRunMS] > 0 && clear_hit_->power < kStrongPower;
+    return may_run && has_followers ? std::nullopt
+                                    : std::optional(Find{clear_hit_->reference(), clear_hit_->sigmas});
+  }
+  const PullIn* const held = pulls_in_ ? confirmed() : nullptr;
+  if (held == nullptr) return std::nullopt;
+  Find find{held->reference(), held->sigmas(), held->tuner_sigma_hz()};
+  const std::optional<Reference>& tried = tracker.reference();
+  if (!tried || !is_same_signal(find.reference, *tried)) return find;
+  find.is_on_trial = true;
+  // In its first epoch, the trial of a hit has only the round's guess of the time.
+  if (tracker.has_peers_clock() || tracker.knows_time() || held->epochs() > 1)
+    find.reference = held->reference_on(*tried);
+  // Grids add up only if their senders agree on the clocks' rates.
+  if (tracker.has_peers_clock())
+    separate_carrier((tried->clock_rate - find.reference.clock_rate) * gnss::kCarrierHz, find.reference);
+  return find;
+}
+
+bool CodeSearch::has_new_find() const {
+  constexpr int kNewEpochs = 5;
+  const PullIn* const held = confirmed();
+  return clear_hit_ || (held != nullptr && held->epochs() < kNewEpochs);
+}
+
+void CodeSearch::yield() {
+  std::erase_if(pull_ins_, [](const PullIn& each) {
+    return !each.is_confirmed() || each.tuner_sigma_hz() == 0 || each.epochs() >= kEpochsForTuner;
+  });
+}
+
+void CodeSearch::forget() {
+  open();
+  pull_ins_.clear();
+}
+
+}  // namespace canopy::device

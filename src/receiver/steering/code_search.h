@@ -1,0 +1,68 @@
+// Runs the rounds that look for a signal whose code phase is unknown, and pulls in what they hit.
+#pragma once
+
+#include "acquisition/pull_in.h"
+#include "steering/resume_plan.h"
+
+namespace canopy::device {
+
+struct Find {
+  Reference reference;
+  double sigmas = 0;
+  double tuner_sigma_hz = 0;  // zero unless a pull-in has measured the offset
+  bool is_on_trial = false;   // a pull-in has refined the very signal that the tracker's reference looks at
+};
+
+class CodeSearch {
+ public:
+  // Forgets the last epoch's rounds. No search runs until one is begun.
+  void open();
+  // Each takes the signal up to `to_s` of the tracker's window.
+  void begin_pull_ins(const Tracker& tracker, const gnss::NavigationData& navigation, Epoch epoch,
+                      double to_s);
+  void begin_round(const RoundPlan& plan, const Tracker& tracker, const gnss::NavigationData& navigation,
+                   Epoch epoch, double to_s);
+  bool is_running() const { return !rounds_.empty() || pulls_in_; }
+  void advance(hal::Correlator& correlator);
+  void finish();
+
+  // What this epoch has found. A signal that the tracker already has on trial keeps the tracker's time.
+  // Followers would take a tuner's offset for a clock rate, so beside them a hit first has that measured.
+  std::optional<Find> find(const Tracker& tracker, bool has_followers) const;
+  // The best hit of this epoch's rounds, if it is clear and no pull-in holds as strong a signal.
+  const std::optional<Hit>& clear_hit() const { return clear_hit_; }
+  // Whether a clear signal has shown in the last epochs, and deserves a few more before the search goes on.
+  bool has_new_find() const;
+  // Whether a round that tried few frequencies gave that, so that it may be a Doppler sidelobe.
+  bool may_be_sidelobe() const { return clear_hit_ && !clear_hit_->saw_sidelobes; }
+  const std::optional<Shortlist>& shortlist() const { return shortlist_; }
+  // The assistance's height when the last round began.
+  double assisted_height_m() const { return assistance_.position.height_m; }
+
+  // Solutions steer the reference, so only a tuner's offset that is not yet sharp is still worth pulling in.
+  void yield();
+  void forget();
+
+ private:
+  struct Round {
+    SearchRound search;
+    bool knows_tuner;
+    std::size_t most_hits;
+  };
+
+  void add_doubts(bool knows_tuner, Hit& hit) const;
+  void take(std::vector<Hit> hits);
+  const PullIn* confirmed() const;
+
+  std::vector<PullIn> pull_ins_;
+  hal::Assistance assistance_;
+  bool knows_time_ = false;
+
+  // Of the open epoch.
+  bool pulls_in_ = false;
+  std::vector<Round> rounds_;
+  std::optional<Hit> clear_hit_;
+  std::optional<Shortlist> shortlist_;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,34 @@
+// The search after a loss of signal. The last fix has given the time, the edges of the bits and the tuner's
+// offset, and limits the place, the clock and its rate. Little enough is left for one round to cover it all,
+// at every velocity of a train that is pulling in.
+#pragma once
+
+#include "acquisition/cold_search.h"
+#include "steering/tracker.h"
+
+namespace canopy::device {
+
+inline double assisted_limit_hz(const hal::Assistance& assistance) {
+  return assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
+}
+
+struct RoundPlan {
+  Reference centre;
+  SearchPlan guesses;
+  SearchLimits limits;
+  bool knows_tuner = false;   // the centre has its offset
+  std::size_t most_hits = 1;  // that are pulled in
+};
+
+// The last reference that gave fixes, and the assistance beside it.
+struct LastFix {
+  Reference reference;
+  Reference assisted;
+  double mean_ramp = 0;  // of the clock, over the last fixes
+};
+
+// Nothing once the oscillator may have drifted too far.
+std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker, Epoch epoch,
+                                     const std::optional<Reference>& peers_place, std::mt19937_64& random);
+
+}  // namespace canopy::device
