@@ -35,6 +35,7 @@ class LikelyCarrier {
   // The place, velocity and carrier of the last fix. After a restart its `middle` means nothing. A state of
   // an earlier version holds no place, and gives nothing here.
   std::optional<Reference> last_fix() const { return proven_ && is_valid(*proven_) ? proven_ : std::nullopt; }
+  double tuner_hz() const { return proven_ ? proven_->carrier_offset_hz : 0; }
 
   // Adds what must outlast a restart to the end of a state.
   void append_to(Bytes& state) const;

@@ -189,18 +189,6 @@ void Steering::adopt(const View& view) {
   if (view.tracker != &tracker_) tracker_ = *view.tracker;
 }
 
-// Without peers' clocks, their grids give a solution wherever this device's clock is. Only its own signal
-// shows that clock to be right.
-bool Steering::holds_own_clock(const Solution& solution) {
-  constexpr double kSureSigmas = 3;
-  constexpr double kMostSigmas = 4.5;
-  constexpr double kLeastMeanSigmas = 2.2;  // noise gives 1.2
-  if (!solution.own_signal_sigmas) return true;
-  own_signal_sigmas_ = (own_signal_sigmas_ + std::min(*solution.own_signal_sigmas, kMostSigmas)) / 2;
-  return *solution.own_signal_sigmas > kSureSigmas ||
-         (tracker_.proven() && own_signal_sigmas_ > kLeastMeanSigmas);
-}
-
 bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion,
                      const OwnCorrelations& own) {
   std::vector<const NamedGrid*> grids(input.grids.begin(), input.grids.end());
@@ -235,7 +223,7 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
   }
   // A signal that only possible liars show must not end the search for the true one.
   if (fusion.solution && (fusion.supported || is_shown_by_own_signal(fusion)) &&
-      holds_own_clock(*fusion.solution)) {
+      tracker_.holds_own_clock(*fusion.solution)) {
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
     tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock),
                    fusion.fix && fusion.proves_lock);
@@ -251,7 +239,6 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
   if (own.window != nullptr && tracker_.reference() && !tracker_.is_following() &&
       std::abs(clock.since_middle_s(own.window->reference().middle)) > Tracker::kSameWindowS)
     return false;
-  if (!fusion.solution) own_signal_sigmas_ = 0;
   // Peers that had fixes an epoch ago may have lost the signal together with this device.
   if (!fusion.solution && have_most_lost_signal(inbox)) aid_ = Aid::kNone;
   tracker_.coast();

@@ -26,7 +26,10 @@ class Steering {
   }
   // As in LikelyCarrier.
   void append_to(Bytes& state) const { searches_.likely_carrier().append_to(state); }
-  ByteView restore(ByteView state) { return searches_.likely_carrier().restore(state); }
+  ByteView restore(ByteView state) {
+ const ByteView rest = searches_.likely_carrier().restore(state);
+ tracker_.expect_tuner(searches_.likely_carrier().tuner_hz());
+ return rest; }
   void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
@@ -60,7 +63,6 @@ class Steering {
   void settle_time(Tracker& tracker, FusionInput input, const Inbox& inbox) const;
   Fusion fuse_at(const Tracker& tracker, FusionInput input) const;
   bool prefers_peers(const Tracker& follower, const Fusion& own, const Fusion& followed) const;
-  bool holds_own_clock(const Solution& solution);
 
   RecordBook records_;
   gnss::NavigationData navigation_;  // the book's present file
@@ -75,7 +77,6 @@ class Steering {
   SearchContext context_;
   bool has_finished_ = false;         // this epoch's searches
   std::optional<bool> keeps_pilots_;  // in all parts of this epoch, or they could not be summed
-  double own_signal_sigmas_ = 0;      // lately
   bool has_own_signal_ = false;       // in this epoch, or in the last if this one has no own slices
   bool showed_own_signal_ = false;    // in the last epoch
   Aid aid_ = Aid::kNone;

@@ -16,6 +16,9 @@ constexpr Epoch kDistrustEpochs = 20;
 // step.
 constexpr double kSteadyClockM = 150;
 constexpr double kDriftMS = 15;
+constexpr double kDriftMS2 = 2e-9 * kLightSpeed;
+// References that are nearer than this, but for their clocks' rates, look at the same signal.
+constexpr double kSameSignalM = 300;
 
 // Evidence of the time can be this much older than its epoch: peers' clocks are fitted to the exchanges of
 // 5.5 s, and a test of weak pilots takes some epochs to turn.
@@ -157,6 +160,7 @@ void Tracker::set_reference(const std::optional<Reference>& reference) {
   time_.shift(seconds_ahead(present_clock(), before));
   brief_time_solver();
   clock_model_.restart();
+  own_lock_.restart();
   timestamps_.restart();
   stamp_offset_.note_move(reference ? std::optional(seconds_ahead(present_clock(), before)) : std::nullopt);
   time_coupling_m_s_.setZero();
@@ -169,7 +173,7 @@ void Tracker::replace(Reference reference) {
   const Reference& before = present_clock();
   const auto [ahead_ms, rest_m] = split_time(seconds_ahead(reference, before));
   const double unseen_s = held_ ? static_cast<double>(before.epoch - held_at_) : 0;
-  const double drift_m = kDriftMS * std::max(unseen_s - 1, 0.0);
+  const double drift_m = kDriftMS * std::max(unseen_s - 1, 0.0) + kDriftMS2 * square(unseen_s) / 2;
   // A search cannot tell whole milliseconds this near, so those of the old reference are kept.
   if (held_ && std::abs(static_cast<double>(ahead_ms)) * 1e-3 <= kSameWindowS)
     reference.advance_clock(static_cast<double>(-ahead_ms) * 1e-3);
@@ -182,7 +186,14 @@ void Tracker::replace(Reference reference) {
 }
 
 void Tracker::try_found(const Reference& reference) {
+  // A follower that has found only its tuner's offset goes on following, and its trial starts anew.
+  if (is_following() && reference_ && distance_m(*reference_, reference) == 0) {
+    reference_->carrier_offset_hz = reference.carrier_offset_hz;
+    quiet_epochs_ = 0;
+    return;
+  }
   replace(reference);
+  time_.renew_search();
   lock_state_ = LockState::kFound;
   has_peers_clock_ = false;
   ride_.restart(reference.velocity_m_s - assisted_.reference().velocity_m_s);
@@ -198,11 +209,23 @@ void Tracker::leave_peers_clock(const Reference& found, bool had_shown) {
   try_found(found);
 }
 
+// The peers' rate may be wrong: a finder may have taken its tuner's offset for it, and ranging may be faulty. So a
+// carrier on which the own signal shows stays where it is, and the offset takes up the change of the rate.
+double Tracker::followed_offset_hz(const Reference& peers) const {
+  const double known_hz = std::abs(tuner_hz_) <= 2 * assistance().tuner_limit_hz ? tuner_hz_ : 0;
+  if (!reference_) return known_hz;
+  Reference own = *reference_;
+  separate_carrier((peers.clock_rate - own.clock_rate) * gnss::kCarrierHz, own);
+  if (own_lock_.is_on_carrier() && (own.velocity_m_s - peers.velocity_m_s).norm() < kLeastCarriedMS)
+    return own.carrier_offset_hz;
+  return distance_m(own, peers) < kSameSignalM ? reference_->carrier_offset_hz : known_hz;
+}
+
 void Tracker::follow(const PeerAid& aid) {
   // Each device has an oscillator and a tuner of its own.
   Reference reference = aid.reference;
   reference.clock_ramp = present_clock().clock_ramp;
-  reference.carrier_offset_hz = present_clock().carrier_offset_hz;
+  reference.carrier_offset_hz = followed_offset_hz(reference);
   replace(reference);
   lock_state_ = LockState::kFollowing;
   ride_.restart(aid.carried_m_s);
@@ -221,6 +244,7 @@ void Tracker::assume_fitted_to(const Sky& sky) {
 
 TimeVote Tracker::observe_time(std::span<const BlockSeries> tracks, const Grid& grid,
                                const PilotEvidence& search, const Window* count) {
+  own_lock_.observe(tracks, grid);
   if (count == nullptr) return time_.observe(tracks, grid, search);
   const std::int64_t ahead_ms = std::llround(seconds_ahead(present_clock(), count->reference()) * 1e3);
   return time_.observe(tracks, grid, search, {count->tracks(), grid, ahead_ms});
@@ -268,10 +292,14 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   ride_.correct(solution.velocity_m_s, proven_, quiet_epochs_ == 0);
   lock_state_ = confirmed ? LockState::kConfirmed : LockState::kFound;
   proven_ = proven_ || confirmed;
-  if (proven_) assisted_.set_carrier_offset(reference_->carrier_offset_hz);
+  if (proven_ && knows_time()) {
+    tuner_hz_ = reference_->carrier_offset_hz;
+    assisted_.set_carrier_offset(tuner_hz_);
+  }
   if (knows_time() || (!held_ && time_.range())) hold_clock();
   quiet_epochs_ = 0;
   sources_.clear();
+  if (own_lock_.has_waited_in_vain(solution, knows_time())) abandon();
 }
 
 bool Tracker::is_clock_suspect() const {
@@ -315,7 +343,7 @@ void Tracker::coast() {
   ride_.coast();
   if (!held_ && time_.range()) hold_clock();
   if (proven_ || quiet_epochs_ > 1) lock_state_ = LockState::kFollowing;
-  if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();
+  if (quiet_epochs_ >= (proven_ && time_.range() ? kCoastEpochs : kTrialEpochs)) abandon();
 }
 
 void Tracker::abandon() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "steering/clock_model.h"
+#include "steering/own_lock.h"
 #include "steering/peer_aiding.h"
 #include "steering/ride_model.h"
 #include "timing/stamp_offset.h"
@@ -82,6 +83,8 @@ class Tracker {
   bool is_clock_suspect() const;
   const TimestampCheck& timestamps() const { return timestamps_; }
 
+  // The tuner's offset before a restart. A reference from peers starts with it.
+  void expect_tuner(double offset_hz) { tuner_hz_ = offset_hz; }
   // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
   void follow(const PeerAid& aid);
@@ -103,6 +106,8 @@ class Tracker {
   // Pools that evidence.
   void settle_time(PeerVotes peers);
 
+  // As in OwnLock.
+  bool holds_own_clock(const Solution& solution) { return own_lock_.holds_clock(solution); }
   // Each epoch ends with one of these two. `sky` is that of the solution.
   void steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock);
   void coast();
@@ -125,6 +130,7 @@ class Tracker {
   }
   // The own pilots would show a loss.
   double unseen_loss_s() const { return time_.own().is_pinned() ? 0 : overdue_s_; }
+  double followed_offset_hz(const Reference& peers) const;
   void follow_oscillator(const Renewal& renewal);
   void add_up_hidden_steps(const hal::Readings& readings, LocalNs now);
   void brief_time_solver();
@@ -143,6 +149,8 @@ class Tracker {
   LockState lock_state_ = LockState::kFollowing;
   bool proven_ = false;
   int quiet_epochs_ = 0;
+  OwnLock own_lock_;
+  double tuner_hz_ = 0;  // in the last fix
   RideModel ride_;
   ClockModel clock_model_;
   TimeSolver time_;

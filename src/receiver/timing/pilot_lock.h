@@ -43,6 +43,7 @@ class PilotLock {
   // The time may have stepped. A lock outlasts that, but only new evidence can show the time again.
   void question();
   void forget_search();
+  void renew_search() { searched_epochs_ = 0; }
   void shift(std::int64_t ms);
 
  private:

@@ -23,6 +23,11 @@ constexpr std::int64_t kMostApartMs = 9;
 // About 20 dB-Hz, at which one subframe or two are enough.
 constexpr double kAloneSigmas = 30;
 
+// GPS shows more clearly than this wherever pilots can hold a lock.
+constexpr double kSignalSigmas = 3;
+// After an outage, a new reference is pulled in and pilots at 15 dB-Hz lock again within this.
+constexpr int kRelockEpochs = 6;
+
 // A peer has seen its own assistance, and ranging has shown any step, this long after a doubt began.
 constexpr Epoch kPeerDelayEpochs = 2;
 
@@ -177,6 +182,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
+  if (!gps_tracks(tracks).empty()) own_.signal_sigmas = prompt_sigmas(grid);
   seen_.reads_alone = prompt_sigmas(grid) > kAloneSigmas;
   if (is_settled() && !checks_stamps()) return vote;
   const TimeVote settled = vote;
@@ -273,9 +279,25 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   return refine(peers);
 }
 
+// A step of whole milliseconds takes the pilots away and leaves GPS. If GPS has gone too, as in a tunnel, the device
+// holds its time as one with GPS alone would, until the pilots have had their chance to return.
+void TimeSolver::miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch) {
+  const bool has_signal = !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
+  if (event == PilotLock::Event::kLost) {
+    pilots_due_in_ = has_signal ? 0 : kRelockEpochs;
+  } else if (event != PilotLock::Event::kNone || pilots_.is_pinned()) {
+    pilots_due_in_.reset();
+  } else if (pilots_due_in_ && has_signal) {
+    --*pilots_due_in_;
+  }
+  if (pilots_due_in_ != 0) return;
+  pilots_due_in_.reset();
+  doubt(epoch);
+}
+
 std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoch) {
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
-  if (event == PilotLock::Event::kLost) doubt(epoch);
+  miss_pilots(event, peers, epoch);
   // The satellites' motion can rule out Galileo's other periods, if the assistance agrees.
   const bool period_is_clear = seen_.motion && seen_.motion->is_sound && assisted_.holds(0, 0) &&
                                seen_.motion->range &&

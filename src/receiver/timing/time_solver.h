@@ -69,6 +69,8 @@ class TimeSolver {
   // The clock has been advanced for some other cause, or has run on unchecked and may have drifted.
   void shift(double seconds);
   void widen(double seconds);
+  // The reference is a new find, so searches of the pilots that failed at the old one do not count against it.
+  void renew_search() { pilots_.renew_search(); }
   // Drops the evidence that came from a reference which has proved false.
   void forget_evidence();
 
@@ -89,6 +91,7 @@ class TimeSolver {
     TimeVote vote{};
     bool proposal_is_certain = false;
     double pilot_sigmas = 0;  // at that proposal
+    std::optional<double> signal_sigmas{};  // of its prompt power, if the sky has GPS
     WordSync words{};
     CountReading count{};
   };
@@ -133,6 +136,7 @@ class TimeSolver {
   // The signal shows the time only within a period of its own. Whether the held time or the satellites'
   // motion rules out the other periods.
   bool is_alone_within(std::int64_t period_ms, int error_ms) const;
+  void miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch);
   void accept_pilots(const Evidence& evidence, PeerVotes peers);
   std::int64_t accept_subframe(int error_ms, PeerVotes peers, Epoch epoch);
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
@@ -157,6 +161,8 @@ class TimeSolver {
   Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
+  // Set if the pilots went together with GPS: the epochs of signal in which they must come back.
+  std::optional<int> pilots_due_in_;
   Observation own_;
   OwnTime own_time_;
   int unheard_epochs_ = kPeersLastEpochs;  // since a peer's vote came

@@ -1,0 +1,36 @@
+// What this device's own signal says of its reference. The pooled solution cannot say it: peers' grids give one
+// wherever the own carrier is, and without their clocks wherever the own clock is.
+#pragma once
+
+#include "correlation/window.h"
+#include "positioning/fuse.h"
+
+namespace canopy::device {
+
+class OwnLock {
+ public:
+  // The reference has been replaced.
+  void restart();
+
+  // Takes in the own signal of one epoch.
+  void observe(std::span<const BlockSeries> tracks, const Grid& grid);
+  // Whether that showed clearly, and on the main lobe of its Doppler shift.
+  bool is_on_carrier() const { return is_on_carrier_; }
+
+  // Whether a solution may steer the reference. Unless ranging ties the clocks, the own signal must show at it.
+  bool holds_clock(const Solution& solution);
+  // After such a solution. True if the own signal has given no time for so long that the reference must be dropped.
+  bool has_waited_in_vain(const Solution& solution, bool knows_time);
+
+ private:
+  // Six subframes. The faintest signal that holds a clock gives the time by its pilots sooner.
+  static constexpr int kFirstPatienceEpochs = 40;
+
+  double recent_sigmas_ = 0;  // the highest of the prompt power, fading
+  bool is_on_carrier_ = false;
+  double evidence_ = 0;  // a log-likelihood ratio, for the own signal being at the clock
+  int timeless_epochs_ = 0;
+  int patience_epochs_ = kFirstPatienceEpochs;
+};
+
+}  // namespace canopy::device
