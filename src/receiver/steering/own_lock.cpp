@@ -12,8 +12,8 @@ constexpr double kLeastShare = 0.3;
 constexpr double kFading = 0.9;
 constexpr double kMainLobeHz = 20;
 
-// The best of all clocks has 1.2 deviations in noise, and about 3.2 in the faintest signal that gives a time. Each
-// epoch adds the log-likelihood ratio of the two.
+// The best of all clocks has 1.2 deviations in noise, and about 3.2 in the faintest signal that gives a time.
+// Each epoch adds the log-likelihood ratio of the two.
 constexpr double kBetweenSigmas = 2.2;
 constexpr double kEvidencePerSigma = 2.5;
 // Noise reaches this in one trial of 1,000.

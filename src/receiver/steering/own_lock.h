@@ -1,5 +1,5 @@
-// What this device's own signal says of its reference. The pooled solution cannot say it: peers' grids give one
-// wherever the own carrier is, and without their clocks wherever the own clock is.
+// What this device's own signal says of its reference. The pooled solution cannot say it: peers' grids give
+// one wherever the own carrier is, and without their clocks wherever the own clock is.
 #pragma once
 
 #include "correlation/window.h"
@@ -17,9 +17,11 @@ class OwnLock {
   // Whether that showed clearly, and on the main lobe of its Doppler shift.
   bool is_on_carrier() const { return is_on_carrier_; }
 
-  // Whether a solution may steer the reference. Unless ranging ties the clocks, the own signal must show at it.
+  // Whether a solution may steer the reference. Unless ranging ties the clocks, the own signal must show at
+  // it.
   bool holds_clock(const Solution& solution);
-  // After such a solution. True if the own signal has given no time for so long that the reference must be dropped.
+  // After such a solution. True if the own signal has given no time for so long that the reference must be
+  // dropped.
   bool has_waited_in_vain(const Solution& solution, bool knows_time);
 
  private:

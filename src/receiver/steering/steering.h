@@ -27,9 +27,10 @@ class Steering {
   // As in LikelyCarrier.
   void append_to(Bytes& state) const { searches_.likely_carrier().append_to(state); }
   ByteView restore(ByteView state) {
- const ByteView rest = searches_.likely_carrier().restore(state);
- tracker_.expect_tuner(searches_.likely_carrier().tuner_hz());
- return rest; }
+    const ByteView rest = searches_.likely_carrier().restore(state);
+    tracker_.expect_tuner(searches_.likely_carrier().tuner_hz());
+    return rest;
+  }
   void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.

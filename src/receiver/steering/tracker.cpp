@@ -209,8 +209,9 @@ void Tracker::leave_peers_clock(const Reference& found, bool had_shown) {
   try_found(found);
 }
 
-// The peers' rate may be wrong: a finder may have taken its tuner's offset for it, and ranging may be faulty. So a
-// carrier on which the own signal shows stays where it is, and the offset takes up the change of the rate.
+// The peers' rate may be wrong: a finder may have taken its tuner's offset for it, and ranging may be faulty.
+// So a carrier on which the own signal shows stays where it is, and the offset takes up the change of the
+// rate.
 double Tracker::followed_offset_hz(const Reference& peers) const {
   const double known_hz = std::abs(tuner_hz_) <= 2 * assistance().tuner_limit_hz ? tuner_hz_ : 0;
   if (!reference_) return known_hz;

@@ -279,10 +279,11 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   return refine(peers);
 }
 
-// A step of whole milliseconds takes the pilots away and leaves GPS. If GPS has gone too, as in a tunnel, the device
-// holds its time as one with GPS alone would, until the pilots have had their chance to return.
+// A step of whole milliseconds takes the pilots away and leaves GPS. If GPS has gone too, as in a tunnel, the
+// device holds its time as one with GPS alone would, until the pilots have had their chance to return.
 void TimeSolver::miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch) {
-  const bool has_signal = !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
+  const bool has_signal =
+      !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
   if (event == PilotLock::Event::kLost) {
     pilots_due_in_ = has_signal ? 0 : kRelockEpochs;
   } else if (event != PilotLock::Event::kNone || pilots_.is_pinned()) {
@@ -488,6 +489,11 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
       seen_.unreached_epochs <= kMostUnreachedEpochs)
     return 0;
   seen_.unreached_epochs = 0;
+  // An assistance that the motion bears out, and that is the sharper, brings a whole cluster to one window.
+  const double assisted_s = (assisted_.least_s + assisted_.most_s) / 2;
+  if (!is_exact() && assisted_.most_s - assisted_.least_s < seconds(kGalileoPeriodMs) &&
+      std::abs(coarse.error_s - assisted_s) < kLeastMotionMoveS)
+    return move(std::llround(assisted_s / gnss::kBitS) * hal::kMsPerBlock);
   // By whole periods of Galileo's secondary code, which keeps its pilots and the bit edges.
   return move(std::llround(coarse.error_s * 1e3 / kGalileoPeriodMs) * kGalileoPeriodMs);
 }

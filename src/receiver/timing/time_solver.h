@@ -69,7 +69,8 @@ class TimeSolver {
   // The clock has been advanced for some other cause, or has run on unchecked and may have drifted.
   void shift(double seconds);
   void widen(double seconds);
-  // The reference is a new find, so searches of the pilots that failed at the old one do not count against it.
+  // The reference is a new find, so searches of the pilots that failed at the old one do not count against
+  // it.
   void renew_search() { pilots_.renew_search(); }
   // Drops the evidence that came from a reference which has proved false.
   void forget_evidence();
@@ -90,7 +91,7 @@ class TimeSolver {
     Epoch epoch = 0;
     TimeVote vote{};
     bool proposal_is_certain = false;
-    double pilot_sigmas = 0;  // at that proposal
+    double pilot_sigmas = 0;                // at that proposal
     std::optional<double> signal_sigmas{};  // of its prompt power, if the sky has GPS
     WordSync words{};
     CountReading count{};
