@@ -113,6 +113,11 @@ void add_run_command(CLI::App& app) {
       ->capture_default_str();
   CLI::Option* virtual_time = command->add_flag("--virtual", arguments->virtual_time,
                                                 "One process on simulated time, as fast as it can");
+  command
+      ->add_flag(
+          "--stagger", arguments->options.stagger,
+          "Venues that never meet begin their seconds at different instants, so a machine carries more")
+      ->excludes(virtual_time);
   add_share_options(*command, arguments->share, virtual_time);
   command->add_option("-j,--jobs", arguments->jobs, "Threads for the world; default: one for each core")
       ->check(CLI::Range(1, 1024));

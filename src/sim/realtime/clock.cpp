@@ -17,6 +17,12 @@ std::int64_t wall_ns() {
 
 Clock::Clock(double start_unix_s) : start_ns_(std::llround(start_unix_s * 1e9) - wall_minus_monotonic_ns()) {}
 
+Clock Clock::behind(double lag_s) const {
+  Clock later = *this;
+  later.start_ns_ = monotonic_ns(lag_s);
+  return later;
+}
+
 double Clock::now_s() const { return time_s(os::monotonic_ns()); }
 
 double Clock::time_s(std::int64_t monotonic_ns) const {

@@ -12,6 +12,9 @@ class Clock {
   // The wall clock is read once, so a later step of it does not disturb the run.
   explicit Clock(double start_unix_s);
 
+  // The same clock, started this much later.
+  Clock behind(double lag_s) const;
+
   double now_s() const;
   double time_s(std::int64_t monotonic_ns) const;
   std::int64_t monotonic_ns(double time_s) const;

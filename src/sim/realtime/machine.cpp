@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
+#include <map>
 
 #include "daemon/keys/key_file.h"
 #include "os/file.h"
@@ -13,6 +13,7 @@
 #include "realtime/network/rejoin.h"
 #include "realtime/network/relay.h"
 #include "realtime/recorder.h"
+#include "realtime/site_cost.h"
 #include "run/keys.h"
 
 namespace canopy::realtime {
@@ -31,19 +32,26 @@ constexpr int kCheckpointEveryS = 5;
 constexpr double kRecordsInS = 3;
 constexpr double kOverloadToldS = 10;
 
-int most_at_once(const world::World& world, const std::vector<DeviceId>& by_entry) {
-  std::multiset<double> leave_s;
-  std::size_t most = 0;
-  for (const DeviceId id : by_entry) {
-    leave_s.erase(leave_s.begin(), leave_s.upper_bound(world.member(id).enter_s));
-    leave_s.insert(world.member(id).leave_s);
-    most = std::max(most, leave_s.size());
+// A lane serves devices of one shift.
+std::vector<std::vector<DeviceId>> deal_lanes(const world::Population& population, const Placement& placement,
+                                              int machine, int threads) {
+  std::map<int, std::vector<DeviceId>> shifts;
+  for (const DeviceId id : placement.devices_on(machine)) shifts[placement.shift_of(id)].push_back(id);
+  std::vector<std::vector<DeviceId>> lanes;
+  for (const auto& [shift, devices] : shifts) {
+    const std::size_t first = lanes.size();
+    const int count =
+        std::clamp((most_at_once(population, devices) + kDevicesPerLane - 1) / kDevicesPerLane, 1, threads);
+    lanes.resize(first + count);
+    for (std::size_t k = 0; k < devices.size(); ++k) lanes[first + k % count].push_back(devices[k]);
   }
-  return static_cast<int>(most);
+  return lanes;
 }
 
-void reserve_room_for(int devices, const world::World& world, const run::Options& options) {
-  reserve_room(devices, options.signal == run::Signal::kSamples ? world.scenario().sample_rate_hz / 1000 : 0);
+void reserve_room_for(std::span<const DeviceId> devices, const world::World& world,
+                      const run::Options& options) {
+  reserve_room(most_at_once(world.population(), devices),
+               options.signal == run::Signal::kSamples ? world.scenario().sample_rate_hz / 1000 : 0);
 }
 
 }  // namespace
@@ -56,19 +64,23 @@ class Machine::State {
         stage_{world, options, folder, clock_, progress, settings.from_s, !settings.hosts.empty()},
         threads_(settings.threads),
         host_index_(settings.host_index),
-        placement_(world.population(), std::max<int>(1, std::ssize(settings.hosts))),
-        devices_(most_at_once(world, placement_.devices_on(settings.host_index))),
-        lane_count_(std::clamp((devices_ + kDevicesPerLane - 1) / kDevicesPerLane, 1, threads_)),
-        router_(world, placement_, settings.host_index, lane_count_) {
-    const bool samples = options.signal == run::Signal::kSamples;
-    reserve_room_for(devices_, world, options);
+        placement_(world.population(), std::max<int>(1, std::ssize(settings.hosts)), options.stagger),
+        router_(world, placement_, host_index_,
+                deal_lanes(world.population(), placement_, host_index_, threads_)) {
+    reserve_room_for(placement_.devices_on(host_index_), world, options);
     setup_.program = find_daemon();
-    signal_ = samples ? make_sample_source(stage_) : make_correlator_source(stage_);
-    for (int lane = 0; lane < lane_count_; ++lane) lanes_.emplace_back(*this, lane);
+    for (int lane = 0; lane < router_.lanes(); ++lane) {
+      const std::vector<DeviceId>& devices = router_.devices_of(lane);
+      const int index = placement_.shift_of(devices.front());
+      Shift& shift = shifts_.try_emplace(index, stage_, Placement::lag_s(index)).first->second;
+      shift.devices += most_at_once(world.population(), devices);
+      lanes_.emplace_back(*this, shift, lane);
+    }
     if (settings.hosts.size() < 2) return;
     mesh_.emplace(
         MeshSettings{settings.hosts, settings.host_index, placement_.partners_of(settings.host_index),
-                     settings.run, run::least_delay_s(world.scenario()), settings.from_s},
+                     settings.run, run::least_delay_s(world.scenario()), settings.from_s,
+                     [this](DeviceId id) { return lag_s(id); }},
         clock_, progress, [this](run::Transmission item) { router_.deliver(std::move(item)); });
     router_.set_mesh(*mesh_);
   }
@@ -85,28 +97,42 @@ class Machine::State {
       if (now_s < stage_.from_s) cpu_before_s = own_cpu_s();
       if (now_s >= stage_.from_s) attend(now_s);
       clock_.sleep_until(now_s + kTurnS);
-      outcome.complete = now_s > stage_.world.scenario().duration_s + run::kOverrunS &&
+      outcome.complete = now_s > end_s() &&
                          std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.supervisor.done(); });
     }
     crew.finish();
     for (Lane& lane : lanes_) lane.finish(outcome.daemons);
     write_records();
     outcome.world_cpu_s = own_cpu_s() - cpu_before_s;
-    outcome.signal = signal_->counts();
+    outcome.signal = signal_counts();
     if (mesh_) outcome.network = mesh_->counts();
     return outcome;
   }
 
  private:
+  // The devices whose seconds begin at one instant, with their own clock and their own signal.
+  struct Shift {
+    Shift(const Stage& run, double lag_s)
+        : clock(run.clock.behind(lag_s)),
+          stage{run.world, run.options, run.folder, clock, run.progress, run.from_s, run.may_lose_power},
+          signal(run.options.signal == run::Signal::kSamples ? make_sample_source(stage)
+                                                             : make_correlator_source(stage)) {}
+
+    const Clock clock;
+    const Stage stage;
+    const std::unique_ptr<SignalSource> signal;
+    int devices = 0;  // at most, at once
+  };
+
   // Three threads that serve the same few dozen devices.
   struct Lane {
-    Lane(State& machine, int index)
-        : relay(machine.stage_, machine.router_, index),
-          recorder(machine.stage_),
-          supervisor(machine.stage_, machine.setup_, machine.router_.devices_of(index),
-                     {[this, &machine](const std::shared_ptr<Rig>& rig) {
+    Lane(State& machine, Shift& shift, int index)
+        : relay(shift.stage, machine.router_, index),
+          recorder(shift.stage),
+          supervisor(shift.stage, machine.setup_, machine.router_.devices_of(index),
+                     {[this, &machine, &shift](const std::shared_ptr<Rig>& rig) {
                         relay.add(rig);
-                        machine.signal_->add(rig);
+                        shift.signal->add(rig);
                         machine.new_records_.post(rig->records);
                       },
                       [this](const Rig& rig) { recorder.add(rig); }}) {}
@@ -122,6 +148,25 @@ class Machine::State {
     Recorder recorder;
     Supervisor supervisor;
   };
+
+  double lag_s(DeviceId id) const {
+    return stage_.world.has_device(id) ? Placement::lag_s(placement_.shift_of(id)) : 0;
+  }
+
+  // When the last shift's last output is due.
+  double end_s() const {
+    const int last_shift = shifts_.empty() ? 0 : shifts_.rbegin()->first;
+    return stage_.world.scenario().duration_s + run::kOverrunS + Placement::lag_s(last_shift);
+  }
+
+  SignalCounts signal_counts() const {
+    SignalCounts total;
+    for (const auto& [index, shift] : shifts_) {
+      const SignalCounts counts = shift.signal->counts();
+      total = {total.made + counts.made, total.lost + counts.lost};
+    }
+    return total;
+  }
 
   void prepare_folder() {
     const run::Folder& folder = stage_.folder;
@@ -144,8 +189,9 @@ class Machine::State {
 
   void start(Crew& crew) {
     if (mesh_) crew.start("mesh", Urgency::kUrgent, [&mesh = *mesh_] { return mesh.turn(); });
-    for (int k = 0; k < std::clamp(devices_, 1, threads_); ++k) {
-      crew.start("signal", Urgency::kNormal, [this] { return signal_->turn(); });
+    for (auto& [index, shift] : shifts_) {
+      for (int k = 0; k < std::clamp(shift.devices, 1, threads_); ++k)
+        crew.start("signal", Urgency::kNormal, [&signal = *shift.signal] { return signal.turn(); });
     }
     for (Lane& lane : lanes_) {
       crew.start("relay", Urgency::kUrgent, [&lane] { return lane.relay.turn(); });
@@ -183,12 +229,16 @@ class Machine::State {
       }
     }
     std::vector<records::Silence> silences = own_silences_;
-    const double end_s = stage_.world.scenario().duration_s + run::kOverrunS;
     for (const auto& [machine, from_s, to_s] :
-         mesh_ ? mesh_->silences(end_s) : std::vector<MachineSilence>()) {
+         mesh_ ? mesh_->silences(end_s()) : std::vector<MachineSilence>()) {
       if (from_s >= to_s) continue;
-      silences.push_back({from_s, to_s, placement_.devices_on(machine)});
-      std::ranges::sort(silences.back().devices);
+      // The mesh keeps the run's time, and a silence is recorded in that of its devices.
+      std::map<double, std::vector<DeviceId>> by_lag_s;
+      for (const DeviceId id : placement_.devices_on(machine)) by_lag_s[lag_s(id)].push_back(id);
+      for (auto& [behind_s, devices] : by_lag_s) {
+        std::ranges::sort(devices);
+        silences.push_back({from_s - behind_s, to_s - behind_s, std::move(devices)});
+      }
     }
     if (silences == kept_silences_) return;
     keep_silences_(silences, crashes_);
@@ -207,7 +257,7 @@ class Machine::State {
   }
 
   void tell_overload(double now_s) {
-    const SignalCounts counts = signal_->counts();
+    const SignalCounts counts = signal_counts();
     const SignalCounts before = std::exchange(told_, counts);
     const auto lost = static_cast<double>(counts.lost - before.lost);
     if (lost == 0 || now_s < quiet_until_s_) return;
@@ -223,12 +273,10 @@ class Machine::State {
   const int threads_;
   const int host_index_;
   const Placement placement_;
-  const int devices_;
-  const int lane_count_;
   Router router_;
   std::optional<Mesh> mesh_;
   DaemonSetup setup_;
-  std::unique_ptr<SignalSource> signal_;
+  std::map<int, Shift> shifts_;
   Mailbox<std::shared_ptr<run::FileRecords>> new_records_;
   std::vector<std::shared_ptr<run::FileRecords>> records_;
   std::deque<Lane> lanes_;
@@ -243,7 +291,7 @@ class Machine::State {
 };
 
 void Machine::require_room_alone(const world::World& world, const run::Options& options) {
-  reserve_room_for(most_at_once(world, Placement(world.population(), 1).devices_on(0)), world, options);
+  reserve_room_for(Placement(world.population(), 1).devices_on(0), world, options);
   find_daemon();
 }
 

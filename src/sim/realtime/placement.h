@@ -1,4 +1,4 @@
-// Which machine runs which device. Every machine works it out alone, and gets the same answer.
+// Which machine runs which device, and when. Every machine works it out alone, and gets the same answer.
 #pragma once
 
 #include "world/population.h"
@@ -10,8 +10,16 @@ namespace canopy::realtime {
 class Placement {
  public:
   static constexpr int kMaxTeam = 32;
+  // A device's rush for its deadline takes a quarter of a second, so four shifts do not meet in it.
+  static constexpr int kShifts = 4;
 
-  Placement(const world::Population& population, int machines);
+  // With `stagger`, venues that never hear each other are shared out over the shifts. Without, all are in the
+  // first.
+  Placement(const world::Population& population, int machines, bool stagger = false);
+
+  // How long after the run's start a shift's own time begins.
+  static double lag_s(int shift) { return static_cast<double>(shift) / kShifts; }
+  int shift_of(DeviceId id) const { return shifts_[population_.sites[population_.member(id).site].group]; }
 
   int machine_of(DeviceId id) const { return machines_.at(population_.index_of(id)); }
   // In the order in which they enter.
@@ -24,6 +32,7 @@ class Placement {
 
   const world::Population& population_;
   std::vector<int> machines_;
+  std::vector<int> shifts_;  // by group of sites
 };
 
 }  // namespace canopy::realtime

@@ -19,7 +19,7 @@ using nlohmann::json;
 constexpr std::size_t kMaxHosts = 10000;
 constexpr double kLongestWaitS = 86400;
 // Of the packets between machines and of the placement. Machines that differ in it ignore each other.
-constexpr int kMeshVersion = 2;
+constexpr int kMeshVersion = 3;
 
 // From a run.json: what the machines of a run must agree on. The scenario's files may be in another folder on
 // each, so their content stands for them.
@@ -138,10 +138,14 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   records::RunInfo& info = manifest.info;
   info.hosts = share.hosts;
   info.host_index = share.host_index;
-  const Placement placement(world.population(), std::max<int>(1, std::ssize(share.hosts)));
+  const Placement placement(world.population(), std::max<int>(1, std::ssize(share.hosts)), options.stagger);
   std::erase_if(info.stays, [&](const records::Stay& stay) {
     return placement.machine_of(stay.device) != share.host_index;
   });
+  for (const records::Stay& stay : info.stays) {
+    if (const int shift = placement.shift_of(stay.device))
+      info.lag_ns[stay.device] = std::llround(Placement::lag_s(shift) * 1e9);
+  }
   // Removing a large run takes seconds.
   if (!share.start_unix_s) {
     Machine::require_room_alone(world, options);

@@ -1,6 +1,7 @@
 // What a run records, as the checker reads it. docs/checking.md describes the files.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -200,6 +201,8 @@ struct RunInfo {
   bool logs_lag = false;
   // What the monotonic clock of this machine read at the start of a run in real time.
   std::optional<std::int64_t> clock_zero_ns;
+  // The devices of this machine whose own time began later than that, under --stagger.
+  std::map<DeviceId, std::int64_t> lag_ns;
   CpuUse cpu;
 
   // The name by which events know a venue: "block" for its copy "block.3".

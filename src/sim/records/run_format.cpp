@@ -81,6 +81,8 @@ RunInfo read_run(const json& object) {
   object.at("complete").get_to(run.complete);
   if (const json zero = object.value("clock_zero_ns", json()); !zero.is_null())
     run.clock_zero_ns = zero.get<std::int64_t>();
+  for (const json& lag : object.value("lags", json::array()))
+    run.lag_ns[lag.at("device")] = within<std::int64_t>(lag, "lag_ns", 0, 1'000'000'000);
   const json& cpu = object.at("cpu");
   run.cpu = {cpu.at("device_seconds"), cpu.at("canopyd_s"), cpu.at("world_s")};
   return run;
@@ -125,6 +127,8 @@ json run_to_json(const RunInfo& run) {
                   {{"device_seconds", run.cpu.device_seconds},
                    {"canopyd_s", run.cpu.canopyd_s},
                    {"world_s", run.cpu.world_s}}}};
+  for (const auto& [device, lag_ns] : run.lag_ns)
+    object["lags"].push_back({{"device", device}, {"lag_ns", lag_ns}});
   if (!run.run_id.empty()) object["machine"]["run"] = run.run_id;
   if (run.crashes > 0) object["machine"]["crashes"] = run.crashes;
   return object;

@@ -11,6 +11,7 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
       scenario(world::to_json(world.scenario())),
       scenario_toml(world::to_toml(world.scenario())),
       coherent(options.coherent),
+      stagger(options.stagger),
       commit(std::move(built_commit)),
       machine({{"inputs", world::input_hashes(world.scenario())}}) {
   info.name = std::move(name);
@@ -27,6 +28,7 @@ nlohmann::json Manifest::to_json() const {
   json["used_devices"] = used_devices;
   json["commit"] = commit;
   json["options"]["coherent"] = coherent;
+  if (stagger) json["options"]["stagger"] = true;
   json["machine"] = machine;
   return json;
 }

@@ -16,6 +16,7 @@ struct Manifest {
   std::string scenario_toml;  // from which the checker builds the world again
   std::vector<std::string> used_devices;
   bool coherent;
+  bool stagger;
   std::string commit;
   nlohmann::json machine;  // the files that it read, and in real time how it fared
 };

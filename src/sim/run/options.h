@@ -20,6 +20,11 @@ struct Options {
   // faults. See journal/testing/checking-claims.md.
   bool audit = false;
   bool coherent = true;
+  // In real time, venues that never hear each other begin their seconds at different instants, so that their
+  // daemons do not all rush for one deadline, and a machine carries more of them. It is off because it is a
+  // gain of the runner, which would flatter a measurement of the daemon. Turn it on to fit a metro on fewer
+  // machines. See journal/system/runner-placement.md.
+  bool stagger = false;
   // `covered` follows world::covered_by_twin_rule, which has shown four wrong fixes outside the envelope. It
   // is off because it judges more than is promised. Turn it on for regression scenarios. See
   // journal/position/own-signal-latch.md.

@@ -29,8 +29,8 @@ class Checker::State {
     DeviceHistory& history = history_of(truth.device);
     const auto claims = waiting_claims_.extract({truth.device, truth.epoch});
     if (claims && is_inside_envelope(truth, claims.mapped().claims.peers)) {
-      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.run,
-                   summary_.tally);
+      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.device, truth.epoch),
+                   summary_.run, summary_.tally);
       // One that has no region at all is counted under `claims_stated`.
       if (!claims.mapped().claims.regions.empty())
         require_true_hypothesis(*world_, truth.device, claims.mapped(), summary_.tally);
@@ -79,6 +79,7 @@ class Checker::State {
     // They have served, and a summary must stay small.
     summary_.run.silences.clear();
     summary_.run.stays.clear();
+    summary_.run.lag_ns.clear();
     provenance_.finish(summary_);
     return std::move(summary_);
   }
@@ -124,10 +125,12 @@ class Checker::State {
   }
 
   // A machine that has lost power has another monotonic clock, and only its latest is recorded.
-  std::optional<std::int64_t> clock_zero_ns(Epoch epoch) const {
+  std::optional<std::int64_t> clock_zero_ns(DeviceId device, Epoch epoch) const {
     const RunInfo& run = summary_.run;
     if (run.virtual_time) return 0;
-    return run.down.empty() || epoch >= run.down.back().to ? run.clock_zero_ns : std::nullopt;
+    if (!run.clock_zero_ns || (!run.down.empty() && epoch < run.down.back().to)) return {};
+    const auto lag_ns = run.lag_ns.find(device);
+    return *run.clock_zero_ns + (lag_ns == run.lag_ns.end() ? 0 : lag_ns->second);
   }
 
   // With one peer outside the tunnel, a fix can be honest. A peer on another machine may be that one.

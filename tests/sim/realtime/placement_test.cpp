@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
+
+#include "realtime/site_cost.h"
 
 namespace canopy::realtime {
 namespace {
@@ -42,6 +45,66 @@ TEST(Placement, LargeVenuesGoToDifferentTeams) {
   }
   // One interchange of 200 over a team of 31.
   EXPECT_EQ(std::ranges::max(in_interchanges), 7);
+}
+
+// The busiest machine's devices over the mean of all machines'.
+double imbalance(const std::string& scenario, int machines, double time_s) {
+  const world::Population population = world::populate(world::parse_scenario(scenario));
+  const Placement placement(population, machines);
+  std::vector<double> loads(machines);
+  for (int machine = 0; machine < machines; ++machine)
+    loads[machine] = present(population, placement.devices_on(machine), time_s);
+  return std::ranges::max(loads) * machines / std::reduce(loads.begin(), loads.end());
+}
+
+TEST(Placement, AnInterchangesTeamGetsFewerStations) {
+  for (const int stations : {20, 90, 150}) {
+    EXPECT_LT(
+        imbalance("venue = [{name = 'a', devices = 2000, east_m = 50000}, {name = 'b', devices = [20, 60], "
+                  "copies = " +
+                      std::to_string(stations) + "}]",
+                  96, 0),
+        1.15)
+        << stations;
+  }
+}
+
+TEST(Placement, LeavesRoomForACrowdThatComesLater) {
+  EXPECT_LT(imbalance("venue = [{name = 'a', devices = 40, east_m = 50000}, {name = 'b', copies = 60}]\n"
+                      "event = [{kind = 'crowd', venue = 'a', at_s = 60, for_s = 50, devices = 900}]",
+                      96, 80),
+            1.15);
+}
+
+TEST(Placement, ADeviceInACrowdCostsMoreThanOneAlone) {
+  const std::vector<double> costs = site_costs(world::populate(world::parse_scenario(
+      "venue = [{name = 'a', devices = 1}, {name = 'b', devices = 200}, {name = 'c', devices = 400}]")));
+  EXPECT_GT(costs[1], 200 * costs[0]);
+  EXPECT_DOUBLE_EQ(costs[2], 2 * costs[1]);
+}
+
+TEST(Placement, StaggerFillsEachMachinesShiftsEvenly) {
+  const world::Population population = metro(128);
+  const Placement placement(population, 64, true);
+  for (int machine = 0; machine < 64; ++machine) {
+    for (int shift = 0; shift < Placement::kShifts; ++shift) {
+      std::vector<DeviceId> devices = placement.devices_on(machine);
+      std::erase_if(devices, [&](DeviceId id) { return placement.shift_of(id) != shift; });
+      for (const double time_s : {0.0, 119.0}) EXPECT_NEAR(present(population, devices, time_s), 20, 4);
+    }
+  }
+}
+
+TEST(Placement, VenuesThatCanMeetShareAShift) {
+  const world::Population population = world::populate(world::parse_scenario(
+      "venue = [{name = 'train'}, {name = 'stop', east_m = 2000}, {name = 'far', east_m = 20000}]\n"
+      "event = [{kind = 'carry', venue = 'train', at_s = 1, for_s = 100, speed_m_s = 20}]"));
+  const auto shift_at = [&](int site, bool stagger) {
+    return Placement(population, 1, stagger).shift_of(population.members_at(site).front().id);
+  };
+  EXPECT_EQ(shift_at(0, true), shift_at(1, true));
+  EXPECT_NE(shift_at(0, true), shift_at(2, true));
+  EXPECT_EQ(shift_at(2, false), 0);
 }
 
 TEST(Placement, NeighboursAreOnDifferentMachines) {

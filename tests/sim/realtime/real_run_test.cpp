@@ -261,6 +261,26 @@ TEST_F(RealRun, MachinesCarryMulticastsOverUnicast) {
   EXPECT_THAT(read_text(scratch / "0/outputs/1.jsonl"), HasSubstr("\"2/"));
 }
 
+TEST_F(RealRun, StaggeredVenuesKeepThePromisesEachInItsOwnTime) {
+  auto shares = two_shares(scratch.write("s.toml", R"(
+duration_s = 14
+venue = [{devices = 2, copies = 2, spacing_m = 5000, cn0_dbhz = [35, 40], churn_per_min = 0}])"));
+  for (auto& share : shares) share.emplace_back("--stagger");
+  const auto first = launch(shares[0]);
+  const auto second = launch(shares[1]);
+  ASSERT_EQ(ending_of(*first), "exit code 0") << log();
+  ASSERT_EQ(ending_of(*second), "exit code 0") << log();
+  EXPECT_EQ(run_canopy({"check", scratch / "0", scratch / "1"}).status, 0);
+  EXPECT_THAT(read_text(scratch / "0/outputs/3.jsonl"), HasSubstr("\"4/"));
+  json run = manifest("0");
+  EXPECT_EQ(run["lags"], json::parse(R"([{"device": 3, "lag_ns": 250000000}])"));
+
+  // By the run's own clock, the second venue's deadlines are late.
+  run.erase("lags");
+  scratch.write("0/run.json", run.dump());
+  EXPECT_THAT(run_canopy({"check", scratch / "0", scratch / "1"}).out, HasSubstr("ms after the window"));
+}
+
 TEST_F(RealRun, AMachineOfAnotherRunIsNamedAndIgnored) {
   auto shares = two_shares(scenario("duration_s = 4"));
   shares[1].insert(shares[1].end(), {"--seed", "2"});

@@ -58,6 +58,7 @@ Mesh::Mesh(const MeshSettings& settings, const Clock& clock, run::Progress& prog
     : clock_(clock),
       progress_(progress),
       deliver_(std::move(deliver)),
+      lag_s_(settings.lag_s),
       run_(settings.run),
       self_(settings.self),
       linger_s_(std::min(kLongestLingerS, settings.least_delay_s / 3)),
@@ -164,7 +165,7 @@ void Mesh::accept(Packet packet, double now_s) {
   for (run::Transmission& transmission : packet.transmissions) {
     if (transmission.transit.copies > 0) {
       ++counts_.datagrams_received;
-      if (transmission.transit.arrival_s[0] < now_s) ++counts_.datagrams_late;
+      if (transmission.transit.arrival_s[0] + lag_s_(transmission.from) < now_s) ++counts_.datagrams_late;
     }
     deliver_(std::move(transmission));
   }

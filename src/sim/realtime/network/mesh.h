@@ -20,6 +20,8 @@ struct MeshSettings {
   std::uint64_t run = 0;
   double least_delay_s = 0;  // of the scenario's links
   double from_s = 0;         // when this machine begins to serve
+  // How far a device's time, in which its transmissions are dated, is behind the run's.
+  std::function<double(DeviceId)> lag_s;
 };
 
 struct MeshCounts {
@@ -45,7 +47,7 @@ class Mesh {
 
   // These three are for any thread.
   void post(int machine, run::Transmission transmission) { outbox_.post({machine, std::move(transmission)}); }
-  bool hears(int machine, double now_s) const;
+  bool hears(int machine) const { return hears(machine, clock_.now_s()); }
   // Those since `from_s`. One that has not ended is given as lasting until `end_s`.
   std::vector<MachineSilence> silences(double end_s) const;
 
@@ -62,6 +64,7 @@ class Mesh {
     bool warned = false;
   };
 
+  bool hears(int machine, double now_s) const;
   void receive();
   void accept(Packet packet, double now_s);
   void pack(Partner& partner, const run::Transmission& transmission, double now_s);
@@ -72,6 +75,7 @@ class Mesh {
   const Clock& clock_;
   run::Progress& progress_;
   const Deliver deliver_;
+  const std::function<double(DeviceId)> lag_s_;
   const std::uint64_t run_;
   const std::uint32_t self_;
   const double linger_s_;

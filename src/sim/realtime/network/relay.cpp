@@ -163,7 +163,7 @@ void Relay::serve_sensors(Station& station, double now_s) {
   }
   hal::Readings readings = station.radio.sensors().poll(now_s);
   // The world does not know of real power cuts and partitions.
-  std::erase_if(readings.ranging, [&](const auto& result) { return !router_.hears(result.peer, now_s); });
+  std::erase_if(readings.ranging, [&](const auto& result) { return !router_.hears(result.peer); });
   feed(rig.feeder, readings, station.port, oscillator.local_ns(now_s));
 }
 

@@ -2,14 +2,17 @@
 
 namespace canopy::realtime {
 
-Router::Router(const world::World& world, const Placement& placement, int machine, int lanes)
-    : world_(world), placement_(placement), machine_(machine), lanes_(lanes) {
+Router::Router(const world::World& world, const Placement& placement, int machine,
+               const std::vector<std::vector<DeviceId>>& lanes)
+    : world_(world), placement_(placement), machine_(machine), lanes_(lanes.size()) {
   const std::vector<world::Site>& sites = world.population().sites;
-  for (const DeviceId id : placement.devices_on(machine)) {
-    Lane& lane = lanes_[lane_of_.size() % lanes_.size()];
-    lane.devices.push_back(id);
-    lane_of_[id] = &lane;
-    for (const int site : sites[world.member(id).site].nearby) audiences_[site].lanes.insert(&lane);
+  for (std::size_t k = 0; k < lanes.size(); ++k) {
+    Lane& lane = lanes_[k];
+    lane.devices = lanes[k];
+    for (const DeviceId id : lane.devices) {
+      lane_of_[id] = &lane;
+      for (const int site : sites[world.member(id).site].nearby) audiences_[site].lanes.insert(&lane);
+    }
   }
   for (auto& [site, audience] : audiences_) {
     for (const int near : sites[site].nearby) {
@@ -55,9 +58,9 @@ void Router::deliver(run::Transmission transmission) {
   if (lane != lane_of_.end()) lane->second->inbox.post(std::move(transmission));
 }
 
-bool Router::hears(DeviceId id, double now_s) const {
+bool Router::hears(DeviceId id) const {
   const int machine = placement_.machine_of(id);
-  return machine == machine_ || (mesh_ != nullptr && mesh_->hears(machine, now_s));
+  return machine == machine_ || (mesh_ != nullptr && mesh_->hears(machine));
 }
 
 }  // namespace canopy::realtime

@@ -12,11 +12,12 @@ namespace canopy::realtime {
 // Any thread may call any method, once the mesh is set.
 class Router {
  public:
-  // The devices of `machine` are shared out over `lanes` relays.
-  Router(const world::World& world, const Placement& placement, int machine, int lanes);
+  // `lanes` has the devices of each of the relays of `machine`, in the order in which they enter.
+  Router(const world::World& world, const Placement& placement, int machine,
+         const std::vector<std::vector<DeviceId>>& lanes);
   void set_mesh(Mesh& mesh) { mesh_ = &mesh; }
 
-  // In the order in which they enter.
+  int lanes() const { return static_cast<int>(lanes_.size()); }
   const std::vector<DeviceId>& devices_of(int lane) const { return lanes_[lane].devices; }
   Mailbox<run::Transmission>& inbox(int lane) { return lanes_[lane].inbox; }
 
@@ -24,7 +25,7 @@ class Router {
   // Drops what is not for a device of this machine. A multicast goes to every lane near its sender.
   void deliver(run::Transmission transmission);
   // False if the device's machine has gone silent.
-  bool hears(DeviceId id, double now_s) const;
+  bool hears(DeviceId id) const;
 
  private:
   struct Lane {
