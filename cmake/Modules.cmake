@@ -43,7 +43,12 @@ function(canopy_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE CANOPY_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   CANOPY_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES TEST_PREFIX ${name}.)
+  # CTest starts the costliest first, so the suites with the longest tests do not end a run on a few cores.
+  set(longest_last pool promises device sweep simulation)
+  list(FIND longest_last ${name} rank)
+  math(EXPR cost "${rank} + 1")
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES TEST_PREFIX ${name}.
+                       PROPERTIES COST ${cost})
 endfunction()
 
 # Lets a module's tests use tests/support/bad_sector.h.

@@ -239,7 +239,7 @@ TEST(Sweep, AQuickSliceBreaksNoPromise) {
   Plan plan;
   plan.setup.size = 400;
   plan.count = 8;
-  plan.jobs = 2;
+  plan.jobs = 8;
   const Totals totals = run_sweep(plan, [](const Totals&, const Totals&) {});
   EXPECT_EQ(totals.seeds.size(), 8);
   EXPECT_EQ(totals.failed, 0) << describe(totals);
