@@ -7,6 +7,7 @@
 #include "formats/geojson.h"
 #include "formats/nmea.h"
 #include "formats/rinex_observations.h"
+#include "formats/stated_bound.h"
 #include "os/descriptor.h"
 
 namespace canopy::cli {
@@ -18,6 +19,7 @@ struct Request {
   std::string format;
   fs::path source;
   DeviceId device = 0;
+  std::string bound = "strict";
 };
 
 std::vector<fs::path> output_files(const Request& request) {
@@ -40,7 +42,8 @@ std::vector<fs::path> output_files(const Request& request) {
 
 class Exporter {
  public:
-  explicit Exporter(const Request& request) : request_(request) {}
+  explicit Exporter(const Request& request)
+      : request_(request), bound_(formats::parse_stated_bound(request.bound, "--bound")), geojson_(bound_) {}
 
   void add(const hal::Output& output) {
     if (request_.device != 0 && output.device != request_.device) return;
@@ -49,7 +52,7 @@ class Exporter {
     } else if (last_device_ != 0 && output.device != last_device_) {
       throw InputError("the file holds several devices: choose one with --device");
     } else if (request_.format == "nmea") {
-      formats::append_nmea(text_, output);
+      formats::append_nmea(text_, with_bound(output, bound_));
     } else if (output.status == hal::Status::kFix) {
       if (std::ranges::all_of(output.fix.satellites, [](const auto& s) { return s.pseudorange_m == 0; }))
         throw InputError(
@@ -79,6 +82,7 @@ class Exporter {
   }
 
   const Request& request_;
+  formats::StatedBound bound_;
   formats::GeoJsonWriter geojson_;
   std::string text_;
   DeviceId last_device_ = 0;
@@ -95,6 +99,10 @@ void add_export_command(CLI::App& app) {
       ->check(CLI::IsMember({"nmea", "rinex", "geojson"}));
   command->add_option("SOURCE", request->source, "A run's folder, or a file of output lines")->required();
   command->add_option("--device", request->device, "Only this device");
+  command
+      ->add_option("--bound,--nmea-bound", request->bound,
+                   "strict, or sound: narrower, and true only if no one is spoofed or lies")
+      ->capture_default_str();
   command->callback([request] {
     Exporter exporter(*request);
     for (const fs::path& file : output_files(*request)) {

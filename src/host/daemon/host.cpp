@@ -93,7 +93,9 @@ class Host {
 Host::Host(const Options& options)
     : options_(options),
       disk_(options.data, store::FolderDisk::Access::kWrite),
-      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea, options.readers)),
+      nmea_port_(options.nmea.empty()
+                     ? nullptr
+                     : std::make_unique<NmeaPort>(options.nmea, options.readers, options.nmea_bound)),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       keys_(options.id, options.key, options.members, options.data, note, options.key_record),
       standalone_(options.standalone ? std::make_unique<standalone::FrontEnd>(*options.standalone, note)
@@ -192,6 +194,7 @@ Status Host::status() {
   status.device = options_.id;
   status.health = device_.health();
   status.solo = options_.solo;
+  if (nmea_port_) status.nmea_bound = options_.nmea_bound;
   for (const gnss::System system : gnss::kSystems) {
     if (options_.systems.used.contains(system) && correlator_->capabilities().systems.contains(system))
       status.systems.insert(system);

@@ -61,6 +61,11 @@ void add_device_options(CLI::App& app, Options& o) {
       ->capture_default_str();
   app.add_option("--nmea", o.nmea, "Outputs as NMEA 0183. udp://ADDRESS:PORT sends them there, as gpsd needs")
       ->type_name(kEndpointType);
+  app.add_option_function<std::string>(
+         "--nmea-bound",
+         [&o](const std::string& name) { o.nmea_bound = formats::parse_stated_bound(name, "--nmea-bound"); },
+         "strict (the default), or sound: narrower, and true only if no one is spoofed or lies")
+      ->type_name("BOUND");
   app.add_flag("--retract", o.retract,
                "Only tell --nmea's reader that there is no fix, after a daemon was killed")
       ->configurable(false);

@@ -4,6 +4,7 @@
 #include "client/client.h"
 #include "daemon/ports/admission.h"
 #include "daemon/ports/multicast_socket.h"
+#include "formats/stated_bound.h"
 #include "standalone/settings.h"
 #include "standalone/systems.h"
 
@@ -28,6 +29,7 @@ struct Options {
   MulticastSettings multicast;
   std::string listen = client::kDefaultEndpoint;
   std::string nmea;
+  formats::StatedBound nmea_bound = formats::StatedBound::kStrict;
   Admission readers;  // of `listen` and `nmea`
   std::string metrics;
   // Needs no key and sends nothing. It is off because pooling is the product: a station has 11% good fixes

@@ -90,6 +90,8 @@ std::vector<Figure> figures(const Status& status) {
     // Prometheus's rules take an `h` in a name for hours.
     list.push_back({"bound_h_meters", std::ceil(status.last->bound_h_m * 100) / 100, "Horizontal error bound",
                     "horizontal_bound_meters"});
+    list.push_back({"sound_bound_h_meters", std::ceil(status.last->sound_bound_h_m * 100) / 100,
+                    "Horizontal error bound if no one is spoofed or lies", "horizontal_sound_bound_meters"});
     list.push_back(
         {"confidence", rounded(status.last->confidence), "Probability of a horizontal error within 15 m"});
   }
@@ -102,6 +104,16 @@ std::string hint(const Status& status) {
   std::vector<std::string_view> sentences;
   for (const Problem problem : status.problems) sentences.push_back(text_of(problem).sentence);
   return fmt::format("{}", fmt::join(sentences, "; "));
+}
+
+bool has_bound(const Status& status) { return status.last && why_no_fix(status) == hal::Reason::kNone; }
+
+std::string bound_sentence(const Status& status) {
+  std::string text = fmt::format("within {:.0f} m, and within {:.0f} m if no one is spoofed or lies",
+                                 std::ceil(status.last->bound_h_m), std::ceil(status.last->sound_bound_h_m));
+  if (status.health.bound_cause != device::BoundCause::kNarrow)
+    text += fmt::format(". It is wide because {}", text_of(status.health.bound_cause).sentence);
+  return text;
 }
 
 std::string letter(gnss::System system) { return {gnss::signal_of(system).letter}; }
@@ -121,6 +133,7 @@ std::string heading(std::string_view name, std::string_view help) {
 
 LastOutput last_output(const hal::Output& output) {
   LastOutput last{output.epoch, output.reason_code, output.fix.bound_h_m, output.fix.confidence};
+  last.sound_bound_h_m = output.fix.sound_bound_h_m;
   if (output.status != hal::Status::kFix && last.reason == hal::Reason::kNone)
     last.reason = hal::Reason::kUnknown;
   for (const hal::SatelliteReading& satellite : output.fix.satellites)
@@ -166,6 +179,11 @@ std::string status_json(const Status& status) {
                               {"repeater_test", status.health.repeater_test},
                               {"problems", nlohmann::json::array()}};
   for (const Problem problem : status.problems) json["problems"].push_back(text_of(problem).code);
+  if (has_bound(status)) {
+    json["bound"] = bound_sentence(status);
+    json["bound_cause"] = text_of(status.health.bound_cause).code;
+  }
+  if (status.nmea_bound) json["nmea_bound"] = name_of(*status.nmea_bound);
   for (const gnss::System system : gnss::kSystems) {
     if (status.systems.contains(system))
       json["system_satellites"][letter(system)] = satellites_used(status, system);
@@ -186,6 +204,11 @@ std::string status_metrics(const Status& status) {
   for (const ProblemText& known : problem_texts()) {
     text += fmt::format("canopy_problem{{cause=\"{}\"}} {}\n", known.code,
                         std::ranges::count(status.problems, known.problem));
+  }
+  text += heading("bound_cause", "1 for what makes the latest fix's horizontal bound as wide as it is");
+  for (const device::BoundCauseText& known : device::bound_cause_texts()) {
+    text += fmt::format("canopy_bound_cause{{cause=\"{}\"}} {:d}\n", known.code,
+                        has_bound(status) && known.code == text_of(status.health.bound_cause).code);
   }
   text += heading("system_satellites", "Satellites in the latest fix, for each system in use");
   for (const gnss::System system : gnss::kSystems) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "device/device.h"
+#include "formats/stated_bound.h"
 
 namespace canopy::daemon {
 
@@ -15,6 +16,7 @@ struct LastOutput {
   double bound_h_m = 0;
   double confidence = 0;
   std::array<int, gnss::kSystems.size()> satellites{};  // of each system
+  double sound_bound_h_m = 0;
 };
 
 LastOutput last_output(const hal::Output& output);
@@ -59,6 +61,7 @@ enum class Problem {
 struct Status {
   DeviceId device = 0;
   bool solo = false;
+  std::optional<formats::StatedBound> nmea_bound;  // if there is an NMEA port
   gnss::SystemSet systems;
   device::Health health;
   Inputs inputs;

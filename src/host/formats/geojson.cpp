@@ -29,7 +29,7 @@ void GeoJsonWriter::append(std::string& out, const hal::Output& output) {
       R"({{"type":"Point","coordinates":{}}},"properties":{{"device":"{}","epoch":{},"time":"{}","peers":{})",
       track.stretch.back(), output.device, output.epoch, client::utc_text_of_fix(output), fix.peers);
   client::append_fix_summary(out, fix);
-  out += "}}";
+  out += fmt::format(R"(,"radius_m":{}}}}})", with_bound(output, bound_).fix.bound_h_m);
 }
 
 void GeoJsonWriter::finish(std::string& out) {

@@ -4,12 +4,16 @@
 #include <map>
 #include <string>
 
-#include "hal/output.h"
+#include "formats/stated_bound.h"
 
 namespace canopy::formats {
 
 class GeoJsonWriter {
  public:
+  // A point has both pairs of bounds under their own names, and the chosen horizontal one again as
+  // `radius_m`.
+  explicit GeoJsonWriter(StatedBound bound = StatedBound::kStrict) : bound_(bound) {}
+
   // Takes each device's outputs in order. Those of several devices may be interleaved.
   void append(std::string& out, const hal::Output& output);
   // Writes the tracks, and ends the collection.
@@ -27,6 +31,7 @@ class GeoJsonWriter {
 
   void begin_feature(std::string& out);
 
+  StatedBound bound_;
   bool started_ = false;
   std::map<DeviceId, Track> tracks_;
 };

@@ -86,6 +86,7 @@ class Device::Core {
     health.neighbours = static_cast<int>(navigator_.neighbours());
     health.grids_gated = navigator_.grids_gated();
     health.repeater_test = navigator_.repeater_test();
+    health.bound_cause = navigator_.bound_cause();
     health.link = link_.counters();
     health.epochs_behind = cpu_.epochs_behind();
     return health;

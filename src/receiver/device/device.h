@@ -10,6 +10,7 @@
 #include "hal/network.h"
 #include "hal/output.h"
 #include "link/peer_link.h"
+#include "positioning/bound_cause.h"
 #include "relative_nav/neighbourhood.h"
 
 namespace canopy::device {
@@ -57,6 +58,7 @@ struct Health {
   relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
   std::uint64_t undated_rangings = 0;
   std::string_view repeater_test = "no_five_apart";  // the outcome of the latest test for a wide repeater
+  BoundCause bound_cause = BoundCause::kNarrow;      // of the latest fix
   link::LinkCounters link;
   std::optional<double>
       assisted_time_error_s;   // the assistance's time less the signal's, while that is known

@@ -38,6 +38,7 @@ class Navigator {
   bool has_witnesses() const { return has_witnesses_; }
   std::uint64_t grids_gated() const { return grids_gated_; }
   std::string_view repeater_test() const { return name_of(monitor_.repeater()); }
+  BoundCause bound_cause() const { return monitor_.bound_cause(); }
 
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
   void begin(Epoch epoch, const Timetable& timetable, bool is_too_late,

@@ -304,6 +304,19 @@ void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
   }
 }
 
+void Monitor::note(const hal::Fix& fix) {
+  recent_.add(epoch_, fix);
+  const integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own_);
+  const bool is_clear = own_signal_.latch() == integrity::OwnSignal::Latch::kClear;
+  bound_cause_ =
+      cause_of_bound(fix, {.is_repeater_shown = repeater_.is_shown || repeated_epochs_ > 0,
+                           .is_displaced = moved.is_displaced,
+                           .is_finding_out = is_clear && age_s_ < integrity::kEnvelope.first_inquiry_s,
+                           .is_repeater_possible = repeater_.is_possible(),
+                           .hears_crowd = witnesses_.is_crowd && witnesses_.heard() >= witnesses_.needed,
+                           .is_open_without_repeater = moved.is_open});
+}
+
 void Monitor::learn(const Findings& findings) {
   if (findings.by_peers) own_signal_.compare(*findings.by_peers);
   if (!findings.powers.empty()) power_.learn(findings.powers);

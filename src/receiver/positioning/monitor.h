@@ -6,6 +6,7 @@
 #include "integrity/own_signal.h"
 #include "integrity/repeater.h"
 #include "integrity/venue_noise.h"
+#include "positioning/bound_cause.h"
 #include "positioning/fix.h"
 #include "positioning/recent_fixes.h"
 #include "sharing/inbox.h"
@@ -88,7 +89,9 @@ class Monitor {
   void follow_unlogged(const Own& own);
   // Ends the epoch.
   void learn(const Findings& findings);
-  void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
+  void note(const hal::Fix& fix);
+  // Of the last fix that was noted.
+  BoundCause bound_cause() const { return bound_cause_; }
 
   // What must outlast a restart.
   Bytes state() const { return own_signal_.state(); }
@@ -120,6 +123,7 @@ class Monitor {
   integrity::VenueNoise own_harshness_;
   integrity::StormMemory storm_;
   RecentFixes recent_;
+  BoundCause bound_cause_ = BoundCause::kNarrow;
   int repeated_epochs_ = 0;  // in a row that have shown a wide repeater at the own signal's place
   int unshown_epochs_ = 0;   // since the last of those
   hal::Assistance assistance_;

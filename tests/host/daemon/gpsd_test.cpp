@@ -39,11 +39,11 @@ class Gpsd : public ::testing::Test {
     return gpspipe_->prints(text.substr(text.rfind('$'), std::string_view("$GPGBS,080000").size()));
   }
   // Three fixes, of which the last is due in `last_ms`.
-  void send_fixes_by(NmeaPort& port, std::int64_t last_ms) {
-    for (Epoch k = 0; k < 3; ++k) {
+  void send_fixes_by(NmeaPort& port, std::int64_t last_ms, hal::Output fix = testing::some_fix(kSomeEpoch)) {
+    for (Epoch k = 0; k < 3; ++k, ++fix.epoch) {
       const std::int64_t due_ns = os::boottime_ns() + (k < 2 ? 100'000 : last_ms) * kNsPerMs;
       std::string line;
-      client::append_json(line, testing::some_fix(kSomeEpoch + k), {}, due_ns - os::suspended_ns(), due_ns);
+      client::append_json(line, fix, {}, due_ns - os::suspended_ns(), due_ns);
       port.forward(line);
     }
     ASSERT_TRUE(gpspipe_->prints("$GPGBS,080002"));
@@ -178,6 +178,31 @@ TEST_F(Retracting, ReachesTheReaderOfTheKilledDaemonWhateverHasBecomeOfItsConfig
     testing::run_program(playing(1) + Words{"--retract"});
     ASSERT_TRUE(eventually([&] { return drain(reader).find(",V,") != std::string::npos; })) << edit;
   }
+}
+
+// As outside a crowd, after a tunnel.
+hal::Output fix_of_a_lone_rider() {
+  hal::Output output = testing::some_fix(kSomeEpoch);
+  output.fix.bound_h_m = output.fix.bound_v_m = 13'200;
+  output.fix.sound_bound_h_m = 42;
+  output.fix.sound_bound_v_m = 90;
+  return output;
+}
+
+TEST_F(Gpsd, HasNoPositionOfALoneRiderByDefault) {
+  NmeaPort port("udp://" + own_address(10110));
+  send_fixes_by(port, 100'000, fix_of_a_lone_rider());
+  EXPECT_FALSE(has_position());
+}
+
+TEST_F(Gpsd, ShowsALoneRiderWithTheSoundBoundsIfAsked) {
+  NmeaPort port("udp://" + own_address(10110), {}, formats::StatedBound::kSound);
+  send_fixes_by(port, 100'000, fix_of_a_lone_rider());
+  EXPECT_TRUE(has_position());
+  ASSERT_TRUE(gpspipe_->prints(R"("epv":90.0)")) << gpspipe_->printed();
+  const nlohmann::json report = reports("TPV").back();
+  EXPECT_EQ(report.value("epx", 0.0), 42) << report;
+  EXPECT_NEAR(report.value("eph", 0.0), 43, 1) << report;
 }
 
 TEST_F(Gpsd, ReportsNoErrorUnderItsBoundAcrossRestartsAndWideBounds) {

@@ -77,9 +77,12 @@ TEST(Options, ConfigFileTakesNoPeersAndNamesAValueOfTheWrongKind) {
         {"--config", dir.write("c.toml", "id = 1\ndata = 'd'\nsolo = true\nfrontend = 'f'\n" + lines)});
   };
   EXPECT_EQ(parse_with("peers = []").id, 1);
+  EXPECT_EQ(parse_with("").nmea_bound, formats::StatedBound::kStrict);
+  EXPECT_EQ(parse_with("nmea_bound = 'sound'").nmea_bound, formats::StatedBound::kSound);
   for (const auto& [lines, message] :
        {std::pair{"audit = false", "c.toml:5: `audit` takes a value"},
         {"nmea = true", "c.toml:5: `nmea` takes a value"},
+        {"nmea_bound = 'tight'", "--nmea-bound is `strict` or `sound`, and not `tight`"},
         {"quiet = ''", "c.toml:5: `quiet` is empty"},
         {"quiet = '{}'", "c.toml:5: `quiet` is empty"},
         {"audit = ['a']", "c.toml:5: `audit` takes no list"},

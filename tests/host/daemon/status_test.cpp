@@ -119,6 +119,30 @@ TEST(Status, EveryProblemIsDocumentedAndFitsALabel) {
     EXPECT_EQ(text.sentence.find_first_of("\"\\\n"), std::string::npos);
 }
 
+TEST(Status, GivesBothBoundsAndSaysWhyOneIsWide) {
+  hal::Output output = testing::some_fix(5);
+  output.fix.bound_h_m = 13'200;
+  output.fix.sound_bound_h_m = 41.5;
+  Status status;
+  status.last = last_output(output);
+  status.health.bound_cause = device::BoundCause::kNoCrowd;
+  status.nmea_bound = formats::StatedBound::kSound;
+  const auto json = nlohmann::json::parse(status_json(status));
+  EXPECT_THAT(json.value("bound", ""),
+              AllOf(HasSubstr("within 13200 m, and within 42 m if"), HasSubstr("no crowd")));
+  EXPECT_EQ(json["bound_cause"], "no_crowd");
+  EXPECT_EQ(json["sound_bound_h_meters"], 41.5);
+  EXPECT_EQ(json["nmea_bound"], "sound");
+  EXPECT_THAT(status_metrics(status), HasSubstr("canopy_bound_cause{cause=\"no_crowd\"} 1\n"));
+
+  status.output_age_s = 5;
+  EXPECT_FALSE(nlohmann::json::parse(status_json(status)).contains("bound_cause"));
+  EXPECT_THAT(status_metrics(status), HasSubstr("canopy_bound_cause{cause=\"no_crowd\"} 0\n"));
+  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/status.md");
+  for (const device::BoundCauseText& text : device::bound_cause_texts())
+    EXPECT_THAT(manual, HasSubstr("| `" + std::string(text.code) + "` |"));
+}
+
 TEST(Status, CountsEachSystemAndAnOldFixIsNoFix) {
   Status status;
   status.systems = {gnss::System::kGps, gnss::System::kBeidou};

@@ -60,6 +60,28 @@ TEST_F(Export, GeoJsonHasATrackForEachOfTwoInterleavedDevices) {
   EXPECT_EQ(features[6]["properties"]["device"], "8");
 }
 
+TEST_F(Export, StatesTheSoundBoundsOnlyIfAskedAndIfALineHasThem) {
+  std::vector<hal::Output> outputs{some_fix(1), some_fix(2)};
+  for (hal::Output& output : outputs) output.fix.bound_h_m = output.fix.bound_v_m = 13'200;
+  outputs[0].fix.sound_bound_h_m = 42;
+  outputs[0].fix.sound_bound_v_m = 90;
+  outputs[1].fix.sound_bound_h_m = outputs[1].fix.sound_bound_v_m = 0;
+  record(outputs);
+  EXPECT_THAT(run_canopy({"export", "nmea", run_.path()}).out, Not(HasSubstr("PGRME")));
+  EXPECT_THAT(run_canopy({"export", "nmea", run_.path(), "--bound", "sound"}).out,
+              AllOf(HasSubstr("PGRME,42.0,M,90.0,M"), HasSubstr("RMC,000003.00,V")));
+  const auto features =
+      nlohmann::json::parse(run_canopy({"export", "geojson", run_.path(), "--bound", "sound"}).out)
+          .at("features");
+  EXPECT_EQ(features[0]["properties"]["radius_m"], 42);
+  EXPECT_EQ(features[0]["properties"]["bound_h_m"], 13'200);
+  EXPECT_EQ(features[1]["properties"]["radius_m"], 13'200);
+
+  const testing::Outcome wrong = run_canopy({"export", "nmea", run_.path(), "--bound", "tight"});
+  EXPECT_EQ(wrong.status, 2);
+  EXPECT_THAT(wrong.err, HasSubstr("--bound is `strict` or `sound`"));
+}
+
 TEST_F(Export, WhatALineLacksIsNotWrittenAsZero) {
   const auto file = run_.write(
       "old.jsonl", R"({"device":"1","epoch":5,"status":"fix","peers":0,"lat_deg":1,"lon_deg":2,"height_m":3,)"

@@ -74,8 +74,11 @@ void resume_when_stopped() {
 // A client of the daemon, which writes NMEA.
 class Relay {
  public:
-  Relay(Broadcaster& port, const os::Descriptor& daemon)
-      : port_(port), daemon_(daemon), sequencer_(client::kAnyDevice, [this](const auto& o) { write(o); }) {
+  Relay(Broadcaster& port, const os::Descriptor& daemon, formats::StatedBound bound)
+      : port_(port),
+        daemon_(daemon),
+        bound_(bound),
+        sequencer_(client::kAnyDevice, [this](const auto& o) { write(o); }) {
     if (port.listens()) poller_.watch(port.fd(), [this] { port_.accept(); });
     poller_.watch(daemon.get(), [this] { read(); });
   }
@@ -117,12 +120,13 @@ class Relay {
       return;
     }
     invalid_.clear();
-    port_.send_by(due_ns_, sentences(output),
+    port_.send_by(due_ns_, sentences(with_bound(output, bound_)),
                   sentences(hal::missed(output.device, output.epoch, hal::Reason::kLate)));
   }
 
   Broadcaster& port_;
   const os::Descriptor& daemon_;
+  formats::StatedBound bound_;
   Poller poller_;
   client::Sequencer sequencer_;
   std::vector<char> message_ = std::vector<char>(kMaxMessageBytes);
@@ -135,7 +139,7 @@ class Relay {
 
 }  // namespace
 
-NmeaPort::NmeaPort(const std::string& address, const Admission& admission)
+NmeaPort::NmeaPort(const std::string& address, const Admission& admission, formats::StatedBound bound)
     : shared_(os::memory_file("canopy-nmea", sizeof(Shared)), sizeof(Shared)) {
   Broadcaster port = open_port(address, admission);
   std::array<int, 2> ends{};
@@ -147,7 +151,7 @@ NmeaPort::NmeaPort(const std::string& address, const Admission& admission)
   shared().turned_ns = os::monotonic_ns();
   process_ = ::fork();
   if (process_ < 0) os::fail("cannot start the NMEA port's process");
-  if (process_ == 0) serve(port, far_end);
+  if (process_ == 0) serve(port, far_end, bound);
   if (!port.listens()) datagrams_ = std::move(port);
 }
 
@@ -159,7 +163,7 @@ NmeaPort::~NmeaPort() {
   if (ending != 0 && datagrams_) datagrams_->send(undated_sentences(0));
 }
 
-void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
+void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon, formats::StatedBound bound) {
   // Out of the daemon's process group, which a terminal's Ctrl-Z pauses as one.
   ::setsid();
   ::prctl(PR_SET_NAME, "canopy-nmea");
@@ -167,7 +171,7 @@ void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
   resume_when_stopped();
   try {
     const Watchdog watchdog;
-    for (Relay relay(port, daemon); relay.turn();) {
+    for (Relay relay(port, daemon, bound); relay.turn();) {
       watchdog.feed();
       shared().turned_ns = os::monotonic_ns();
       shared().connected = port.counts().connected;

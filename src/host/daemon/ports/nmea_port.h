@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "daemon/ports/broadcaster.h"
+#include "formats/stated_bound.h"
 
 namespace canopy::daemon {
 
@@ -15,7 +16,8 @@ class NmeaPort {
  public:
   // `address` is an os::Endpoint to listen at, or "udp://" and an address to send to. It forks, so call it
   // before any thread starts. Throws InputError.
-  explicit NmeaPort(const std::string& address, const Admission& admission = {});
+  explicit NmeaPort(const std::string& address, const Admission& admission = {},
+                    formats::StatedBound bound = formats::StatedBound::kStrict);
   NmeaPort(const NmeaPort&) = delete;
   NmeaPort& operator=(const NmeaPort&) = delete;
   // The readers are told that the next epoch has no fix, as they are if either process dies.
@@ -38,7 +40,7 @@ class NmeaPort {
     std::atomic<std::int64_t> turned_ns;  // os::monotonic_ns
   };
 
-  [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon);
+  [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon, formats::StatedBound bound);
   Shared& shared() const { return *static_cast<Shared*>(shared_.data()); }
 
   os::SharedMapping shared_;

@@ -1,0 +1,44 @@
+// Why a fix's horizontal bound is as wide as it is, for the status. docs/status.md lists the causes.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "hal/output.h"
+
+namespace canopy::device {
+
+enum class BoundCause : std::uint8_t {
+  kNarrow,
+  kRepeaterShown,
+  kSignalMoved,
+  kJustStarted,
+  kNoCrowd,
+  kRepeaterPossible,
+  kCrowdTooWeak,
+  kVehicle,
+  kRanging,
+  kWeakSignal,
+};
+
+struct BoundCauseText {
+  std::string_view code;
+  std::string_view sentence;
+};
+// In the order of BoundCause.
+std::span<const BoundCauseText> bound_cause_texts();
+const BoundCauseText& text_of(BoundCause cause);
+
+// What the device holds against its own signal.
+struct Suspicions {
+  bool is_repeater_shown = false;
+  bool is_displaced = false;
+  bool is_finding_out = false;
+  bool is_repeater_possible = false;
+  bool hears_crowd = false;
+  bool is_open_without_repeater = false;  // the hypothesis of the own signal is
+};
+
+BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions);
+
+}  // namespace canopy::device
