@@ -46,6 +46,11 @@ double SearchRound::cost_of_guess(int blocks, double radius_m) {
   return blocks + 1 + Lattice::points_within(radius_m, lattice_step_m(blocks)) / kPointsPerScan;
 }
 
+double SearchRound::sums_of_guess(const SearchLimits& limits) {
+  return Lattice::points_within(limits.radius_m, lattice_step_m(kWholeWindow)) *
+         Lattice::clocks_within(limits.clock_m);
+}
+
 void SearchRound::advance(hal::Correlator& correlator) {
   for (Trial& trial : trials_) {
     trial.scan.advance(correlator, trial.profiles);

@@ -40,6 +40,8 @@ class SearchRound {
               double to_s);
   // The work of one guess, in scans of one block of every satellite.
   static double cost_of_guess(int blocks, double radius_m);
+  // The places times the clocks at which it sums a whole window.
+  static double sums_of_guess(const SearchLimits& limits);
 
   // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own.
   void advance(hal::Correlator& correlator);

@@ -42,7 +42,7 @@ bool is_better(const Hit& a, const Hit& b) {
   constexpr double kRefinedLead = 1.25;
   const auto rank = [](const Hit& hit) {
     return std::pair(hit.is_clear(),
-                     hit.is_clear() ? hit.power * (hit.knows_edge ? kRefinedLead : 1) : hit.margin);
+                     hit.is_clear() ? hit.power * (hit.is_refined ? kRefinedLead : 1) : hit.margin);
   };
   return rank(a) > rank(b);
 }

@@ -35,7 +35,8 @@ struct Hit {
   int unknowns;
   bool has_witness;
   bool saw_sidelobes = false;  // its round tried the frequencies all around it
-  bool knows_edge = false;     // of the data bits
+  bool is_refined = false;
+  bool knows_edge = false;  // of the data bits
 };
 
 // Clear hits come first. A strong signal scores as well on its Doppler sidelobes, so those go by their power.

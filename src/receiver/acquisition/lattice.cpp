@@ -29,9 +29,7 @@ Lattice::Lattice(const Sky& sky) {
 }
 
 Lattice::Lattice(const Sky& sky, double radius_m, double step_m, double clock_limit_m)
-    : clocks_(static_cast<int>(
-          std::clamp<double>(std::ceil(2 * clock_limit_m / kTapM / kCellsPerVector) * kCellsPerVector,
-                             kCellsPerVector, kClockCells))) {
+    : clocks_(clocks_within(clock_limit_m)) {
   const double reach = radius_m / step_m + kOverhang;
   const int most = static_cast<int>(reach / kRowPitch) + 1;
   for (int row = -most; row <= most; ++row) {
@@ -44,6 +42,11 @@ Lattice::Lattice(const Sky& sky, double radius_m, double step_m, double clock_li
 
 double Lattice::points_within(double radius_m, double step_m) {
   return kPi * square(radius_m / step_m + kOverhang) / kRowPitch;
+}
+
+int Lattice::clocks_within(double limit_m) {
+  const double vectors = std::ceil(2 * limit_m / kTapM / kCellsPerVector);
+  return static_cast<int>(std::clamp<double>(vectors * kCellsPerVector, kCellsPerVector, kClockCells));
 }
 
 void Lattice::add(const Sky& sky, const Vec2& point_m) {

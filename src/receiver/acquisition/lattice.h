@@ -23,6 +23,7 @@ class Lattice {
   Lattice(const Sky& sky, double radius_m, double step_m, double clock_limit_m = INFINITY);
   // About how many points that has.
   static double points_within(double radius_m, double step_m);
+  static int clocks_within(double limit_m);
 
   // East and north of the centre.
   std::span<const Vec2> points() const { return points_; }

@@ -90,7 +90,8 @@ std::optional<Hit> VelocityBank::best(const Reference& centre, const Sky& sky, c
   }
   const CollectiveDetector detector = detector_for(bin, velocity_m_s);
   Hit hit(centre, guesses_[bin], detector, detection, cells);
-  hit.knows_edge = true;
+  hit.is_refined = true;
+  hit.knows_edge = lattice.clocks() < kClockCells;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     hit.patches.push_back(patch_at(sky, s, detector.advance_m(s, detection),
                                    static_cast<double>(bin) + bins_moved(sky[s], velocity_m_s), bin));

@@ -24,6 +24,11 @@ constexpr double kUsualDriftShare = 0.75;
 // The error of the code's rate, behind a tuner whose offset has only just been measured.
 constexpr double kCodeRateErrorMS = 15;
 
+// After a restart only the assistance gives the time, and it may be wrong.
+constexpr double kRestartedTimeS = 2.5;
+// Sums of all satellites in a round, which take about 7 ms.
+constexpr double kMostSums = 1.6e8;
+
 void add_disc(const Vec2& middle_m_s, double radius_m_s, std::vector<Vec2>& velocities_m_s) {
   const Lattice disc({}, radius_m_s, kVelocityStepMS);
   for (const Vec2& point_m_s : disc.points()) {
@@ -34,74 +39,112 @@ void add_disc(const Vec2& middle_m_s, double radius_m_s, std::vector<Vec2>& velo
   }
 }
 
-// Rest, slow ones in any direction, those near the last ride's, and all on the way to a faster one.
+// The likeliest first: rest, the last ride, others on its heading, those around it, and slow ones anywhere.
 std::vector<Vec2> likely_velocities_m_s(const Vec2& ride_m_s) {
   std::vector<Vec2> velocities_m_s{Vec2::Zero()};
-  add_disc(ride_m_s, kVelocityStepMS, velocities_m_s);
-  const auto steps = static_cast<int>((ride_m_s.norm() + kPullingInMS) / kVelocityStepMS);
+  add_disc(ride_m_s, 0, velocities_m_s);
+  const auto steps = static_cast<int>(
+      (std::fmin(ride_m_s.norm(), integrity::kEnvelope.ride_m_s) + kPullingInMS) / kVelocityStepMS);
   for (int step = 1; step <= steps; ++step)
     add_disc(step * kVelocityStepMS * ride_m_s.normalized(), 0, velocities_m_s);
+  add_disc(ride_m_s, kVelocityStepMS, velocities_m_s);
   add_disc(Vec2::Zero(), kPullingInMS, velocities_m_s);
   return velocities_m_s;
 }
 
-}  // namespace
-
-std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker, Epoch epoch,
-                                     const std::optional<Reference>& peers_place, std::mt19937_64& random) {
+// Moves the centre to the middle of where the device can be, and gives the ride that it is likeliest to be
+// on.
+Vec2 choose_place(const LastFix& last, const Tracker& tracker, const Reference& assisted,
+                  const std::optional<Reference>& peers_place, RoundPlan& plan) {
   const hal::Assistance& assistance = tracker.assistance();
-  const Reference assisted = tracker.assisted(epoch);
-  const double lost_s = std::round(last.reference.since_middle_s(tracker.clock(epoch).middle));
-  if (lost_s < 1 || lost_s > kLongestLossS || tracker.slept_s() > 0) return std::nullopt;
-  Reference centre = last.reference.for_epoch(last.reference.epoch + std::llround(lost_s));
-  centre.clock_ramp = 0;
-
-  Vec2 ride_m_s = last.reference.velocity_m_s - last.assisted.velocity_m_s;
-  double radius_m = std::min(kNearbyM + std::max(kTrainMS, ride_m_s.norm()) * lost_s, kMostRadiusM);
-  Vec3 travel_m = last.assisted.offset_to(assisted);
-  // Half the ride puts both rest and that ride within the bank.
-  double ridden_share = ride_m_s.norm() < kTrainMS ? 0.5 : static_cast<double>(random() % 2);
+  const double lost_s = last.age_s(assisted);
+  Vec2 ride_m_s = last.reference.velocity_m_s - last.assisted.value_or(assisted).velocity_m_s;
+  double& radius_m = plan.limits.radius_m;
+  radius_m = std::min(kNearbyM + std::max(kTrainMS, ride_m_s.norm()) * lost_s, kMostRadiusM);
+  Vec3 travel_m = last.assisted.value_or(last.reference).offset_to(assisted);
   if (peers_place) {
-    travel_m = centre.offset_to(*peers_place);
+    travel_m = last.reference.offset_to(*peers_place);
     ride_m_s = peers_place->velocity_m_s - assisted.velocity_m_s;
-    ridden_share = 1;
   } else if (assistance.position_follows) {
-    radius_m = std::min(radius_m, std::max(assistance.position_limit_m, kNearbyM));
+    radius_m = std::clamp(assistance.position_limit_m, kNearbyM, last.assisted ? radius_m : kMostRadiusM);
     ride_m_s = tracker.assisted_ride_m_s();
-    ridden_share = 1;
   } else {
     travel_m.head<2>() = ride_m_s.normalized() * std::min(ride_m_s.norm() * lost_s, radius_m) / 2;
   }
-  // No line climbs so far, so the barometer or the assistance has gone wrong.
+  // No line climbs so far, so the barometer or the assistance is wrong.
   if (std::abs(travel_m.z()) > kNearbyM) travel_m.z() = 0;
-  centre = centre.moved(travel_m);
-  const Vec2 centre_m_s = ridden_share * ride_m_s;
-  centre.velocity_m_s = assisted.velocity_m_s + centre_m_s;
-  std::vector<Vec2> velocities_m_s = likely_velocities_m_s(ride_m_s);
-  for (Vec2& m_s : velocities_m_s) m_s -= centre_m_s;
+  plan.centre = plan.centre.moved(travel_m);
+  return ride_m_s;
+}
 
-  const double ramp_hz_s = std::max(kUsualRampHzPerS, std::abs(last.reference.clock_ramp) * gnss::kCarrierHz);
-  const double clock_m = kNearbyM + (kCodeRateErrorMS + ramp_hz_s * lost_s * gnss::kWavelengthM / 2) * lost_s;
-  double drift_hz = kUsualDriftShare * ramp_hz_s * lost_s;
-  if (const double assisted_hz = assisted_limit_hz(assistance); assisted_hz < 2 * drift_hz) {
+// Moves the centre's clock rate to its likeliest value, and gives how far the carrier usually is from that.
+double predict_carrier_hz(const LastFix& last, const hal::Assistance& assistance, const Reference& assisted,
+                          RoundPlan& plan) {
+  const double lost_s = last.age_s(assisted);
+  const double ramp_hz_s = std::max(kUsualRampHzPerS, std::abs(last.mean_ramp) * gnss::kCarrierHz);
+  const double drift_hz = kUsualDriftShare * ramp_hz_s * lost_s;
+  if (!last.assisted) return drift_hz;
+  plan.limits.clock_m = kNearbyM + (kCodeRateErrorMS + ramp_hz_s * lost_s * gnss::kWavelengthM / 2) * lost_s;
+  if (const double assisted_hz = assisted_limit_hz(assistance) / 2; assisted_hz < drift_hz) {
     // The assistance's error changes slowly, so its change is the oscillator's.
-    centre.clock_rate += assisted.clock_rate - last.assisted.clock_rate;
-    drift_hz = assisted_hz / 2;
-  } else {
-    centre.clock_rate -= last.mean_ramp * kRampLastsS * std::expm1(-lost_s / kRampLastsS);
+    plan.centre.clock_rate += assisted.clock_rate - last.assisted->clock_rate;
+    return assisted_hz;
   }
-  const double ride_hz = ridden_share == 0.5 ? centre_m_s.norm() / gnss::kWavelengthM : 0;
-  const double limit_hz = drift_hz + kSpareHz + ride_hz;
+  plan.centre.clock_rate -= last.mean_ramp * kRampLastsS * std::expm1(-lost_s / kRampLastsS);
+  return drift_hz;
+}
+
+}  // namespace
+
+double LastFix::age_s(const Reference& now) const {
+  return assisted ? std::round(reference.since_middle_s(now.middle))
+                  : static_cast<double>(now.epoch) - static_cast<double>(reference.epoch);
+}
+
+bool LastFix::is_recent(const Reference& now) const { return age_s(now) >= 1 && age_s(now) <= kLongestLossS; }
+
+std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker, Epoch epoch,
+                                     const std::optional<Reference>& peers_place, std::mt19937_64& random) {
+  const Reference assisted = tracker.assisted(epoch);
+  if (!last.is_recent(assisted) || tracker.slept_s() > 0 ||
+      !is_oscillators_rate(last.reference.clock_rate, tracker.assistance()))
+    return std::nullopt;
+  RoundPlan plan{last.reference, {}, {{integrity::kEnvelope.assistance_m, Tracker::kSameWindowS}}, true};
+  Reference& centre = plan.centre;
+  if (last.assisted) {
+    centre =
+        centre.for_epoch(centre.epoch + std::llround(centre.since_middle_s(tracker.clock(epoch).middle)));
+  } else {
+    // The edges of the bits are unknown, so each round tries another.
+    constexpr int kEdgeStepMs = 7;
+    std::tie(centre.epoch, centre.middle) = std::tuple(assisted.epoch, assisted.middle);
+    centre.advance_clock(static_cast<double>((assisted.epoch % 3 - 1) * kEdgeStepMs) * 1e-3);
+    plan.limits.far.time_s = std::max(tracker.assistance().time_limit_s, kRestartedTimeS);
+  }
+  centre.clock_ramp = 0;
+
+  const Vec2 ride_m_s = choose_place(last, tracker, assisted, peers_place, plan);
+  // Half the ride puts both rest and that ride within the bank. A faster one takes turns with rest.
+  const bool is_shown = peers_place || tracker.assistance().position_follows;
+  const bool spans_both = !is_shown && ride_m_s.norm() < kTrainMS;
+  const Vec2 centre_m_s = ride_m_s * (spans_both ? 0.5 : is_shown || random() % 2 == 0 ? 1 : 0);
+  centre.velocity_m_s = assisted.velocity_m_s + centre_m_s;
+
+  const double limit_hz = predict_carrier_hz(last, tracker.assistance(), assisted, plan) + kSpareHz +
+                          (spans_both ? centre_m_s.norm() / gnss::kWavelengthM : 0);
   // A band that is too wide is covered by turns.
   if (const double beyond_hz = limit_hz - kWidestBankHz; beyond_hz > 0)
     centre.clock_rate += std::uniform_real_distribution<>(-beyond_hz, beyond_hz)(random) / gnss::kCarrierHz;
-  return RoundPlan{rounded(centre),
-                   SearchPlanner::bank(std::min(limit_hz, kWidestBankHz)),
-                   {{integrity::kEnvelope.assistance_m, Tracker::kSameWindowS},
-                    radius_m,
-                    clock_m,
-                    std::move(velocities_m_s)},
-                   true};
+  centre = rounded(centre);
+  plan.guesses = SearchPlanner::bank(std::min(limit_hz, kWidestBankHz));
+
+  const double sums =
+      SearchRound::sums_of_guess(plan.limits) * static_cast<double>(plan.guesses.guesses.size());
+  for (const Vec2& m_s : likely_velocities_m_s(ride_m_s)) {
+    if (sums * static_cast<double>(plan.limits.velocities_m_s.size()) > kMostSums) break;
+    plan.limits.velocities_m_s.emplace_back(m_s - centre_m_s);
+  }
+  return plan;
 }
 
 }  // namespace canopy::device

@@ -20,11 +20,15 @@ struct RoundPlan {
   std::size_t most_hits = 1;  // that are pulled in
 };
 
-// The last reference that gave fixes, and the assistance beside it.
 struct LastFix {
   Reference reference;
-  Reference assisted;
+  // The assistance's at that time. Nothing after a restart, which has lost the fix's clock too.
+  std::optional<Reference> assisted;
   double mean_ramp = 0;  // of the clock, over the last fixes
+
+  // `now` is on the assistance's time.
+  double age_s(const Reference& now) const;
+  bool is_recent(const Reference& now) const;
 };
 
 // Nothing once the oscillator may have drifted too far.

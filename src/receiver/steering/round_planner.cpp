@@ -8,15 +8,11 @@
 namespace canopy::device {
 namespace {
 
-// The first round is quick, and covers only the assistance's limit. The wide quick rounds start at this one.
+// The first quick round covers only the assistance's limits. Those that allow for a ride start at this one.
 constexpr int kFirstWideRound = 2;
 constexpr int kQuickEvery = 4;
 // A quick round tries one edge of the bits, so a ride that has just become known gets more than one.
 constexpr int kQuickRoundsInRide = 2;
-// A last known place is searched around, by turns, unless the assistance claims to be further off than this.
-constexpr double kNearM = 300;
-// A clock whose rate has been measured is within this for as long as a tunnel lasts.
-constexpr double kHeldRateHz = 160;
 // Assistance may be this far off while it claims to be near. The longer time covers UTC taken for GPS time.
 constexpr double kLeastFarawayM = 10'500;
 constexpr double kLeastFarawayS = 2.5;
@@ -34,7 +30,7 @@ constexpr int kUsualRounds = 60;
 // A signal's level is unknown, so the guesses are gone through with few blocks first. These find about 21, 17
 // and 14 dB-Hz in one pass.
 constexpr std::array kDepths{6, 14, kWholeWindow};
-// After so many rounds without a find, one round in a few leaves out the assistance's ride.
+// After so many rounds without a find, one round in a few leaves out each hint.
 constexpr int kNarrowRounds = 8;
 constexpr unsigned kDoubtOneIn = 4;
 
@@ -43,13 +39,6 @@ constexpr double kRideHz = kMostVelocityStepMS / gnss::kWavelengthM;
 
 double tuner_hz(const Tracker& tracker) {
   return std::min(tracker.assistance().tuner_limit_hz, kMostCarrierOffsetHz);
-}
-
-// Whether the last fixes were so recent and so fast that a search at rest would miss their ride.
-bool may_ride_on(const Reference& proven, const Reference& centre) {
-  constexpr double kRideLastsS = 60;
-  return std::abs(proven.since_middle_s(centre.middle)) < kRideLastsS &&
-         (proven.velocity_m_s - centre.velocity_m_s).norm() > kLeastRideMS;
 }
 
 }  // namespace
@@ -76,7 +65,7 @@ FarLimits RoundPlanner::next_limits(const hal::Assistance& assistance) {
   return limits;
 }
 
-bool RoundPlanner::is_quick(const Tracker& tracker, const SearchHints& hints, double limit_hz) {
+bool RoundPlanner::is_quick(const Tracker& tracker, const SearchHints& hints) {
   rounds_in_ride_ = tracker.assisted_ride_m_s().isZero() ? 0 : rounds_in_ride_ + 1;
   const bool is_new_ride = rounds_in_ride_ > 0 && rounds_in_ride_ <= kQuickRoundsInRide;
   // A few of a crowd are enough to find a strong signal for all.
@@ -84,139 +73,123 @@ bool RoundPlanner::is_quick(const Tracker& tracker, const SearchHints& hints, do
   const bool is_turn =
       rounds_ % kQuickEvery == kFirstWideRound && random_() % (hints.helpers + 1) < kQuickSearchers;
   return rounds_ == 0 || is_turn || hints.had_deep_find || is_new_ride ||
-         SearchPlanner::is_too_wide_for_deep(limit_hz);
+         SearchPlanner::is_too_wide_for_deep(assisted_limit_hz(tracker.assistance()));
+}
+
+bool RoundPlanner::is_in_doubt() {
+  return rounds_ - first_round_at_place_.value_or(0) > kNarrowRounds && random_() % kDoubtOneIn == 0;
+}
+
+// Either the assistance or what the device last knew may have gone wrong, so rounds take each by turns.
+RoundPlan RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints) {
+  const hal::Assistance& assistance = tracker.assistance();
+  const Reference assisted = tracker.assisted(epoch);
+  RoundPlan plan{assisted, {}, {{}, std::min(assistance.position_limit_m, kLeastFarawayM)}};
+  Reference& centre = plan.centre;
+  const bool is_own_turn = rounds_ == 0 || random_() % 2 == 0;
+  if (is_own_turn && (tracker.proven() || tracker.time().range())) {
+    const double slept_s = tracker.slept_s();
+    centre.epoch = epoch + std::llround(slept_s);
+    centre.middle = tracker.clock(epoch).middle;
+    centre.advance_clock(slept_s - std::round(slept_s));
+  }
+  if (hints.place && !is_in_doubt()) {
+    move_to(*hints.place, centre);
+    plan.limits.radius_m = 0;
+  } else if (tracker.proven() && (is_own_turn || !assistance.position_follows)) {
+    centre.ecef = tracker.clock(epoch).ecef;
+    if (is_own_turn) centre.velocity_m_s = tracker.clock(epoch).velocity_m_s;
+  } else if (last_ && last_->is_recent(assisted) && !assistance.position_follows && random_() % 2 == 0) {
+    // A constant assistance stays behind, however far the device rides.
+    centre.ecef = last_->reference.ecef;
+  } else if (!is_in_doubt()) {
+    centre.velocity_m_s += tracker.assisted_ride_m_s();
+  }
+  return plan;
 }
 
 double RoundPlanner::budget_blocks(const SearchHints& hints, double searchers) const {
-  // The round around the last fix is then the likelier one to find the signal.
-  if ((has_fixed_ && !hints.place) || rounds_ >= kUsualRounds) return kIdleBlocks;
-  return searchers == 1 && rounds_ < kEagerRounds && !has_fixed_ ? kEagerBlocks : kUsualBlocks;
+  // Until peers had the signal, it may not have been there.
+  const int rounds = rounds_ - first_round_at_place_.value_or(0);
+  // After a loss, the round around the last fix is the likelier one to find the signal.
+  const bool has_fixed = last_ && last_->assisted;
+  if ((has_fixed && !hints.place) || rounds >= kUsualRounds) return kIdleBlocks;
+  return searchers == 1 && rounds < kEagerRounds && !has_fixed ? kEagerBlocks : kUsualBlocks;
 }
 
-RoundPlan RoundPlanner::deep_round(const Area& area, const SearchHints& hints, double tuner_hz) {
-  // Most tuners have no offset, so a narrow limit of the oscillator keeps some rounds to itself.
-  const bool is_wide = !area.has_tuner && (2 * area.limit_hz > tuner_hz || rounds_ % kQuickEvery != 0);
-  const double limit_hz = area.limit_hz + (is_wide ? tuner_hz : 0);
+void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
   // Neighbours may have no signal, so now and then a device searches as if it had none.
   const bool is_alone = rounds_ > kQuickEvery && rounds_ % kQuickEvery == 1;
   const double searchers = is_alone ? 1 : 1 + static_cast<double>(hints.helpers);
   const double all = SearchPlanner::guesses_within(limit_hz);
-  const double budget = budget_blocks(hints, searchers) + 3.0 * kWholeWindow * (effort_ - 1);
+  const double budget =
+      budget_blocks(hints, 1 + static_cast<double>(hints.helpers)) + 3.0 * kWholeWindow * (effort_ - 1);
   const auto affordable = [&](std::size_t depth) {
-    return budget / SearchRound::cost_of_guess(kDepths[depth], area.radius_m);
+    return budget / SearchRound::cost_of_guess(kDepths[depth], plan.limits.radius_m);
   };
   // A device has neighbours because the signal is weak.
   const std::size_t least = hints.is_unaided ? 1 : 0;
-  std::size_t depth = least + static_cast<std::size_t>(passes_) % (kDepths.size() - least);
+  std::size_t depth = least + static_cast<std::size_t>(sweep.passes) % (kDepths.size() - least);
   while (depth + 1 < kDepths.size() && 2 * searchers * affordable(depth + 1) >= all) ++depth;
   // A crowd gains little from trying each guess more than a few times in a second.
   constexpr double kMostTries = 4;
-  const double guesses = std::max<double>(std::min(affordable(depth), kMostTries * all / searchers),
-                                          Shortlist::kMostLists * effort_);
-  passes_ += std::min(searchers * guesses / all, 1.0);
+  const double guesses = std::min(all, std::max(std::min(affordable(depth), kMostTries * all / searchers),
+                                                static_cast<double>(Shortlist::kMostLists * effort_)));
+  sweep.passes += std::min(searchers * guesses / all, 1.0);
+  plan.guesses = planner_.deep(limit_hz, static_cast<std::size_t>(guesses), kDepths[depth]);
   // A pull-in costs about half a whole guess, and they may add an eighth to the round.
-  const double hits = std::ceil(guesses * kDepths[depth] / (4 * kWholeWindow));
-  return {rounded(area.centre),
-          planner_.deep(limit_hz, static_cast<std::size_t>(guesses), kDepths[depth]),
-          {{}, area.radius_m},
-          false,
-          static_cast<std::size_t>(hits)};
+  plan.most_hits = static_cast<std::size_t>(std::ceil(guesses * kDepths[depth] / (4 * kWholeWindow)));
 }
 
-void RoundPlanner::note_proven(const Reference& reference, const Tracker& tracker) {
-  constexpr double kRampGain = 0.15;
-  const double ramp = last_ ? last_->mean_ramp : 0;
-  last_ = {reference, tracker.assisted(reference.epoch), ramp + kRampGain * (reference.clock_ramp - ramp)};
-  has_fixed_ = true;
-}
-
-void RoundPlanner::note_rate(const Reference& reference, const Tracker& tracker) {
-  last_ = {reference, tracker.assisted(reference.epoch)};
-  has_fixed_ = false;
-}
-
-bool RoundPlanner::is_place_new() const { return !had_place_ || rounds_ < kEagerRounds; }
-
-void RoundPlanner::restart() {
-  rounds_ = 0;
-  passes_ = 0;
-  had_place_ = false;
-}
-
-// A false find or a long tunnel ends the reference, but the rate that it measured is still the best guess.
-// One round in a few doubts it.
-void RoundPlanner::narrow_to_last_rate(Reference& centre, double& limit_hz) {
-  const double held_hz =
-      kHeldRateHz + kUsualRampHzPerS * std::abs(last_->reference.since_middle_s(centre.middle));
-  if (limit_hz <= held_hz || random_() % kDoubtOneIn == 0) return;
-  centre.clock_rate = last_->reference.clock_rate;
-  limit_hz = held_hz;
-}
-
-RoundPlanner::Area RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
-                                             bool quick, bool has_long_search) {
-  const hal::Assistance& assistance = tracker.assistance();
-  Reference centre = tracker.assisted(epoch);
-  double limit_hz = assisted_limit_hz(assistance);
-  double radius_m = std::min(assistance.position_limit_m, kLeastFarawayM);
-  bool knows_tuner = has_fixed_;
-  if (tracker.proven() && (random_() % 2 == 0 || assistance.position_limit_m > kNearM)) {
-    const double clock_rate = centre.clock_rate;
-    centre = tracker.clock(epoch);
-    if (const double slept_s = tracker.slept_s(); slept_s > 0) {
-      centre.epoch += std::llround(slept_s);
-      centre.advance_clock(slept_s - std::round(slept_s));
-    }
-    // The oscillator's frequency may have stepped too.
-    if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
-    if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;
-    // Nothing else shows that the vehicle has stopped.
-    if (!assistance.position_follows && !tracker.carried_m_s().isZero() && random_() % 2 == 0)
-      centre.velocity_m_s = tracker.assisted(epoch).velocity_m_s;
-  } else if (hints.place) {
-    move_to(*hints.place, centre);
-    // Peers may be under a repeater, or further off than their ranges say.
-    if (rounds_ <= kNarrowRounds || random_() % kDoubtOneIn != 0) radius_m = 0;
-  } else if (!assistance.position_follows && last_ && may_ride_on(last_->reference, centre) &&
-             random_() % 2 == 0) {
-    centre.velocity_m_s = last_->reference.velocity_m_s;
-  } else if (rounds_ <= kNarrowRounds || random_() % kDoubtOneIn != 0) {
-    centre.velocity_m_s += tracker.assisted_ride_m_s();
+std::optional<RoundPlan> RoundPlanner::deep_round(Epoch epoch, const Tracker& tracker,
+                                                  const SearchHints& hints, bool has_long_search) {
+  RoundPlan plan = choose_area(epoch, tracker, hints);
+  const double oscillator_hz = assisted_limit_hz(tracker.assistance());
+  // The assistance's reference has the offset that a fix has shown.
+  const double offset_hz = last_ && last_->assisted ? 0 : tuner_hz(tracker);
+  // A likely carrier gets every round of its first pass, and then every second one.
+  if (hints.carrier && !has_long_search && 2 * hints.carrier->limit_hz < oscillator_hz + offset_hz &&
+      (likely_.passes < 1 || rounds_ % 2 == 0)) {
+    hints.carrier->tune(plan.centre);
+    deal(hints, hints.carrier->limit_hz, likely_, plan);
+    return plan;
   }
-  if (last_ && !tracker.proven()) {
-    narrow_to_last_rate(centre, limit_hz);
-    // A constant assistance stays behind, however far the device rides.
-    if (!assistance.position_follows && !hints.place && random_() % kDoubtOneIn != 0)
-      centre.ecef = last_->reference.ecef;
-  } else if (hints.carrier && !tracker.proven() && !quick && !has_long_search &&
-             limit_hz > std::max(LongSearch::kReachHz, 2 * hints.carrier->limit_hz) && rounds_ % 2 == 0) {
-    // A carrier from before a restart, or from peers, has less claim. It gets no quick round.
-    hints.carrier->tune(centre);
-    limit_hz = hints.carrier->limit_hz;
-    knows_tuner = true;
+  if (SearchPlanner::is_too_wide_for_deep(oscillator_hz)) return std::nullopt;
+  // Most tuners have no offset, so a narrow limit of the oscillator keeps some rounds to itself.
+  const bool is_narrow =
+      2 * oscillator_hz < offset_hz && !has_long_search && whole_.rounds++ % kQuickEvery == 0;
+  deal(hints, oscillator_hz + (is_narrow ? 0 : offset_hz), whole_, plan);
+  // The long search makes the same scans, but looks no further than 300 m.
+  if (has_long_search && oscillator_hz + offset_hz <= LongSearch::kReachHz &&
+      plan.limits.radius_m <= kNearbyM) {
+    plan.guesses = planner_.deep(oscillator_hz + offset_hz, Shortlist::kMostLists);
+    plan.most_hits = 1;
   }
-  return {centre, radius_m, limit_hz, knows_tuner};
+  return plan;
 }
 
 std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                                           bool has_long_search) {
-  // Until peers had the signal, it may not have been there.
-  if (hints.place && !std::exchange(had_place_, true)) {
-    rounds_ = std::min(rounds_, kFirstWideRound);
-    passes_ = 0;
+  // Peers still had fixes in the epoch before they lost the signal together with this device.
+  if (!hints.place && first_round_at_place_ == 0) first_round_at_place_.reset();
+  if (hints.place && !first_round_at_place_) {
+    first_round_at_place_ = rounds_;
+    likely_ = whole_ = {};
   }
-  const double assisted_hz = assisted_limit_hz(tracker.assistance());
   std::vector<RoundPlan> plans;
-  if (is_quick(tracker, hints, assisted_hz)) {
-    const Area area = choose_area(epoch, tracker, hints, true, has_long_search);
-    const double limit_hz = area.limit_hz + std::max(tuner_hz(tracker), rounds_ > 0 ? kRideHz : 0);
-    plans.push_back({rounded(area.centre), planner_.quick(limit_hz), {}});
+  if (is_quick(tracker, hints)) {
+    const double more_hz = std::max(tuner_hz(tracker), rounds_ > 0 ? kRideHz : 0);
+    plans.push_back(choose_area(epoch, tracker, hints));
+    plans.back().guesses = planner_.quick(assisted_limit_hz(tracker.assistance()) + more_hz);
+    plans.back().limits.radius_m = 0;
   }
-  const Area area = choose_area(epoch, tracker, hints, false, has_long_search);
-  if (!hints.has_find && !SearchPlanner::is_too_wide_for_deep(area.limit_hz))
-    plans.push_back(deep_round(area, hints, tuner_hz(tracker)));
+  if (auto deep = hints.has_find ? std::nullopt : deep_round(epoch, tracker, hints, has_long_search))
+    plans.push_back(std::move(*deep));
   const FarLimits far = next_limits(tracker.assistance());
-  for (RoundPlan& plan : plans) plan.limits.far = far;
+  for (RoundPlan& plan : plans) {
+    plan.centre = rounded(plan.centre);
+    plan.limits.far = far;
+  }
   return plans;
 }
 
@@ -229,7 +202,27 @@ RoundPlan RoundPlanner::other_clocks(Epoch epoch, const Tracker& tracker) {
 }
 
 std::optional<RoundPlan> RoundPlanner::resume(Epoch epoch, const Tracker& tracker, const SearchHints& hints) {
-  return last_ && has_fixed_ ? plan_resume(*last_, tracker, epoch, hints.place, random_) : std::nullopt;
+  return last_ ? plan_resume(*last_, tracker, epoch, hints.place, random_) : std::nullopt;
+}
+
+void RoundPlanner::restart() {
+  rounds_ = 0;
+  likely_ = whole_ = {};
+  first_round_at_place_.reset();
+}
+
+void RoundPlanner::note_proven(const Reference& reference, const Tracker& tracker) {
+  constexpr double kRampGain = 0.15;
+  const double ramp = last_ ? last_->mean_ramp : 0;
+  last_ = {reference, tracker.assisted(reference.epoch), ramp + kRampGain * (reference.clock_ramp - ramp)};
+}
+
+void RoundPlanner::recall(const Reference& reference) {
+  if (!last_) last_ = {reference, std::nullopt};
+}
+
+bool RoundPlanner::is_place_new() const {
+  return rounds_ - first_round_at_place_.value_or(rounds_) < kEagerRounds;
 }
 
 }  // namespace canopy::device

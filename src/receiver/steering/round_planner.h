@@ -1,4 +1,5 @@
-// Chooses what each round of a cold search covers: its centre, its guesses and its limits.
+// Chooses what the rounds of a cold search cover in each epoch: their centres, their guesses and their
+// limits.
 #pragma once
 
 #include "steering/likely_carrier.h"
@@ -25,8 +26,7 @@ class RoundPlanner {
   RoundPlanner(std::uint64_t entropy, unsigned effort)
       : planner_(entropy), random_(entropy + 1), effort_(effort) {}
 
-  // `has_long_search` if that already covers the likeliest frequencies.
-  // A deep round, a quick one, or both.
+  // A quick round, a deep one, or both. `has_long_search` if that already covers the likeliest frequencies.
   std::vector<RoundPlan> next(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                               bool has_long_search);
   // The round around the last fix, if that is recent enough.
@@ -42,36 +42,35 @@ class RoundPlanner {
   void restart();
   // This reference has given fixes, and holds most of its satellites.
   void note_proven(const Reference& reference, const Tracker& tracker);
-  // Only this reference's place and clock rate are known to be right.
-  void note_rate(const Reference& reference, const Tracker& tracker);
+  // This fix is from before a restart. It counts only until the next.
+  void recall(const Reference& reference);
   // Whether peers' place has had few rounds or none.
   bool is_place_new() const;
 
  private:
-  // Where a round looks, and how far from there.
-  struct Area {
-    Reference centre;
-    double radius_m = 0;
-    double limit_hz = 0;
-    bool has_tuner = false;  // the centre's offset is likely to be right
+  // A range of the carrier, with how often the deep rounds of all who divide it have been through it.
+  struct Sweep {
+    double passes = 0;
+    int rounds = 0;
   };
 
-  Area choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints, bool quick,
-                   bool has_long_search);
-  void narrow_to_last_rate(Reference& centre, double& limit_hz);
-  bool is_quick(const Tracker& tracker, const SearchHints& hints, double limit_hz);
-  RoundPlan deep_round(const Area& area, const SearchHints& hints, double tuner_hz);
+  RoundPlan choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints);
+  bool is_quick(const Tracker& tracker, const SearchHints& hints);
+  std::optional<RoundPlan> deep_round(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
+                                      bool has_long_search);
+  void deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan);
   double budget_blocks(const SearchHints& hints, double searchers) const;
   FarLimits draw_limits(const hal::Assistance& assistance);
+  bool is_in_doubt();
 
   SearchPlanner planner_;
   std::mt19937_64 random_;
   unsigned effort_;
   std::optional<LastFix> last_;
-  bool has_fixed_ = false;  // that is a fix of this device
-  double passes_ = 0;       // over every guess, by the deep rounds of all who divide them
-  bool had_place_ = false;
+  Sweep likely_;
+  Sweep whole_;
   int rounds_ = 0;
+  std::optional<int> first_round_at_place_;
   int rounds_in_ride_ = 0;
 };
 

@@ -86,7 +86,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   aid_ = aid;
   has_neighbours_ = context.neighbours > 0;
   hints_.has_find = code_search_.has_new_find();
-  if (const auto& dropped = tracker.dropped_clock()) planner_.note_rate(*dropped, tracker);
+  if (const auto last_fix = likely_carrier_.last_fix()) planner_.recall(*last_fix);
   code_search_.open();
   doppler_search_.reset();
   carrier_search_.clear();

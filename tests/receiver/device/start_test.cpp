@@ -173,12 +173,12 @@ TEST(StartAlone, AModerateSignalUnderAPartlyBlockedSkyIsFoundIn30Seconds) {
   EXPECT_LE(longest_lone_wait_s(0, "cn0_dbhz = [28, 33], sky_blocked_deg = [30, 120]", ""), 30);
 }
 
-// Deep rounds search at rest, and the log does not keep the velocity.
-TEST(StartAlone, OpenAModerateSignalIsFound30SecondsAfterARestartInAVehicle) {
+// Deep rounds search at rest, so this needs the velocity that the log keeps.
+TEST(StartAlone, AModerateSignalIsFound30SecondsAfterARestartInAVehicle) {
   const std::ptrdiff_t wait_s = longest_lone_wait_s(21, "cn0_dbhz = [36, 40]", R"(
     {kind = "carry", at_s = 8, for_s = 99, speed_m_s = 25, accel_m_s2 = 3},
     {kind = "fade", at_s = 18, for_s = 99, db = 12}, {kind = "kill", at_s = 20, for_s = 1})");
-  testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
+  EXPECT_LE(wait_s, 30);
 }
 
 TEST(StartWithOffsetTuners, AFaintCrowdBesideOneStrongerDeviceHasFixesIn32Seconds) {
