@@ -61,7 +61,7 @@ A reviewer, a model, built that case: 515 m off with a bound of 412 m. We had th
 The audit had checked none of the region's own claims, since it skips a window in which the signal changes its source.
 
 That refutes one method, and is no twin: a narrower true bound may still exist. So this is an unfixed regression. The ceilings were raised to the measured 8, 13 and 6, which a second review found weaker than 7, 7 and 4, and not justified by a wrong test. They must go back.
-In `other_seed`, three devices also have a second whose sound bound is over three times the solo one. That was not traced.
+In `other_seed`, three devices also have a second whose sound bound is over three times the solo one. [A pulse](late-links.md) has since mended the runs, and that entry traces those three.
 
 **A minority near the antenna.** Design C let it share the fifth, where b367a66 counted strong ones on top while they leaned towards one antenna or had just risen. So the bound covered less. Now the strong members always count on top.
 b367a66 cleared faint ones by their power alone, so their sharing the fifth covers no less.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "integrity/threats.h"
+#include "link/pulse.h"
 
 namespace canopy::integrity {
 namespace {
@@ -86,6 +87,8 @@ double weight(std::span<const Voice> voices, double from_s) {
 }
 
 }  // namespace
+
+static_assert(link::kWitnessDelayS == kEnvelope.witness_delay_s);
 
 bool is_late(const Voice& voice) {
   return voice.is_dated && voice.least_transit_s > kEnvelope.witness_delay_s;

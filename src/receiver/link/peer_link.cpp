@@ -8,6 +8,7 @@
 #include "link/admission.h"
 #include "link/identity/herald.h"
 #include "link/nearness.h"
+#include "link/pulse.h"
 
 namespace canopy::link {
 namespace {
@@ -47,6 +48,7 @@ struct PeerLink::State {
   Admission admission{end, unicast, greeter, multicast, discovery};
   Bulk bulk{end};
   Herald herald;
+  Pulse pulse;
 
   std::vector<DeviceId> listed_by_hardware;
   std::vector<DeviceId> neighbours;
@@ -254,6 +256,10 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   state.warn_of_crowd(now);
   state.greeter.greet(now, !end.discovers() || !state.discovery.knows_few(now.local));
   state.herald.tell(now);
+  if (state.pulse.take_due(now.local)) {
+    state.multicast.send_pulse(now);
+    state.unicast.send_pulses(now);
+  }
   if (end.counters.sent != sent_before) end.network.flush();
   return messages;
 }
@@ -261,13 +267,14 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
   const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
-  state.multicast.publish(bodies, now);
+  state.pulse.note_message(now.local);
+  state.multicast.publish(bodies, state.pulse.is_wanted(), now);
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
   if (message.grid) state.grid_bytes = message.grid->payload.size();
   const Bytes& stand_in = message.provisional_grid ? message.provisional_grid->payload : message.shortlist;
   const std::size_t lacking =
       message.grid ? 0 : state.grid_bytes - std::min(stand_in.size(), state.grid_bytes);
-  state.unicast.offer(bodies.front().size() + lacking, now.local);
+  state.unicast.offer(bodies.front().size() + lacking, state.pulse.is_wanted(), now.local);
   state.plan(now);
   if (!state.greeter.replaces_message(now.local))
     state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
@@ -325,6 +332,7 @@ Sample PeerLink::sample(LocalNs now) {
     if (contact->ring_rank < drawn) sample.drawn.push_back(contact->id);
   }
   std::ranges::sort(sample.drawn);
+  state.pulse.note(sample, state.end.roster.listed().size());
   return sample;
 }
 
