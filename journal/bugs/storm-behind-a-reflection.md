@@ -23,7 +23,11 @@ The counts are broken bounds in 10,000 skies of nine GPS satellites above 15 deg
 The first was the plan that [the earlier entry](../position/steep-storms.md) named, and it fails for the reason that entry gives: no plane fits a storm that leaves half of the sky calm. Asking whether a calm sky fits needs no model of the storm.
 The same bend let storms through that were already taken as plain, so the bound allows for it then. A threshold of 1 deviation cost up to three points of good fixes under a calm sky.
 
-Over all eight kinds of sky of the bench, 3 of 320,000 storms are still both visible and wrong. Under a calm sky the share of bounds within 75 m falls by at most 0.6 points, but by 2 points where the excess paths are at the envelope's limit.
+Over all eight kinds of sky of the bench, 3 of 320,000 storms were then still both visible and wrong. All three were errors in height, under storms that were taken as plain. A bend only adds delay, so it raises the level of the plane that fits,
+past the prior for a level. With that prior doubled beside the bend, none of 960,000 is both (`storm_bench 60000`).
+
+Under a calm sky the bench's share of bounds within 75 m falls by at most 0.6 points, but by 2 points where the excess paths are at the envelope's limit.
+In runs of 55 s on skies 8101 to 8103, before the last step, `concrete` stayed at 64.7% good fixes, and `station` with GPS alone went from 41.3 to 40.2%.
 
 ## What stays
 

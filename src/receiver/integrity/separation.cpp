@@ -145,14 +145,20 @@ void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const 
   Regions(question, venue, subset.freedom, risk, threat).cover(subset, separation);
 }
 
-// The fit that estimates a storm with slopes of `steepness` times the usual storm's, and weighs the ranges
+// A storm's deviations, in those of the usual storm.
+struct StormSize {
+  double slopes = 1;
+  double level = 1;
+};
+
+// The fit that estimates a storm of this size, and weighs the ranges
 // against it as if they had this share of their variances.
 Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double time_limit_s,
-                    double steepness) {
+                    StormSize size) {
   std::vector<Pseudorange> stormy(ranges.begin(), ranges.end());
   for (Pseudorange& range : stormy) {
     range.ionosphere_errors_m = gnss::storm_errors_m(range.direction) / std::sqrt(share);
-    range.ionosphere_errors_m.tail<2>() *= steepness;
+    range.ionosphere_errors_m.array() *= Eigen::Array3d(size.level, size.slopes, size.slopes);
   }
   const NormalEquations equations(stormy, time_limit_s);
   Downdates fit(stormy, equations);
@@ -161,13 +167,13 @@ Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double ti
 }
 
 // `calm` is the fit that does without a storm.
-void cover_storm(std::span<const Pseudorange> ranges, double steepness, const Subset& calm,
+void cover_storm(std::span<const Pseudorange> ranges, StormSize size, const Subset& calm,
                  const SeparationInput& question, const Venue& venue, Separation& separation) {
   constexpr Threat kStorm = Threat::kIonosphere;
   // Any share keeps the risk. A large one leaves much of the storm, and a small one magnifies the ranges'
   // errors. So it is a typical venue's, or what the region of a harsher one rests on.
   double share = venue.expected_share;
-  Downdates fit = storm_fit(ranges, share, question.time_limit_s, steepness);
+  Downdates fit = storm_fit(ranges, share, question.time_limit_s, size);
   const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, fit.all(), calm, venue);
   if (risk >= 1) return;
   const Subset best = fit.best_without(question.wrong_satellites);
@@ -175,7 +181,7 @@ void cover_storm(std::span<const Pseudorange> ranges, double steepness, const Su
   if (best.freedom > 3 && best.chi2 > share * best.freedom) {
     const VenueQuantiles quantiles(venue, question.earlier, best.freedom, risk);
     share = quantiles.at(best.chi2).plane / quantiles.known().plane;
-    fit = storm_fit(ranges, share, question.time_limit_s, steepness);
+    fit = storm_fit(ranges, share, question.time_limit_s, size);
   }
   Regions(question, venue, best.freedom, risk, kStorm, share)
       .cover_each(fit, question.wrong_satellites, separation);
@@ -199,14 +205,15 @@ std::vector<Pseudorange> off_plane(std::span<const Pseudorange> ranges, double s
 // one that is more than plain also with a bend.
 void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const SeparationInput& question,
                   const Venue& venue, Separation& separation) {
-  cover_storm(ranges, 1, calm, question, venue, separation);
+  cover_storm(ranges, {}, calm, question, venue, separation);
   const double shown =
       (question.earlier.storm - kLeastStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
   if (!(shown > 0)) return;
-  cover_storm(ranges, std::lerp(1, kMostSteepness, std::min(shown, 1.0)), calm, question, venue, separation);
-  if (shown > 1)
-    cover_storm(off_plane(ranges, std::min(shown - 1, 1.0), venue), kMostSteepness, calm, question, venue,
-                separation);
+  cover_storm(ranges, {std::lerp(1, kMostSteepness, std::min(shown, 1.0))}, calm, question, venue, separation);
+  if (shown <= 1) return;
+  // The bend only adds delay, so it raises the level of the plane that fits.
+  const double bent = std::min(shown - 1, 1.0);
+  cover_storm(off_plane(ranges, bent, venue), {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm, question, venue, separation);
 }
 
 int wrong_among(std::span<const Pseudorange> ranges) {
@@ -257,8 +264,8 @@ double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s
         (sloping.chi2 + kTypicalFreedom * share) / (std::max(sloping.freedom, 0) + kTypicalFreedom);
     return (level.chi2 - sloping.chi2) / scale / 2 - 2;
   };
-  const Downdates sloping = storm_fit(ranges, share, time_limit_s, 1);
-  const Downdates level = storm_fit(ranges, share, time_limit_s, 0);
+  const Downdates sloping = storm_fit(ranges, share, time_limit_s, {});
+  const Downdates level = storm_fit(ranges, share, time_limit_s, {.slopes = 0});
   // A wrong satellite can hide a slope, and so can leaving out the lowest sound ones.
   return std::max(evidence(sloping.all(), level.all()),
                   evidence(sloping.best_without(wrong), level.best_without(wrong)));
