@@ -302,7 +302,10 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
 
   Hypothesis hypothesis;
   hypothesis.left = before_shared_move();
-  if (!hypothesis.left && (has_leapt_ || step != Step::kStayed)) hypothesis.left = track_.expected();
+  // After a tunnel the device is no likelier at its old place than at any other that a ride reaches.
+  const bool may_have_ridden = has_both && track_.is_cold() && track_.could_ride({*own});
+  if (!hypothesis.left && (has_leapt_ || (step != Step::kStayed && !may_have_ridden)))
+    hypothesis.left = track_.expected();
   WitnessedPlace witnessed = witnessed_;
   if (is_unwatched || step != Step::kStayed) witnessed.forget_signal();
   using Carrier = WitnessedPlace::Carrier;

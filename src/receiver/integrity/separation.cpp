@@ -153,8 +153,7 @@ struct StormSize {
 
 // The fit that estimates a storm of this size, and weighs the ranges
 // against it as if they had this share of their variances.
-Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double time_limit_s,
-                    StormSize size) {
+Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double time_limit_s, StormSize size) {
   std::vector<Pseudorange> stormy(ranges.begin(), ranges.end());
   for (Pseudorange& range : stormy) {
     range.ionosphere_errors_m = gnss::storm_errors_m(range.direction) / std::sqrt(share);
@@ -209,11 +208,13 @@ void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const
   const double shown =
       (question.earlier.storm - kLeastStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
   if (!(shown > 0)) return;
-  cover_storm(ranges, {std::lerp(1, kMostSteepness, std::min(shown, 1.0))}, calm, question, venue, separation);
+  cover_storm(ranges, {std::lerp(1, kMostSteepness, std::min(shown, 1.0))}, calm, question, venue,
+              separation);
   if (shown <= 1) return;
   // The bend only adds delay, so it raises the level of the plane that fits.
   const double bent = std::min(shown - 1, 1.0);
-  cover_storm(off_plane(ranges, bent, venue), {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm, question, venue, separation);
+  cover_storm(off_plane(ranges, bent, venue), {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm,
+              question, venue, separation);
 }
 
 int wrong_among(std::span<const Pseudorange> ranges) {

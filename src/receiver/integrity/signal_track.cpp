@@ -101,6 +101,8 @@ bool SignalTrack::may_hide_jump(const Place& place) const {
   return longest_m(step_m, noise_m) > kEnvelope.jump_m;
 }
 
+bool SignalTrack::is_cold() const { return fastest_ride_m(unseen_s_ - 1 - excused_s_) > kEnvelope.jump_m; }
+
 // The velocity may have changed at any time between two windows. A few satellites can line up at a wrong
 // velocity, so a vague sighting shows nothing of a ride.
 double SignalTrack::slack_to_m(const OwnSighting& sighting) const {

@@ -48,6 +48,8 @@ class SignalTrack {
   // Whether the step to `place` can be a jump that the envelope covers, less a ride while the signal was
   // lost.
   bool may_hide_jump(const Place& place) const;
+  // Whether the signal has been lost for so long that a ride alone can be as long as such a jump.
+  bool is_cold() const;
   // Whether a vehicle could have made the step to it.
   bool could_ride(const OwnSighting& sighting) const;
   // This epoch's window shows most satellites at this velocity, but adds no place to the track.

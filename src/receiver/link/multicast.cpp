@@ -193,7 +193,8 @@ void Multicast::join_groups() {
 }
 
 void Multicast::publish(std::span<const Bytes> bodies, bool pulses, const LinkTime& now) {
-  offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()) + (pulses ? end_.wire_bytes(Cast::kMulticast, 0) : 0));
+  offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()) +
+                                (pulses ? end_.wire_bytes(Cast::kMulticast, 0) : 0));
   started_at_ = started_at_.value_or(now.local);
   demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
   if (!end_.offer.multicast || end_.age_s(now) < kLeastAgeS) return;

@@ -19,12 +19,17 @@ void Pulse::note(const Sample& sample, std::size_t neighbours) {
     Heard& heard = heard_[voice.from];
     (is_late(voice) ? heard.late_s : heard.timely_s) = voice.read_s;
   }
-  const auto is_recent = [&](std::optional<double> at_s) { return at_s && std::abs(sample.age_s - *at_s) < kMemoryS; };
-  std::erase_if(heard_, [&](const auto& entry) { return !is_recent(entry.second.timely_s) && !is_recent(entry.second.late_s); });
+  const auto is_recent = [&](std::optional<double> at_s) {
+    return at_s && std::abs(sample.age_s - *at_s) < kMemoryS;
+  };
+  std::erase_if(heard_, [&](const auto& entry) {
+    return !is_recent(entry.second.timely_s) && !is_recent(entry.second.late_s);
+  });
   const auto varying = std::ranges::count_if(heard_, [&](const auto& entry) {
     return is_recent(entry.second.timely_s) && is_recent(entry.second.late_s);
   });
-  // A neighbour without a place is never heard, and so never excluded. Pulses take up to a third of the places.
+  // A neighbour without a place is never heard, and so never excluded. Pulses take up to a third of the
+  // places.
   const bool has_room = is_wanted_ ? sample.places >= neighbours : 2 * sample.places >= 3 * neighbours;
   is_wanted_ = has_room && 2 * varying > std::ssize(heard_);
 }

@@ -59,7 +59,8 @@ bool Unicast::plan(LocalNs now) {
 }
 
 void Unicast::offer(std::size_t body_bytes, bool pulses, LocalNs now) {
-  offered_.offer(now, end_.wire_bytes(Cast::kUnicast, body_bytes) + (pulses ? end_.wire_bytes(Cast::kUnicast, 0) : 0));
+  offered_.offer(
+      now, end_.wire_bytes(Cast::kUnicast, body_bytes) + (pulses ? end_.wire_bytes(Cast::kUnicast, 0) : 0));
   const int demand = std::max(offered_.bytes_s(now), kLeastUnicastDemand);
   if (demand != demand_) plan_is_old_ = true;
   demand_ = demand;

@@ -678,6 +678,20 @@ TEST_F(OwnSignalTest, ACrowdThatRidesWithAConstantAssistanceLeavesNoPlaceBehind)
   }
 }
 
+TEST_F(OwnSignalTest, AVagueSightingAfterATunnelLeavesNoPlaceBehindUnlessNoRideReachesIt) {
+  const auto leaves_place = [&](int lost_s, double east_m) {
+    restart({}, 0);
+    run(20, at(0, 440));
+    run(lost_s, std::nullopt);
+    const OwnSignal::Hypothesis moved = epoch(at(east_m, 440));
+    EXPECT_TRUE(moved.is_open);
+    return moved.left.has_value();
+  };
+  EXPECT_FALSE(leaves_place(45, 830));
+  EXPECT_TRUE(leaves_place(2, 830));
+  EXPECT_TRUE(leaves_place(10, 3000));
+}
+
 TEST_F(OwnSignalTest, AVagueSightingAfterAnAbruptStopMakesNoLeapOfTheSharpOnes) {
   follows_ = false;
   witnesses_ = crowd(0, 0);

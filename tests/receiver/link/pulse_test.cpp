@@ -12,7 +12,10 @@ void listen(Pulse& pulse, const auto& is_late, std::size_t places = 40, int from
   for (int second = from_s; second < from_s + 12; ++second) {
     Sample sample{.places = places, .drawn = {}, .age_s = static_cast<double>(second)};
     for (DeviceId id = 1; id <= kNeighbours; ++id) {
-      sample.voices.push_back({.from = id, .read_s = sample.age_s, .least_transit_s = is_late(id, second) ? 1.5 : 0.1, .is_dated = true});
+      sample.voices.push_back({.from = id,
+                               .read_s = sample.age_s,
+                               .least_transit_s = is_late(id, second) ? 1.5 : 0.1,
+                               .is_dated = true});
     }
     pulse.note(sample, kNeighbours);
   }
@@ -31,7 +34,8 @@ TEST(Pulse, IsWantedOnlyWhereMostDelaysVaryAndAllNeighboursKeepTheirPlaces) {
   EXPECT_FALSE(is_wanted(varies, kNeighbours + 2));
   EXPECT_FALSE(is_wanted([](DeviceId, int) { return false; }));
   EXPECT_FALSE(is_wanted([](DeviceId, int) { return true; }));
-  EXPECT_FALSE(is_wanted([](DeviceId id, int second) { return id <= kNeighbours / 5 && varies(id, second); }));
+  EXPECT_FALSE(
+      is_wanted([](DeviceId id, int second) { return id <= kNeighbours / 5 && varies(id, second); }));
 }
 
 TEST(Pulse, IsDueOnceBetweenTwoMessagesUntilTheLinkRecovers) {
@@ -43,7 +47,8 @@ TEST(Pulse, IsDueOnceBetweenTwoMessagesUntilTheLinkRecovers) {
   EXPECT_TRUE(pulse.take_due(600 * kNsPerMs));
   EXPECT_FALSE(pulse.take_due(700 * kNsPerMs));
 
-  listen(pulse, [](DeviceId, int) { return false; }, 40, 12);
+  listen(
+      pulse, [](DeviceId, int) { return false; }, 40, 12);
   pulse.note_message(kNsPerSecond);
   EXPECT_FALSE(pulse.take_due(2 * kNsPerSecond));
 }
