@@ -135,7 +135,9 @@ class Machine::State {
                         shift.signal->add(rig);
                         machine.new_records_.post(rig->records);
                       },
-                      [this](const Rig& rig) { recorder.add(rig); }}) {}
+                      [this](const Rig& rig) {
+                        recorder.add({rig.id, rig.endpoint, rig.enter_s, rig.leave_s, rig.records});
+                      }}) {}
 
     void finish(DaemonUse& total) {
       const DaemonUse use = supervisor.finish();

@@ -11,17 +11,6 @@ namespace canopy::realtime {
 
 class Recorder {
  public:
-  explicit Recorder(const Stage& stage) : stage_(stage) {}
-
-  // For any thread, when the device enters.
-  void add(const Rig& rig) { newcomers_.post({rig.id, rig.endpoint, rig.enter_s, rig.leave_s, rig.records}); }
-  // For any thread: every output that was due by then has been handed to its records.
-  double reached_s() const { return reached_s_; }
-  bool turn();
-  // Writes what is still held, after the last turn.
-  void finish();
-
- private:
   struct Subject {
     DeviceId id = 0;
     std::string endpoint;
@@ -29,6 +18,18 @@ class Recorder {
     double leave_s = 0;
     std::shared_ptr<run::FileRecords> records;
   };
+
+  explicit Recorder(const Stage& stage) : stage_(stage) {}
+
+  // For any thread, when the device enters.
+  void add(Subject subject) { newcomers_.post(std::move(subject)); }
+  // For any thread: every output that was due by then has been handed to its records.
+  double reached_s() const { return reached_s_; }
+  bool turn();
+  // Writes what is still held, after the last turn.
+  void finish();
+
+ private:
   struct Held {
     std::shared_ptr<run::FileRecords> records;
     hal::Output output;

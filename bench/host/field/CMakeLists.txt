@@ -1,0 +1,2 @@
+add_executable(field_bench air.cpp handheld.cpp host_network.cpp main.cpp)
+target_link_libraries(field_bench PRIVATE canopy_capture canopy_realtime)
