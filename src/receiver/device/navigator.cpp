@@ -2,6 +2,7 @@
 
 #include "fusion/sky_position.h"
 #include "positioning/rides.h"
+#include "base/work.h"
 
 namespace canopy::device {
 namespace {
@@ -86,6 +87,7 @@ void Navigator::advance(hal::Correlator& correlator) {
 
 std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
   if (part == Part::kOwn && parts_.count() == 0) return std::nullopt;
+  work::count_us(250);
   return parts_.cut(to_s, part != Part::kOwn, [&](std::span<const BlockSeries> tracks, Grid& grid) {
     if (part == Part::kOwn) {
       const Grid& earlier = parts_.sum(parts_.count())->grid;
@@ -177,6 +179,7 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
   const Reference clock = tracker().clock(epoch_);
   instant_ = clock.middle;
   choose_grids(inbox, own_is_durable);
+  work::count_us(200 + 20 * static_cast<double>(grids_.size()));  // the sky positions and the monitor
   const Sky& seen = steering_.sky(clock);
   const std::vector<relative_nav::SkyPosition> places =
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{};

@@ -4,6 +4,7 @@
 #include "positioning/blend.h"
 #include "positioning/rides.h"
 #include "positioning/velocity.h"
+#include "base/work.h"
 
 namespace canopy::device {
 namespace {
@@ -147,6 +148,7 @@ Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, in
     for (integrity::Margin& margin : (&sum == &*sums.own ? evidence.pool : evidence.own)->margins)
       margin.allowance.plane_m += apart_m;
   }
+  work::count_us(160 + 220 * static_cast<double>(evidence.pool ? evidence.pool->margins.size() : 0));
   Choice choice{&sum, pool_weight, evidence.fix_m, integrity::bound(evidence)};
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
   choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);

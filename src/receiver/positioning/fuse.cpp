@@ -6,6 +6,7 @@
 #include "fusion/own_clock.h"
 #include "positioning/claims.h"
 #include "positioning/rides.h"
+#include "base/work.h"
 
 namespace canopy::device {
 namespace {
@@ -198,6 +199,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
                 bool trusts_no_peer) {
   const std::vector<Contribution> contributions = shift_all(input, reference, sky);
   if (contributions.empty()) return no_fusion(hal::Reason::kNoGrid);
+  work::count_us(7, contributions.size());
   Setting setting = make_setting(input, reference, sky, time_limit_s);
   std::vector<const Contribution*> candidates;
   Sums sums;

@@ -8,6 +8,7 @@
 #include "relative_nav/layout/sky_means.h"
 #include "relative_nav/measurements/schedule.h"
 #include "relative_nav/proximity.h"
+#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -141,6 +142,7 @@ void Neighbourhood::prepare(LocalNs /*now*/) { state_->tracker.rebuild_if_due();
 void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky) {
   State& state = *state_;
   const Survey::Renewed renewed = state.survey.advance(instant);
+  work::count_us(0.4, state.survey.edges().size());
   state.clocks.solve(state.survey, renewed.clocks, instant);
   state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());

@@ -24,6 +24,7 @@ struct Control {
 
   std::atomic<std::int64_t> sync_delay_ns;
   std::atomic<std::int64_t> clock_step_ns;
+  std::atomic<double> stall_per_cpu_s;  // a thread stands still for so long after each second of computing
   std::atomic<bool> full;
   std::atomic<std::uint64_t> life;     // counts the daemon's starts
   std::atomic<std::uint64_t> written;  // write k is writes[k % kWrites]

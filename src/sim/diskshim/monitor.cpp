@@ -66,6 +66,8 @@ void Monitor::set_clock_step_s(double step_s) {
   control().clock_step_ns = static_cast<std::int64_t>(step_s * 1e9);
 }
 
+void Monitor::set_cpu_factor(double factor) { control().stall_per_cpu_s = factor - 1; }
+
 void Monitor::set_full(bool full) { control().full = full; }
 
 std::vector<SyncedGrid> Monitor::take_synced() {

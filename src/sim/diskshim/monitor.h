@@ -27,6 +27,7 @@ class Monitor {
   void set_sync_ms(double sync_ms);  // added to every sync
   void set_full(bool full);
   void set_clock_step_s(double step_s);  // added to the wall clock that canopyd sees
+  void set_cpu_factor(double factor);    // its computing takes so many times as long
 
   // The grids synced since the last call. Call at least every 10 s.
   std::vector<SyncedGrid> take_synced();

@@ -89,6 +89,9 @@ void Supervisor::act(Ward& ward, const run::Action& action) {
       rig.disk.set_full(conditions.disk_full);
       break;
     }
+    case Kind::kSetCpu:
+      rig.disk.set_cpu_factor(rig.truth.process_conditions(action.at_s).cpu_factor.value_or(1));
+      break;
     case Kind::kStart:
       start(ward, action.at_s);
       break;

@@ -12,7 +12,7 @@ using Kind = Action::Kind;
 using world::EventKind;
 
 bool touches_process(EventKind kind) {
-  return kind == EventKind::kKill || kind == EventKind::kPause || kind == EventKind::kDisk;
+  return kind == EventKind::kKill || kind == EventKind::kPause || kind == EventKind::kDisk || kind == EventKind::kSlowCpu;
 }
 
 // Overlapping events add up, so the process follows the world's conditions rather than each event's edges.
@@ -29,6 +29,7 @@ void add_transitions(const world::Device& device, const std::set<double>& instan
     if (now.sync_ms != before.sync_ms || now.disk_full != before.disk_full) {
       plan.push_back({at_s, Kind::kSetDisk});
     }
+    if (now.cpu_factor != before.cpu_factor) plan.push_back({at_s, Kind::kSetCpu});
     before = now;
   }
 }

@@ -12,6 +12,7 @@ struct Action {
     kKill,
     kDamage,  // archive the folder, then do to it what `event` says
     kSetDisk,
+    kSetCpu,
     kStart,
     kPause,
     kResume,

@@ -7,6 +7,7 @@
 #include "run/clocks.h"
 #include "simulation/wall_clock.h"
 #include "truth/line.h"
+#include "base/work.h"
 
 namespace canopy::simulation {
 namespace {
@@ -21,6 +22,10 @@ constexpr double kUsualSyncMs = 2;
 constexpr double kWakeUpS = 50e-6;
 // By then every datagram that was sent in a window has been counted at both ends.
 constexpr double kTruthDelayS = 1.5;
+// The work of a daemon's wake-up, and of a datagram with its cryptography and its decoding.
+constexpr double kStepUs = 50;
+constexpr double kSendUs = 8;
+constexpr double kReceiveUs = 14;
 
 std::int64_t to_ns(double time_s) { return std::llround(time_s * 1e9); }
 double just_after(std::int64_t time_ns) { return static_cast<double>(time_ns) * 1e-9 + kWakeUpS; }
@@ -29,8 +34,9 @@ double just_after(std::int64_t time_ns) { return static_cast<double>(time_ns) * 
 
 Handset::Process::Process(Handset& handset, const device::Settings& settings)
     : signal(make_signal(handset.world_, settings.id, handset.options_.signal)),
+      correlator(signal->correlator(), [&handset] { handset.catch_up(); }),
       log(handset.disk_, settings.id),
-      core(settings, {handset, signal->correlator(), handset, log, handset}),
+      core(settings, {handset, correlator, handset, log, handset}),
       step_s(handset.now_s_) {}
 
 Handset::Handset(const world::World& world, DeviceId id, const run::Options& options,
@@ -91,13 +97,13 @@ hal::Readings Handset::poll() {
 
 void Handset::advance(double until_s) {
   while (next_s_ < until_s) {
-    now_s_ = next_s_;
+    const double began_s = now_s_ = next_s_;
     deliver_arrivals();
     while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
     if (next_action_ < plan_.size()) {
       if (process_ && !process_->paused && process_->step_s <= now_s_) step(*process_);
       client_.advance(to_ns(now_s_));
-      write_truth(now_s_ - kTruthDelayS);
+      write_truth(began_s - kTruthDelayS);
     }
     next_s_ = find_next_s();
   }
@@ -136,6 +142,9 @@ void Handset::act(const run::Action& action) {
       break;
     case Kind::kSetDisk:
       set_disk();
+      break;
+    case Kind::kSetCpu:
+      cpu_factor_ = truth_.process_conditions(action.at_s).cpu_factor;
       break;
     case Kind::kStart:
       start();
@@ -194,13 +203,54 @@ void Handset::set_disk() {
   if (process_) process_->log.set_sync_ns(to_ns((kUsualSyncMs + conditions.sync_ms) / 1000));
 }
 
-void Handset::step(Process& process) {
+void Handset::show_time(Process& process) {
   read_oscillator();
   const LocalNs local_ns = truth_.oscillator().local_ns(now_s_);
   process.signal->set_now(local_ns - local_ns % options_.buffer_ns);
-  const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   advance_log(process);
+}
+
+double Handset::next_stop_s() const {
+  using Kind = run::Action::Kind;
+  for (const run::Action& action : std::span(plan_).subspan(next_action_)) {
+    if (action.kind == Kind::kKill || action.kind == Kind::kPause || action.kind == Kind::kLeave ||
+        action.kind == Kind::kSetCpu)
+      return action.at_s;
+  }
+  return kNever;
+}
+
+// Lets simulated time pass for the work that a slow device has counted, before it reads a clock or acts on the
+// world. The handset then runs ahead of its round, as a busy process does not read its socket. A step cannot be
+// interrupted, so whatever is left of it when the process is stopped or changes its speed takes no time.
+void Handset::catch_up() {
+  if (!slow_step_ || slow_step_->counted_ns == work::counted_ns()) return;
+  const std::int64_t work_ns = work::counted_ns() - std::exchange(slow_step_->counted_ns, work::counted_ns());
+  const double until_s =
+      std::min(now_s_ + slow_step_->factor * static_cast<double>(work_ns) * 1e-9, next_stop_s() - kWakeUpS);
+  // The client is another process, and gives an epoch up on time.
+  for (auto due_ns = client_.next_deadline_ns(); due_ns && just_after(*due_ns) <= until_s;
+       due_ns = client_.next_deadline_ns()) {
+    now_s_ = std::max(now_s_, just_after(*due_ns));
+    client_.advance(to_ns(now_s_));
+  }
+  now_s_ = std::max(now_s_, until_s);
+  show_time(*process_);
+}
+
+LocalNs Handset::now() {
+  catch_up();
+  return clock_.local(reading_.monotonic_ns);
+}
+
+void Handset::step(Process& process) {
+  const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
+  show_time(process);
+  if (cpu_factor_) slow_step_ = {*cpu_factor_, work::counted_ns()};
+  work::count_us(kStepUs);
   const LocalNs wanted = process.core.step();
+  catch_up();
+  slow_step_.reset();
   advance_log(process);
   process.step_s = std::max(now_s_ + kWakeUpS, just_after(clock_.monotonic_ns_at(wanted)));
   if (const auto settled_ns = process.log.next_event_ns()) {
@@ -231,27 +281,34 @@ void Handset::audit(AuditKind kind, DeviceId from, DeviceId to, ByteView datagra
 }
 
 void Handset::request_ranging(DeviceId peer, hal::RangingToken token) {
+  catch_up();
   if (auto exchange = radio_.request_ranging(peer, now_s_, token)) outbox_.push_back(std::move(*exchange));
 }
 
 void Handset::send(DeviceId to, ByteView datagram) {
+  work::count_us(kSendUs);
+  catch_up();
   audit(AuditKind::kSent, id_, to, datagram, now_s_);
   outbox_.push_back(radio_.send(to, datagram, now_s_));
 }
 
 void Handset::send_to_group(hal::GroupId group, ByteView datagram) {
+  work::count_us(kSendUs);
+  catch_up();
   audit(AuditKind::kSent, id_, 0, datagram, now_s_);
   outbox_.push_back(radio_.send_to_group(group, datagram, now_s_));
 }
 
 ByteView Handset::receive() {
   if (process_->socket.empty()) return {};
+  work::count_us(kReceiveUs);
   received_ = std::move(process_->socket.front());
   process_->socket.pop_front();
   return received_;
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {
+  catch_up();
   const frontend::Deadline deadline = clock_.deadline(output, due);
   if (options_.audit && output.status == hal::Status::kFix)
     keeper_->keep_claims({output.epoch, deadline.boottime_ns, output.fix.claims});

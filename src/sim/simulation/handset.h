@@ -10,6 +10,7 @@
 #include "run/keys.h"
 #include "run/plan.h"
 #include "run/radio.h"
+#include "simulation/counted_correlator.h"
 #include "simulation/keeper.h"
 #include "simulation/signal.h"
 #include "store/simulated_log.h"
@@ -45,6 +46,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     Process(Handset& handset, const device::Settings& settings);
 
     std::unique_ptr<Signal> signal;
+    CountedCorrelator correlator;
     store::SimulatedLog log;
     device::Device core;
     std::deque<Bytes> socket;
@@ -52,7 +54,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     double step_s = 0;
   };
 
-  LocalNs now() override { return clock_.local(reading_.monotonic_ns); }
+  LocalNs now() override;
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override;
   void send(DeviceId to, ByteView datagram) override;
@@ -72,6 +74,9 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void damage(int event);
   void set_disk();
   void step(Process& process);
+  void show_time(Process& process);
+  void catch_up();
+  double next_stop_s() const;
   void advance_log(Process& process);
   void write_truth(double until_s);
   void audit(records::AuditRecord::Kind kind, DeviceId from, DeviceId to, ByteView datagram, double time_s);
@@ -90,6 +95,13 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double now_s_ = 0;
   double next_s_ = 0;
   double audited_s_ = 0;  // audit records must not go back in time
+  // During a step under `slow_cpu`.
+  struct SlowStep {
+    double factor;
+    std::int64_t counted_ns;  // the thread's count of work, as far as simulated time has passed for it
+  };
+  std::optional<SlowStep> slow_step_;
+  std::optional<double> cpu_factor_;
   frontend::ClockReading reading_{};
   frontend::TimeKeeper clock_;              // of the process
   std::int64_t wall_clock_at_zero_ns_ = 0;  // likewise

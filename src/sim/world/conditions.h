@@ -36,6 +36,7 @@ struct ProcessConditions {
   bool paused = false;
   double sync_ms = 0;  // 0 unless an event slows the disk
   bool disk_full = false;
+  std::optional<double> cpu_factor{};  // by which events slow its computing
 };
 
 }  // namespace canopy::world

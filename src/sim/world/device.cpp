@@ -194,6 +194,7 @@ ProcessConditions Device::process_conditions(double time_s) const {
     if (event.kind == EventKind::kPause) conditions.paused = true;
     if (event.kind == EventKind::kDisk && event.full) conditions.disk_full = true;
     if (event.kind == EventKind::kDisk && event.sync_ms > 0) conditions.sync_ms = event.sync_ms;
+    if (event.kind == EventKind::kSlowCpu) conditions.cpu_factor = event.factor;
   }
   return conditions;
 }

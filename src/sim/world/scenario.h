@@ -136,8 +136,9 @@ enum class EventKind {
   kCrowd,
   kForge,
   kTransfer,
+  kSlowCpu,
 };
-inline constexpr int kEventKinds = static_cast<int>(EventKind::kTransfer) + 1;
+inline constexpr int kEventKinds = static_cast<int>(EventKind::kSlowCpu) + 1;
 
 // What a `kill` does to the device's folder.
 enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
@@ -165,6 +166,7 @@ struct Event {
   LinkChange link;                      // link
   double sync_ms = 0;                   // disk
   bool full = false;                    // disk
+  double factor = 1;                    // slow_cpu
   double jump_us = 0;                   // clock_jump
   double jump_ppm = 0;                  // clock_jump
   double db = 0;                        // fade, repeater

@@ -99,6 +99,20 @@ void Faults::hop() {
   wrong_fifth("hop", 30);
 }
 
+// Devices that are short of CPU state coarser bounds, from less signal and fewer peers. Those bounds must hold
+// against the faults that the fine ones were made for.
+void Faults::overload() {
+  Event slow = event(EventKind::kSlowCpu, "slow cpu", {1, 1, 4, 2});
+  const double early_s = std::min(slow.at_s, std::round(genome_.uniform("slow cpu leads", 0, 8)));
+  slow.at_s -= early_s;
+  slow.for_s += early_s;
+  slow.factor = genome_.scale("cpu factor", 20, 150);
+  add(slow);
+  constexpr std::array kFaults{&Faults::ride,    &Faults::train,    &Faults::hop,    &Faults::liars,
+                               &Faults::forgers, &Faults::repeater, &Faults::ranges, &Faults::time};
+  (this->*kFaults[genome_.pick("fault under overload", {4, 2, 1, 3, 2, 2, 1, 2})])();
+}
+
 // A restart, with any damage to the disk, shortly before or after a jump of the signal.
 void Faults::restart() {
   Event kill = event(EventKind::kKill, "restart", {6, 1, 2, 1});

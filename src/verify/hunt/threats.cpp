@@ -18,7 +18,7 @@ struct Threat {
   bool needs_ten;  // it needs a hall: the envelope covers most only among ten sound neighbours
 };
 
-constexpr std::array<Threat, 20> kThreats{{
+constexpr std::array<Threat, 21> kThreats{{
     {"noise", &Faults::nothing, false},
     {"satellites", &Faults::reflections, false},
     {"interference", &Faults::interference, false},
@@ -39,6 +39,7 @@ constexpr std::array<Threat, 20> kThreats{{
     {"overlap", &Faults::overlap, true},
     {"faint_repeater", &Faults::faint_repeater, true},
     {"hop", &Faults::hop, true},
+    {"overload", &Faults::overload, true},
 }};
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {

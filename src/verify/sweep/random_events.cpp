@@ -118,6 +118,9 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       event.speed_m_s = dice.signed_scale(0.5, 100);
       if (dice.chance(0.6)) event.accel_m_s2 = dice.scale(0.02, 5);
       break;
+    case EventKind::kSlowCpu:
+      event.factor = dice.scale(5, 300);
+      break;
     case EventKind::kTransfer:
       break;
     case EventKind::kCrowd:
@@ -129,7 +132,7 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
 
 }  // namespace
 
-// A transfer needs a venue to go to, so draw_riders_day() draws it.
+// A transfer needs a venue to go to, so draw_riders_day() draws it. add_slow_cpus() draws the slow CPUs.
 EventKind random_kind(Dice& dice) {
   return static_cast<EventKind>(dice.integer(0, static_cast<int>(EventKind::kForge)));
 }
@@ -164,6 +167,15 @@ std::vector<Event> random_events(Dice& dice, const world::Scenario& scenario) {
   }
   std::ranges::stable_sort(events, {}, &Event::at_s);
   return events;
+}
+
+void add_slow_cpus(Dice& dice, world::Scenario& scenario) {
+  std::vector<Event>& events = scenario.events;
+  for (int left = dice.integer(1, 3); left > 0 && std::ssize(events) < world::kMaxEvents; --left) {
+    const double around_s = events[dice.integer(0, static_cast<int>(events.size()) - 1)].at_s;
+    const Event slow = random_event(dice, scenario, EventKind::kSlowCpu, around_s, 10);
+    events.insert(std::ranges::find_if(events, [&](const Event& event) { return event.at_s > slow.at_s; }), slow);
+  }
 }
 
 std::vector<Event> focused_events(Dice& dice, const world::Scenario& scenario,

@@ -19,4 +19,8 @@ world::EventKind random_kind(Dice& dice);
 world::Event random_event(Dice& dice, const world::Scenario& scenario, world::EventKind kind, double around_s,
                           double spread_s);
 
+inline constexpr double kSlowCpuShare = 0.15;  // of the scenarios that have events
+// Slows some devices near the start of a few of the events, of which the scenario must have one.
+void add_slow_cpus(Dice& dice, world::Scenario& scenario);
+
 }  // namespace canopy::sweep

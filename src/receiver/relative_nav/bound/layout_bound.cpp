@@ -2,6 +2,7 @@
 
 #include "relative_nav/bound/minima.h"
 #include "relative_nav/bound/wrong_height.h"
+#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -65,6 +66,7 @@ LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::sp
 
 LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<const Swing> swings) {
   using Turned = Separation::Turned;
+  work::count_us(3, longest.layout().count());
   if (!separation_) separation_.emplace(longest, sky_.places());
   const auto rest_of = [&](Turned turned, const Mat2& matrix) {
     return separation_->without_worst(longest, turned, matrix.transpose() * longest.estimate_m());
@@ -89,6 +91,7 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
 }
 
 Bound LayoutBound::bound(const Problem& longest) {
+  work::count_us(2, longest.layout().count());
   const std::vector<Swing> swings = remembered_.swings(longest.faults.peers);
   const bool is_small =
       assessment_ && assessment_->by_sky.empty() &&

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "relative_nav/bound/ties.h"
+#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -58,6 +59,7 @@ double lever_error_m(std::span<Weighted> partings, double least_weight) {
 // In any direction, and whichever group is false, for rides of up to `longest_m`.
 double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
                      double longest_m = kUnknownReachM) {
+  work::count_us(15);
   const double least_weight = least_weight_of(problem);
   double most_m = 0;
   std::vector<Weighted> longer;

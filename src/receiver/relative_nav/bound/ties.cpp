@@ -3,6 +3,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/work.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -91,6 +93,7 @@ void Ties::add(const Range& range) {
       least_m >= std::max(widest_m_[range.from], widest_m_[range.to])) {
     return;
   }
+  work::count_us(0.12);
   const Vec2 away_m = -layout.offset_m(range);
   const double length_m = std::sqrt(away_m.squaredNorm() + layout.height_share * range.height_m2);
   const double tolerance_m = kNoiseSigmas * std::sqrt(range.noise_m2 + layout.spread_m2);
@@ -120,6 +123,7 @@ void Ties::add(const Range& range) {
 }
 
 Ties::Parting Ties::parting_through_m(const Tie& tie) const {
+  work::count_us(0.07);
   Parting parting_m;
   for (int group = 0; group < kGroups; ++group) {
     // A range also fits after a move right through the hole, unless other ties have excluded so long a move.

@@ -1,6 +1,7 @@
 #include "relative_nav/layout/adjustment.h"
 
 #include "relative_nav/layout/ambiguity.h"
+#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -52,6 +53,8 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     : columns_(assign_columns(layout, hypothesis != nullptr)),
       normals_(columns_.excess + 1),
       rows_(graph.ranges().size()) {
+  work::count_us(0.05, rows_.size());
+  work::count_us(2e-5 * std::pow(columns_.excess, 3));
   const double scale = hypothesis != nullptr ? 1 / kRangeOverbound : 1;
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     const Range& range = graph.ranges()[i];

@@ -4,6 +4,7 @@
 
 #include "base/statistics.h"
 #include "relative_nav/math/rotation_fit.h"
+#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -238,6 +239,7 @@ void PlaceSearch::settle(Candidate candidate, double slack_m) {
 
 // One Gauss-Newton step in the position, and in the bias or the height if the candidate has either.
 double PlaceSearch::step(Candidate& candidate, double slack_m) const {
+  work::count_us(0.03, legs_.size());
   Place& place = candidate.place;
   Mat3 normal = Mat3::Zero();
   Vec3 right = Vec3::Zero();

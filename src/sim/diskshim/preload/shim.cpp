@@ -61,6 +61,30 @@ std::int64_t monotonic_ns() {
   return now.tv_sec * kNsPerSecond + now.tv_nsec;
 }
 
+// Under `slow_cpu`, a thread stands still for its computing so far whenever it reads a clock. It cannot tell that
+// from a slow core, and takes no core from the other daemons.
+void stall_for_work(int (*read_clock)(clockid_t, timespec*)) {
+  constexpr std::int64_t kShortestStallNs = 500'000;  // a sleep overruns by about 50 µs
+  thread_local std::int64_t paid_ns = -1;             // the thread's CPU time at its last stall
+  const double stall_per_cpu_s = control != nullptr ? control->stall_per_cpu_s.load() : 0;
+  if (stall_per_cpu_s <= 0) {
+    paid_ns = -1;
+    return;
+  }
+  const auto cpu_ns = [&] {
+    timespec used{};
+    read_clock(CLOCK_THREAD_CPUTIME_ID, &used);
+    return used.tv_sec * kNsPerSecond + used.tv_nsec;
+  };
+  if (paid_ns >= 0) {
+    const auto stall_ns = static_cast<std::int64_t>(stall_per_cpu_s * static_cast<double>(cpu_ns() - paid_ns));
+    if (stall_ns < kShortestStallNs) return;
+    const timespec stall{stall_ns / kNsPerSecond, stall_ns % kNsPerSecond};
+    nanosleep(&stall, nullptr);
+  }
+  paid_ns = cpu_ns();
+}
+
 int watched_sync(int fd, int (*real)(int)) {
   const std::uint64_t end = control->written;
   if (const std::int64_t delay_ns = control->sync_delay_ns; delay_ns > 0) {
@@ -108,6 +132,7 @@ extern "C" int fsync(int fd) {
 
 extern "C" int clock_gettime(clockid_t clock, timespec* now) noexcept {
   static auto* const real = next<int(clockid_t, timespec*)>("clock_gettime");
+  stall_for_work(real);
   const int result = real(clock, now);
   if (result != 0 || control == nullptr || (clock != CLOCK_REALTIME && clock != CLOCK_REALTIME_COARSE))
     return result;

@@ -18,7 +18,7 @@ constexpr Interval kPlaceM{-5e5, 5e5};
 constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "kill",          "pause",      "partition",        "isolate",    "link",   "disk",        "clock_jump",
     "fade",          "sample_gap", "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
-    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer"};
+    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer", "slow_cpu"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
@@ -91,6 +91,9 @@ void visit_extra_keys(Table& table, Event& event) {
     case EventKind::kDisk:
       table.flag("full", event.full);
       table.real("sync_ms", event.sync_ms, {0, 6e5}, event.full ? kOptional : kRequired);
+      break;
+    case EventKind::kSlowCpu:
+      table.real("factor", event.factor, {1, 1e4}, kRequired);
       break;
     case EventKind::kClockJump:
       table.real("jump_us", event.jump_us, {-2e6, 2e6}, kOptional);
