@@ -2,9 +2,10 @@
 #include "device/device.h"
 
 #include <random>
+#include <utility>
 
-#include "device/cpu_share.h"
 #include "device/epoch_guard.h"
+#include "device/load_shedder.h"
 #include "device/navigator.h"
 #include "device/open_requests.h"
 #include "device/output_sequencer.h"
@@ -19,6 +20,13 @@ namespace {
 constexpr double kLatestOpenS = 0.4;
 // An epoch that is overdue by more than this is not worth fusing even to keep the reference.
 constexpr double kGiveUpS = 0.5;
+
+// The correlator surely holds this much.
+constexpr double kHeldS = 0.3;
+// With fine bounds shed. It follows the newest ranges of a full neighbourhood about twice.
+constexpr std::int64_t kCoarseRideSearchNs = 150'000;
+// Of the time from the start of an answer to its deadline. The rest is left for the work that no fix can do without.
+constexpr double kNarrowingShare = 0.85;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
@@ -54,6 +62,9 @@ class Device::Core {
 
   LocalNs step() {
     step_began_ = guard_.watch(now());
+    // Nothing is taken in between an answer and its release, so that the device steers by what it answered from.
+    if (answer_ && step_began_ < release_at_) return guard_.plan(release_at_);
+    if (answer_) release(*answer_);
     take_readings();
     if (!navigator_.assisted() || lacks_delay_) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
     if (!settings_.solo) listen();
@@ -63,7 +74,7 @@ class Device::Core {
       neighbourhood_.prepare(now());
       prepared_ = true;
     }
-    if (!publisher_.next_step(now()) && now() >= fuse_at_) finish_epoch();
+    if (!publisher_.next_step(now()) && now() >= fuse_at_) answer_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
     const LocalNs present = guard_.watch(now());
@@ -89,6 +100,7 @@ class Device::Core {
     health.bound_cause = navigator_.bound_cause();
     health.link = link_.counters();
     health.epochs_behind = cpu_.epochs_behind();
+    health.shedding = cpu_.shedding();
     return health;
   }
 
@@ -182,11 +194,16 @@ class Device::Core {
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
     const bool has_clocks = neighbourhood_.ranging_state() != relative_nav::RangingState::kDistances;
     link_.set_needs({kLongestRoundS, has_clocks ? kSoundPeers : kSoundPeersWithoutClocks});
+    // A device that its own work has kept from the start of a window takes the rest of it.
+    const bool has_lost_start = cpu_.is_hurried() && now() > clock_.local_at(kHeldS);
+    const Shedding& shedding = cpu_.shedding();
+    link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     table_ =
         schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
-                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses()});
-    table_.may_search = cpu_.allows_search();
-    navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
+                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(), cpu_.is_hurried(), has_lost_start || (shedding.signal && is_tracking)});
+    table_.may_search = !shedding.searches && !has_lost_start;
+    const double from_s = has_lost_start && table_.skips_start ? kGapS : 0;
+    navigator_.begin(epoch, table_, now() > clock_.local_at(from_s + kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
@@ -196,26 +213,51 @@ class Device::Core {
     is_open_ = true;
   }
 
-  void finish_epoch() {
+  // The guard sees each reading of the clock, so that a slow answer does not pass for a leap of the oscillator.
+  relative_nav::Effort effort(LocalNs began, LocalNs deadline) {
+    const LocalNs stop_at = std::max<LocalNs>(began, fuse_at_ + std::llround(kNarrowingShare * static_cast<double>(deadline - fuse_at_)));
+    const bool is_coarse = cpu_.shedding().fine_bounds;
+    return {is_coarse ? kCoarseRideSearchNs : relative_nav::Effort::kUnlimited, is_coarse,
+            [this, stop_at] { return guard_.watch(now()) > stop_at; }};
+  }
+
+  void answer_epoch() {
+    const LocalNs began = guard_.watch(now());
     const LocalNs deadline = guard_.deadline(clock_.epoch);
-    if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
+    if (began > clock_.local_at(kDeadlineS + kGiveUpS)) {
       if (outputs_.has_sent() && navigator_.tracker().knows_time() && guard_.can_place_deadline())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
-    } else {
-      inbox_.compare_records(clock_.epoch, navigator_.records());
-      navigator_.prepare(inbox_, publisher_.named_parts(), link_.sample(now()));
-      Navigator::Answer answer = navigator_.answer(publisher_.why_unlogged());
-      navigator_.commit(answer);
-      deliver(std::move(answer));
-      for (const NamedGrid* peer : inbox_.all_grids())
-        schedule_.note_request(peer->id.device, peer->grid.head_start_s);
-      schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
-      navigator_.close(inbox_);
-      link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
-                           neighbourhood_.ranging_reach_m());
-      ports_.log.keep_state(navigator_.state());
+      return turn_epoch();
     }
+    inbox_.compare_records(clock_.epoch, navigator_.records());
+    navigator_.prepare(inbox_, publisher_.named_parts(), link_.sample(now()), effort(began, deadline));
+    navigator_.commit(answer_.emplace(navigator_.answer(publisher_.why_unlogged())));
+    const LocalNs ready = now();
+    cpu_.note_answer(began - fuse_at_, ready - began);
+    for (const NamedGrid* peer : inbox_.all_grids())
+      schedule_.note_request(peer->id.device, peer->grid.head_start_s);
+    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9);
+    // A hurried device begins so early that its answer can be ready before its second is over.
+    release_at_ = cpu_.is_hurried() ? std::clamp(guard_.window_end(clock_.epoch), ready, ready + kIdleStepNs) : ready;
+    if (release_at_ == ready) release(*answer_);
+  }
+
+  void release(Navigator::Answer& answer) {
+    deliver(std::move(answer));
+    answer_.reset();
+    navigator_.close(inbox_);
+    link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
+                         neighbourhood_.ranging_reach_m());
+    ports_.log.keep_state(navigator_.state());
+    turn_epoch();
+  }
+
+  void turn_epoch() {
     inbox_.clear();
+    const LocalNs present = guard_.watch(now());
+    cpu_.note_step(present - std::exchange(step_began_, present));
+    const bool needed_search = navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
+    cpu_.close_epoch(table_.may_search && needed_search);
     open_epoch();
   }
 
@@ -226,7 +268,6 @@ class Device::Core {
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
     health_.reason = answer.output.reason;
     health_.reason_code = answer.output.reason_code;
-    if (present > guard_.deadline(clock_.epoch)) cpu_.note_late_output(present - step_began_);
     const std::optional<LocalNs> due = guard_.due(clock_.epoch, present);
     if (!due) return outputs_.withhold();
     const bool is_fix = answer.output.status == hal::Status::kFix;
@@ -236,6 +277,7 @@ class Device::Core {
   }
 
   LocalNs next_step(LocalNs present) const {
+    if (answer_) return std::max(release_at_, present + 1);
     LocalNs next = std::min(range_at_.value_or(present + kIdleStepNs), present + kIdleStepNs);
     next =
         std::min(next, present < work_from_ ? work_from_ : publisher_.next_step(present).value_or(fuse_at_));
@@ -259,7 +301,7 @@ class Device::Core {
   OpenRequests requests_;
   std::optional<LocalNs> range_at_;
   Schedule schedule_;
-  CpuShare cpu_{settings_.entropy + 2};
+  LoadShedder cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
   bool lacks_delay_ = false;  // no delay of the samples is stated, or one that leaves no time for a fix
 
@@ -270,6 +312,8 @@ class Device::Core {
   LocalNs work_from_ = 0;
   LocalNs fuse_at_ = 0;
   bool prepared_ = false;
+  std::optional<Navigator::Answer> answer_;  // until its release
+  LocalNs release_at_ = 0;
 };
 
 Device::Device(const Settings& settings, const Ports& ports)

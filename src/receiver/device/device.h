@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "device/shedding.h"
 #include "hal/correlator.h"
 #include "hal/grid_log.h"
 #include "hal/hardware.h"
@@ -55,6 +56,7 @@ struct Health {
   std::uint64_t grids_late = 0;
   std::uint64_t grids_gated = 0;
   std::uint64_t epochs_behind = 0;  // for lack of CPU
+  Shedding shedding;                // in the open epoch
   relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
   std::uint64_t undated_rangings = 0;
   std::string_view repeater_test = "no_five_apart";  // the outcome of the latest test for a wide repeater

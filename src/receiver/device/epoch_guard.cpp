@@ -85,16 +85,18 @@ bool EpochGuard::can_place_deadline() const {
   return range && range->most_s < kDeadlineS;
 }
 
+// Behind late samples, or timestamps that may be ahead, the window can have ended sooner than the clock says.
+LocalNs EpochGuard::window_end(Epoch epoch) const {
+  const TimeRange range = tracker_.time().range().value_or(TimeRange{});
+  const double sooner_s = tracker_.sample_delay_s() + tracker_.sample_range().value_or(range).most_s - range.most_s;
+  return tracker_.clock(epoch).local_at(1 - range.least_s - sooner_s);
+}
+
 std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
   if (!range || !can_place_deadline() || tracker_.is_clock_suspect()) return std::nullopt;
   const LocalNs due = deadline(epoch);
-  // Behind late samples, or timestamps that may be ahead, the window can have ended sooner than the clock
-  // says.
-  const double sooner_s =
-      tracker_.sample_delay_s() + tracker_.sample_range().value_or(*range).most_s - range->most_s;
-  const LocalNs ended = tracker_.clock(epoch).local_at(1 - range->least_s - sooner_s);
-  if (now < ended || (now > due && !tracker_.knows_time())) return std::nullopt;
+  if (now < window_end(epoch) || (now > due && !tracker_.knows_time())) return std::nullopt;
   return due;
 }
 

@@ -31,6 +31,8 @@ class EpochGuard {
   double lead_s() const;
   // The latest time for an epoch's output, and how much later the true deadline may be.
   LocalNs deadline(Epoch epoch) const;
+  // When the epoch's second is surely over. No output leaves before then.
+  LocalNs window_end(Epoch epoch) const;
   LocalNs deadline_doubt_ns() const;
   // Whether that is not before the epoch's own start. A client would give up epochs that are yet to come.
   bool can_place_deadline() const;

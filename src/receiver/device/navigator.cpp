@@ -62,7 +62,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
                    capabilities.systems & settings_.systems, timetable.may_search},
                   velocity_m_s);
   const double first_part_s = timetable.sent_s.front();
-  sleeps_ = !steering_.is_searching() && duty_cycle_.sleeps(first_part_s);
+  sleeps_ = !steering_.is_searching() && (timetable.skips_start || duty_cycle_.sleeps(first_part_s));
   std::optional<Window> window;
   if (const auto& reference = tracker().reference(); reference && !is_too_late)
     window.emplace(*reference, steering_.sky(*reference), sleeps_ ? kGapS : 0, first_part_s, end_s_);
@@ -109,7 +109,7 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
 
 FusionInput Navigator::input() const {
   return {neighbourhood_,  instant_, grids_,    settings_.id,   tracker().carried_m_s(),
-          settings_.audit, monitor_, own_ride_, last_parted_m_, usual_reach_m_};
+          settings_.audit, monitor_, own_ride_, last_parted_m_, usual_reach_m_, effort_};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
@@ -139,7 +139,7 @@ hal::Reason Navigator::objection(const Fusion& fusion, const Tracker& tracker) c
 // Strong peers that are too few to confirm one another still give a place, and the assistance bounds it. That
 // fix must not steer, since a signal that only possible liars show must not end the search for the true one.
 std::optional<Fusion> Navigator::fuse_without_trust(const Steering::View& view) const {
-  if (view.fusion.fix || !view.fusion.solution || !monitor_.only_doubts_finders()) return std::nullopt;
+  if (view.fusion.fix || !view.fusion.solution || !monitor_.only_doubts_finders() || effort_.is_out_of_time()) return std::nullopt;
   FusionInput distrustful = input();
   distrustful.trusts_no_signal = true;
   distrustful.carried_m_s = view.tracker->carried_m_s();
@@ -172,7 +172,8 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                    tracker().carried_m_s(), sample});
 }
 
-void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample) {
+void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort) {
+  effort_ = std::move(effort);
   durable_parts_ = durable_parts;
   const bool own_is_durable = durable_parts > 0;
   own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());

@@ -36,6 +36,7 @@ class Navigator {
   bool needs_ranges() const;
   // Whether the last epoch brought grids with signal from several peers, in time or not.
   bool has_witnesses() const { return has_witnesses_; }
+  bool is_searching() const { return steering_.is_searching(); }
   std::uint64_t grids_gated() const { return grids_gated_; }
   std::string_view repeater_test() const { return name_of(monitor_.repeater()); }
   BoundCause bound_cause() const { return monitor_.bound_cause(); }
@@ -64,7 +65,7 @@ class Navigator {
   // The four calls below end an epoch, in this order.
   // Solves the neighbourhood and brings the monitor and the time up to date, from all that has been taken in.
   // A fix may name the first `durable_parts` of the own parts.
-  void prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample);
+  void prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort);
   struct Answer {
     hal::Output output{};
     Bytes alignment{};
@@ -115,6 +116,7 @@ class Navigator {
   std::vector<const NamedGrid*> grids_;
   std::size_t durable_parts_ = 0;
   bool provisional_ = false;  // grids_ holds provisional grids, which steer but give no fix
+  relative_nav::Effort effort_;
   Fusion fusion_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/statistics.h"
 #include "gnss/signal.h"
+#include "correlation/grid.h"
 
 namespace canopy::device {
 namespace {
@@ -23,6 +24,8 @@ constexpr double kResultDelayS = 0.13;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
+// The answer is a third of an epoch's work, so a device that needs longer cannot keep up anyway.
+constexpr double kMostHurriedMarginS = 0.3;
 constexpr double kLatenessMemory = 0.97;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
 constexpr double kLatenessFactor = 1.3;
@@ -50,12 +53,12 @@ constexpr double kHopelessS = kDeadlineS - kLeastMarginS - 1 + kSendByS - kShort
 
 double whole_blocks_s(double time_s) { return std::floor(time_s / gnss::kBitS + 0.25) * gnss::kBitS; }
 
-// Earlier ends, a turn apart, such that a round that starts at the first is over a turn after the last.
-std::vector<double> turns_until(double last_s, double turn_s, double round_s) {
+// Earlier ends, a turn apart, such that a round that starts at the first is over a turn after the last. None is before `first_s`.
+std::vector<double> turns_until(double last_s, double turn_s, double round_s, double first_s) {
   std::vector<double> ends_s{last_s};
   for (double left_s = round_s - turn_s; left_s > gnss::kBitS; left_s -= turn_s) {
     const double end_s =
-        std::max(whole_blocks_s(ends_s.front() - std::min(turn_s, left_s)), kShortestWindowS);
+        std::max(whole_blocks_s(ends_s.front() - std::min(turn_s, left_s)), first_s);
     if (ends_s.front() - end_s < kShortestPartS) break;
     ends_s.insert(ends_s.begin(), end_s);
   }
@@ -75,20 +78,22 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 }
 
 Timetable Schedule::lay_out(const Conditions& conditions) const {
-  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses] =
+  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses, is_hurried, skips_start] =
       conditions;
   Timetable table;
-  table.fuse_s = fuse_s(lead_s);
+  table.fuse_s = fuse_s(lead_s, is_hurried);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   const double durable_by_s = table.fuse_s - gnss::kBitS;
   table.end_s = std::min(whole_blocks_s(durable_by_s), 1.0);
 
   table.takes_turns = is_tracking && !is_alone && round_s > kTurnS;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
+  table.skips_start = skips_start && durable_by_s - lag_s >= kGapS + kShortestWindowS;
+  const double first_s = table.skips_start ? kGapS + kShortestWindowS : is_tracking ? kShortestWindowS : kShortestSearchS;
   // The end of a part that must be durable by `ready_s`.
   const auto end_for = [&](double ready_s) {
     return std::clamp(whole_blocks_s(std::min(ready_s, durable_by_s) - conditions.log_lag_s),
-                      conditions.is_tracking ? kShortestWindowS : kShortestSearchS,
+                      first_s,
                       conditions.is_alone ? 1 : kLongestSentS);
   };
 
@@ -99,13 +104,13 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that
   // leaves time for both syncs.
   const double before_two_syncs_s = whole_blocks_s(durable_by_s - lag_s) - lag_s;
-  if (is_tracking && !is_alone && has_witnesses && before_two_syncs_s >= kShortestWindowS)
+  if (is_tracking && !is_alone && has_witnesses && before_two_syncs_s >= first_s)
     last_s = std::min(last_s, std::floor(before_two_syncs_s / gnss::kBitS) * gnss::kBitS);
   // A round cannot start before the first part ends. Where that keeps it from ending in time, its late turns
   // should at least carry all the signal that there is by then.
   if (table.takes_turns)
     last_s = std::max(last_s, end_for(std::min(kShortestWindowS + round_s - kTurnS, kSendByS - kTurnS / 2)));
-  table.sent_s = turns_until(last_s, std::max(kTurnS, lag_s), table.takes_turns ? round_s : 0);
+  table.sent_s = turns_until(last_s, std::max(kTurnS, lag_s), table.takes_turns ? round_s : 0, first_s);
 
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
   double most_s = 0;
@@ -132,8 +137,9 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   return table;
 }
 
-double Schedule::fuse_s(double lead_s) const {
-  return kDeadlineS - std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, kMostMarginS) + lead_s,
+double Schedule::fuse_s(double lead_s, bool is_hurried) const {
+  const double most_s = is_hurried ? kMostHurriedMarginS : kMostMarginS;
+  return kDeadlineS - std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, most_s) + lead_s,
                                kLeastMarginS + std::min(lead_s, 0.0));
 }
 

@@ -34,6 +34,7 @@ struct Timetable {
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
   bool may_search = true;  // there is CPU for it
+  bool skips_start = false;  // for lack of CPU, the window begins after its gap
 };
 
 class Schedule {
@@ -48,6 +49,8 @@ class Schedule {
     bool needs_ranges = false;  // its own window is too weak to limit a ride well
     bool multicasts = false;    // so all peers get one message
     bool has_witnesses = true;  // its peers' signal makes up for what it gives up of its own
+    bool is_hurried = false;    // its answers are slow for lack of CPU
+    bool skips_start = false;   // it has no CPU for the start of its window
   };
   Timetable plan(const Conditions& conditions) const;
 
@@ -66,7 +69,7 @@ class Schedule {
   };
 
   Timetable lay_out(const Conditions& conditions) const;
-  double fuse_s(double lead_s) const;
+  double fuse_s(double lead_s, bool is_hurried) const;
   double common_head_start_s(bool multicasts) const;
 
   std::map<DeviceId, Request> requests_;

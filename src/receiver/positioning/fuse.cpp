@@ -103,7 +103,7 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   std::vector<Geometry> geometries;
-  for (const relative_nav::GeometryError& error : input.neighbourhood.geometry_errors(shares, ladder)) {
+  for (const relative_nav::GeometryError& error : input.neighbourhood.geometry_errors(shares, ladder, input.effort)) {
     const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
     const double bias_m = is_known ? error.ambiguity_m + swing_m : integrity::kUnbounded;
     geometries.push_back({error.expected_m2,
@@ -220,6 +220,8 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   setting.own_signal_has_gone = !setting.own_ride.is_dated && input.usual_reach_m < kClearReachM;
   input.monitor.brief(setting, sums, trusts_no_peer);
   if (input.trusts_no_signal) input.monitor.rest_on_assistance(setting, input.grids.size());
+  if (input.effort.has_one_rung || input.effort.is_out_of_time())
+    setting.wrong_peers = integrity::WrongPeers::exactly(setting.wrong_peers.most());
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
     setting.peers = surroundings_of(input, *sums.pool);
@@ -293,7 +295,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   Fusion fusion = fuse_all(cleared, reference, sky, time_limit_s, false);
   const integrity::RepeaterVerdict& repeater = input.monitor.repeater();
   const bool doubts_some = grids.size() < input.grids.size() || repeater.near_antenna > 0;
-  if (fusion.fix || !doubts_some || repeater.is_shown) return fusion;
+  if (fusion.fix || !doubts_some || repeater.is_shown || input.effort.is_out_of_time()) return fusion;
   // A faint peer has no place until it has had a fix. So if the peers that a repeater leaves beyond doubt are
   // too few for one, all give a fix whose bound rests on none of them.
   Fusion wide = fuse_all(input, reference, sky, time_limit_s, true);

@@ -17,6 +17,7 @@ struct FusionInput {
   integrity::OwnRide own_ride{};
   double last_parted_m = integrity::kUnbounded;  // Fusion::parted_m of the epoch before
   double usual_reach_m = integrity::kUnbounded;  // the mean of own_ride's reach over the last epochs
+  relative_nav::Effort effort{};
   bool trusts_no_signal = false;                 // so the bound rests on the assistance
 };
 

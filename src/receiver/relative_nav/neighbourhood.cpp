@@ -220,7 +220,7 @@ RangingState Neighbourhood::ranging_state() const {
 }
 
 std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share> shares,
-                                                          std::span<const Faults> ladder) const {
+                                                          std::span<const Faults> ladder, const Effort& effort) const {
   Weights weights;
   for (const Share& share : shares) {
     const auto found = std::ranges::find(state_->ids, share.device);
@@ -233,7 +233,7 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
   std::vector<GeometryError> errors =
       bound_geometry(weights, ladder,
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
-                      state_->link_range_m});
+                      state_->link_range_m}, effort);
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,
                                   ladder[rung], [this](DeviceId peer) { return relative(peer); });

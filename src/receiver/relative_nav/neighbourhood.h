@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "hal/hardware.h"
+#include "relative_nav/effort.h"
 
 namespace canopy::relative_nav {
 
@@ -182,7 +183,7 @@ class Neighbourhood {
   std::uint64_t undated_rangings() const;
   // One error for each of `ladder`, whose members differ only in their rising counts of peers.
   std::vector<GeometryError> geometry_errors(std::span<const Share> shares,
-                                             std::span<const Faults> ladder) const;
+                                             std::span<const Faults> ladder, const Effort& effort = {}) const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {
     return geometry_errors(shares, {&faults, 1}).front();
   }

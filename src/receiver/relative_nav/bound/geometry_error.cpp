@@ -63,7 +63,7 @@ Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
 }  // namespace
 
 std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
-                                          const Estimates& estimates) {
+                                          const Estimates& estimates, const Effort& effort) {
   const LayoutTracker& tracker = estimates.tracker;
   const double link_range_m = estimates.link_range_m;
   const Layout& layout = tracker.layout();
@@ -76,8 +76,8 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   const Problem whole = problem_of(weights, ladder.back());
   const bool has_lever = layout.places[kSelf].placed && whole.lever.coefficients[kSelf] > 0;
   std::optional<LayoutBound> by_layout;
-  if (has_lever && tracker.fits()) by_layout.emplace(whole);
-  const UnseenRide ride = has_lever ? unseen_ride(whole, link_range_m) : UnseenRide{};
+  if (has_lever && tracker.fits() && !effort.is_out_of_time()) by_layout.emplace(whole);
+  const UnseenRide ride = has_lever ? unseen_ride(whole, link_range_m, effort) : UnseenRide{};
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
   const Reaches reaches = reaches_of(weights, ladder.back(), estimates);
   const BySlot<Vec2> offsets_m = offsets_of(whole);
@@ -86,6 +86,11 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
 
   std::vector<GeometryError> errors(ladder.size());
   for (std::size_t rung = ladder.size(); rung-- > 0;) {
+    // An error that holds for more wrong peers holds for fewer.
+    if (rung + 1 < ladder.size() && effort.is_out_of_time()) {
+      errors[rung] = errors[rung + 1];
+      continue;
+    }
     const Faults& faults = ladder[rung];
     const auto largest_mean_m = [&](const BySlot<double>& values_m, double stranger_m) {
       return with_largest_mean(weights, faults, values_m, stranger_m).mean(values_m, stranger_m);

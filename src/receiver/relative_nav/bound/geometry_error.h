@@ -16,6 +16,6 @@ struct Estimates {
 
 // One error for each of `ladder`, whose members differ only in their rising counts of peers.
 std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
-                                          const Estimates& estimates);
+                                          const Estimates& estimates, const Effort& effort);
 
 }  // namespace canopy::relative_nav

@@ -77,11 +77,11 @@ double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
 }
 
 // For rides of up to `longest_m`. Takes in the ranges since which a ride can have gone `first_m`, and then
-// ever older ones, until the error is small, or the older ranges are too loose to lower it. `partings_of`
+// ever older ones, until the error is small, the older ranges are too loose to lower it, or the allowance is spent. `partings_of`
 // reads the partings from the ties.
 template <typename PartingsOf>
 double search_m(const Problem& problem, Ties ties, double first_m, double longest_m,
-                const PartingsOf& partings_of) {
+                const PartingsOf& partings_of, const Allowance& allowance) {
   for (double from_m = 0, to_m = std::min({kFirstSinceM, first_m, longest_m});;
        from_m = to_m, to_m *= kGrowth) {
     bool has_older = false;
@@ -90,10 +90,10 @@ double search_m(const Problem& problem, Ties ties, double first_m, double longes
       if (since_m >= from_m && since_m < to_m) ties.add(range);
       has_older |= since_m >= to_m;
     }
-    ties.follow();
+    ties.follow(allowance);
     const Ties::Partings& partings_m = partings_of(ties);
     const double error_m = worst_error_m(problem, partings_m, longest_m);
-    if (!has_older || to_m >= longest_m || error_m < kSmallRideM ||
+    if (!has_older || to_m >= longest_m || error_m < kSmallRideM || allowance.is_spent() ||
         (error_m < to_m + kLeastGainM && error_m < worst_error_m(problem, partings_m, to_m) + kLeastGainM))
       return error_m;
   }
@@ -101,22 +101,23 @@ double search_m(const Problem& problem, Ties ties, double first_m, double longes
 
 // The own ranges and the sky positions are few, and mostly suffice. A peer without a sky position may need
 // ranges that are much older than the error that it leaves, since that is only its share of the parting.
-double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
+double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step, const Effort& effort) {
+  const Allowance allowance(effort, effort.ride_search_ns);
   Ties ties(problem, doubts, {}, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
-  ties.follow();
+  ties.follow(allowance);
   const double error_m = worst_error_m(problem, ties.with_sky_m());
-  if (error_m < kSmallRideM) return error_m;
-  return search_m(problem, std::move(ties), error_m, kUnknownReachM, std::mem_fn(&Ties::with_sky_m));
+  if (error_m < kSmallRideM || allowance.is_spent()) return error_m;
+  return search_m(problem, std::move(ties), error_m, kUnknownReachM, std::mem_fn(&Ties::with_sky_m), allowance);
 }
 
 // The own signal limits a ride that began in its window. If it leaves an older ride open, that ride has had
 // the whole window to show in the ranges.
-double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
+double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step, const Effort& effort) {
   const Faults& faults = problem.faults;
   const auto reach_m = [&](std::optional<double> under_way_by_s, double longest_m) {
     return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
-                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m));
+                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m), Allowance(effort, effort.ride_search_ns));
   };
   if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
   const double window_s = problem.lever.after_s - *faults.older_ride_before_s;
@@ -130,21 +131,21 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
 // directions.
 template <typename Reach>
 double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m,
-                          const Reach& reach_m) {
-  double most_m = reach_m(problem, doubts, untied_m, 0);
+                          const Effort& effort, const Reach& reach_m) {
+  double most_m = reach_m(problem, doubts, untied_m, 0, effort);
   for (int step = 1; step < kFineSteps && most_m > kLongRideM; ++step)
-    most_m = std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps));
+    most_m = std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, effort));
   return most_m;
 }
 
 }  // namespace
 
-UnseenRide unseen_ride(const Problem& problem, double link_range_m) {
+UnseenRide unseen_ride(const Problem& problem, double link_range_m, const Effort& effort) {
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
   const Doubts doubts = doubts_of(problem);
-  return {in_any_direction_m(problem, doubts, untied_m, by_fix_m),
-          in_any_direction_m(problem, doubts, untied_m, by_signal_m)};
+  return {in_any_direction_m(problem, doubts, untied_m, effort, by_fix_m),
+          in_any_direction_m(problem, doubts, untied_m, effort, by_signal_m)};
 }
 
 }  // namespace canopy::relative_nav

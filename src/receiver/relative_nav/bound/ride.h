@@ -13,6 +13,6 @@ struct UnseenRide {
 };
 
 // No peer that is heard is further off than `link_range_m`.
-UnseenRide unseen_ride(const Problem& problem, double link_range_m);
+UnseenRide unseen_ride(const Problem& problem, double link_range_m, const Effort& effort);
 
 }  // namespace canopy::relative_nav

@@ -149,7 +149,7 @@ void Ties::tighten(int slot, const Parting& parting_m) {
 }
 
 // Bellman and Ford's method.
-void Ties::follow() {
+void Ties::follow(const Allowance& allowance) {
   while (tightened_.any() || followed_ < ties_.size()) {
     const SlotSet before = std::exchange(tightened_, {});
     for (std::size_t i = 0; i < ties_.size(); ++i) {
@@ -159,6 +159,7 @@ void Ties::follow() {
       tighten(tie.to, parting_through_m(tie));
     }
     followed_ = ties_.size();
+    if (allowance.is_spent()) return;
   }
 }
 

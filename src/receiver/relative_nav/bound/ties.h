@@ -34,7 +34,8 @@ class Ties {
   double since_m(const Range& range) const;
   // A range counts from the next follow().
   void add(const Range& range);
-  void follow();
+  // It may stop after any pass, since every parting holds by the ties that have been followed so far.
+  void follow(const Allowance& allowance);
 
   // How far this device can have moved from its place relative to each peer, in each direction.
   const Partings& partings_m() const { return partings_m_; }

@@ -1,0 +1,15 @@
+// What a device that is short of CPU leaves undone in an epoch. docs/architecture.md has the order.
+#pragma once
+
+#include <optional>
+
+namespace canopy::device {
+
+struct Shedding {
+  bool searches = false;
+  bool fine_bounds = false;
+  bool signal = false;  // of the start of its window
+  std::optional<std::size_t> most_peers{};
+};
+
+}  // namespace canopy::device
