@@ -21,6 +21,7 @@ class InputMonitor final : public hal::Hardware {
 
   LocalNs now() override { return front_end_.now(); }
   // Throws InputError if neither the driver nor the user has limited the delay of the samples.
+  std::optional<std::int64_t> host_now_ns() override { return os::monotonic_ns(); }
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override {
     front_end_.request_ranging(peer, token);

@@ -23,8 +23,8 @@ constexpr double kGiveUpS = 0.5;
 
 // The correlator surely holds this much.
 constexpr double kHeldS = 0.3;
-// With fine bounds shed. It follows the newest ranges of a full neighbourhood about twice.
-constexpr std::int64_t kCoarseRideSearchNs = 150'000;
+// It follows the newest ranges of a full neighbourhood about twice.
+constexpr std::int64_t kShortRideSearchNs = 150'000;
 // Of the time from the start of an answer to its deadline. The rest is left for the work that no fix can do without.
 constexpr double kNarrowingShare = 0.85;
 
@@ -61,23 +61,16 @@ class Device::Core {
   }
 
   LocalNs step() {
-    step_began_ = guard_.watch(now());
-    // Nothing is taken in between an answer and its release, so that the device steers by what it answered from.
-    if (answer_ && step_began_ < release_at_) return guard_.plan(release_at_);
-    if (answer_) release(*answer_);
-    take_readings();
-    if (!navigator_.assisted() || lacks_delay_) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
-    if (!settings_.solo) listen();
-    if (!is_open_) open_epoch();
-    if (now() >= work_from_) publisher_.step();
-    if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
-      neighbourhood_.prepare(now());
-      prepared_ = true;
+    step_began_ = now();
+    resume();
+    if (stage_ == Stage::kTakingIn) {
+      take_readings();
+      if (!navigator_.assisted() || lacks_delay_) return guard_.plan(now() + kIdleStepNs);
+      take_in();
     }
-    if (!publisher_.next_step(now()) && now() >= fuse_at_) answer_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
-    const LocalNs present = guard_.watch(now());
+    const LocalNs present = now();
     cpu_.note_step(present - step_began_);
     return guard_.plan(next_step(present));
   }
@@ -108,9 +101,13 @@ class Device::Core {
   std::vector<link::Notice> take_notices() { return link_.take_notices(); }
 
  private:
-  LocalNs now() const { return ports_.hardware.now(); }
+  // Nothing is taken in after the first stage, so the device answers and steers by what it has prepared.
+  enum class Stage : std::uint8_t { kTakingIn, kPrepared, kAnswered };
 
-  link::LinkTime link_time() const {
+  // The guard sees every reading, so that slow work does not pass for a leap of the oscillator.
+  LocalNs now() { return guard_.read(ports_.hardware); }
+
+  link::LinkTime link_time() {
     const Tracker& tracker = navigator_.tracker();
     const Reference clock =
         tracker.knows_time() ? tracker.clock(clock_.epoch) : tracker.assisted(clock_.epoch);
@@ -166,7 +163,7 @@ class Device::Core {
 
   // Without peers' clocks a device must read the subframe by itself, and a third of its known bits come after
   // the time to send.
-  bool is_alone(Epoch epoch) const {
+  bool is_alone(Epoch epoch) {
     const Tracker& tracker = navigator_.tracker();
     const bool reads_subframe = tracker.is_steered() && !tracker.knows_time() &&
                                 BitSync::starts_subframe(epoch) &&
@@ -195,12 +192,12 @@ class Device::Core {
     const bool has_clocks = neighbourhood_.ranging_state() != relative_nav::RangingState::kDistances;
     link_.set_needs({kLongestRoundS, has_clocks ? kSoundPeers : kSoundPeersWithoutClocks});
     // A device that its own work has kept from the start of a window takes the rest of it.
-    const bool has_lost_start = cpu_.is_hurried() && now() > clock_.local_at(kHeldS);
+    const bool has_lost_start = cpu_.is_hurried() && tracker.knows_time() && now() > clock_.local_at(kHeldS);
     const Shedding& shedding = cpu_.shedding();
     link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     table_ =
         schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
-                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(), cpu_.is_hurried(), has_lost_start || (shedding.signal && is_tracking)});
+                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(), cpu_.is_hurried(), has_lost_start || (shedding.signal && tracker.knows_time())});
     table_.may_search = !shedding.searches && !has_lost_start;
     const double from_s = has_lost_start && table_.skips_start ? kGapS : 0;
     navigator_.begin(epoch, table_, now() > clock_.local_at(from_s + kLatestOpenS), ports_.correlator.capabilities());
@@ -209,42 +206,69 @@ class Device::Core {
     work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
     fuse_at_ = clock_.local_at(table_.fuse_s);
     publisher_.begin(clock_, table_);
-    prepared_ = false;
+    has_rebuilt_ = false;
     is_open_ = true;
   }
 
-  // The guard sees each reading of the clock, so that a slow answer does not pass for a leap of the oscillator.
-  relative_nav::Effort effort(LocalNs began, LocalNs deadline) {
-    const LocalNs stop_at = std::max<LocalNs>(began, fuse_at_ + std::llround(kNarrowingShare * static_cast<double>(deadline - fuse_at_)));
-    const bool is_coarse = cpu_.shedding().fine_bounds;
-    return {is_coarse ? kCoarseRideSearchNs : relative_nav::Effort::kUnlimited, is_coarse,
-            [this, stop_at] { return guard_.watch(now()) > stop_at; }};
+  // Everything that does not wait for the peers' last messages.
+  void take_in() {
+    if (!settings_.solo) listen();
+    if (!is_open_) open_epoch();
+    if (now() >= work_from_) publisher_.step();
+    if (!has_rebuilt_ && now() >= clock_.local_at(kMiddleS)) {
+      neighbourhood_.prepare(now());
+      has_rebuilt_ = true;
+    }
+    if (!publisher_.next_step(now()) && now() >= fuse_at_) prepare();
   }
 
-  void answer_epoch() {
-    const LocalNs began = guard_.watch(now());
-    const LocalNs deadline = guard_.deadline(clock_.epoch);
-    if (began > clock_.local_at(kDeadlineS + kGiveUpS)) {
-      if (outputs_.has_sent() && navigator_.tracker().knows_time() && guard_.can_place_deadline())
-        outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
-      return turn_epoch();
-    }
+  void prepare() {
+    closed_at_ = now();
+    if (closed_at_ > clock_.local_at(kDeadlineS + kGiveUpS)) return give_up();
     inbox_.compare_records(clock_.epoch, navigator_.records());
-    navigator_.prepare(inbox_, publisher_.named_parts(), link_.sample(now()), effort(began, deadline));
-    navigator_.commit(answer_.emplace(navigator_.answer(publisher_.why_unlogged())));
+    navigator_.solve_neighbourhood(inbox_, publisher_.named_parts());
+    stage_ = Stage::kPrepared;
+    resume_at_ = std::min<LocalNs>(now() + std::llround(table_.sync_wait_s * 1e9), narrow_until());
+    resume();
+  }
+
+  // Only a hurried device ever has to wait here: for the sync of its last part, and for the end of its second.
+  void resume() {
+    if (stage_ == Stage::kPrepared && (!publisher_.is_syncing() || now() >= resume_at_)) answer();
+    if (stage_ == Stage::kAnswered && now() >= resume_at_) release();
+  }
+
+  LocalNs narrow_until() const {
+    return fuse_at_ + std::llround(kNarrowingShare * static_cast<double>(guard_.deadline(clock_.epoch) - fuse_at_));
+  }
+
+  relative_nav::Effort effort() {
+    const Shedding& shedding = cpu_.shedding();
+    return {shedding.ride_search ? kShortRideSearchNs : relative_nav::Effort::kUnlimited, shedding.fine_bounds,
+            [this, until = std::max(closed_at_, narrow_until())] { return now() > until; }};
+  }
+
+  void answer() {
+    navigator_.prepare(inbox_, publisher_.named_parts(), link_.sample(now()), effort());
+    answer_ = navigator_.answer(publisher_.why_unlogged());
+    navigator_.commit(answer_);
     const LocalNs ready = now();
-    cpu_.note_answer(began - fuse_at_, ready - began);
+    cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_);
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
     schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9);
-    // A hurried device begins so early that its answer can be ready before its second is over.
-    release_at_ = cpu_.is_hurried() ? std::clamp(guard_.window_end(clock_.epoch), ready, ready + kIdleStepNs) : ready;
-    if (release_at_ == ready) release(*answer_);
+    stage_ = Stage::kAnswered;
+    resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
   }
 
-  void release(Navigator::Answer& answer) {
-    deliver(std::move(answer));
-    answer_.reset();
+  void give_up() {
+    if (outputs_.has_sent() && navigator_.tracker().knows_time() && guard_.can_place_deadline())
+      outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), guard_.deadline(clock_.epoch));
+    turn_epoch();
+  }
+
+  void release() {
+    deliver(std::exchange(answer_, {}));
     navigator_.close(inbox_);
     link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
                          neighbourhood_.ranging_reach_m());
@@ -254,15 +278,17 @@ class Device::Core {
 
   void turn_epoch() {
     inbox_.clear();
-    const LocalNs present = guard_.watch(now());
+    stage_ = Stage::kTakingIn;
+    const LocalNs present = now();
     cpu_.note_step(present - std::exchange(step_began_, present));
     const bool needed_search = navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
     cpu_.close_epoch(table_.may_search && needed_search);
+    guard_.expect_waits(cpu_.is_hurried());
     open_epoch();
   }
 
   void deliver(Navigator::Answer answer) {
-    const LocalNs present = guard_.watch(now());
+    const LocalNs present = now();
     if (const hal::Reason reason = guard_.objection(clock_.epoch);
         answer.output.status == hal::Status::kFix && reason != hal::Reason::kNone)
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
@@ -277,7 +303,7 @@ class Device::Core {
   }
 
   LocalNs next_step(LocalNs present) const {
-    if (answer_) return std::max(release_at_, present + 1);
+    if (stage_ != Stage::kTakingIn) return std::max(resume_at_, present + 1);
     LocalNs next = std::min(range_at_.value_or(present + kIdleStepNs), present + kIdleStepNs);
     next =
         std::min(next, present < work_from_ ? work_from_ : publisher_.next_step(present).value_or(fuse_at_));
@@ -311,9 +337,11 @@ class Device::Core {
   Timetable table_;
   LocalNs work_from_ = 0;
   LocalNs fuse_at_ = 0;
-  bool prepared_ = false;
-  std::optional<Navigator::Answer> answer_;  // until its release
-  LocalNs release_at_ = 0;
+  bool has_rebuilt_ = false;
+  Stage stage_ = Stage::kTakingIn;
+  LocalNs closed_at_ = 0;  // when it stopped taking in
+  LocalNs resume_at_ = 0;  // at the latest, in the later stages
+  Navigator::Answer answer_;
 };
 
 Device::Device(const Settings& settings, const Ports& ports)

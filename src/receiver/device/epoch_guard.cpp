@@ -19,8 +19,14 @@ constexpr double kMostStatedDoubtS = 1e6;
 
 }  // namespace
 
-LocalNs EpochGuard::watch(LocalNs now) {
-  if (static_cast<double>(now - expected_) * 1e-9 > kLeapS) leapt_at_ = now;
+// The host's clock is read first, so a wait between the two readings passes for a leap and cannot hide one.
+LocalNs EpochGuard::read(hal::Hardware& hardware) {
+  const auto is_leap = [](LocalNs gain_ns) { return static_cast<double>(gain_ns) * 1e-9 > kLeapS; };
+  const std::optional<std::int64_t> host_ns = expects_waits_ ? hardware.host_now_ns() : std::nullopt;
+  const LocalNs now = hardware.now();
+  const bool has_kept_pace = host_ns && ahead_of_host_ns_ && !is_leap(std::abs(now - *host_ns - *ahead_of_host_ns_));
+  ahead_of_host_ns_ = host_ns ? std::optional(now - *host_ns) : std::nullopt;
+  if (is_leap(now - expected_) && !has_kept_pace) leapt_at_ = now;
   return expected_ = now;
 }
 

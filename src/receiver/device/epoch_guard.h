@@ -12,7 +12,9 @@ class EpochGuard {
 
   // Takes in a reading of the oscillator, and returns it. A leap can come during a step as well as between
   // two.
-  LocalNs watch(LocalNs now);
+  LocalNs read(hal::Hardware& hardware);
+  // A device that is short of CPU often waits that long for a core. It then asks the host's clock which it was.
+  void expect_waits(bool is_so) { expects_waits_ = is_so; }
   // The device asks to sleep until then. Returns that time.
   LocalNs plan(LocalNs next) { return expected_ = next; }
 
@@ -53,6 +55,8 @@ class EpochGuard {
   const Tracker& tracker_;
   LocalNs started_;
   LocalNs expected_ = started_;
+  bool expects_waits_ = false;
+  std::optional<std::int64_t> ahead_of_host_ns_;  // the oscillator, at its last reading
   LocalNs leapt_at_ = 0;
   std::optional<Epoch> oldest_unused_;
 };

@@ -6,26 +6,32 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::array<Shedding, 5> kLevels{{{},
-                                           {.fine_bounds = true},
-                                           {.fine_bounds = true, .signal = true},
-                                           {.fine_bounds = true, .signal = true, .most_peers = 32},
-                                           {.fine_bounds = true, .signal = true, .most_peers = 16}}};
+struct Level {
+  Shedding sheds;
+  // The device goes down a level after some answers that are quicker than the first of these, and up a level
+  // after one that is slower than the second. An answer can begin 300 ms before its deadline.
+  int easy_ms;
+  int behind_ms;
+};
+// The first two cost less than an earlier answer does, which has less of the peers' signal. So they come early.
+// journal/system/bounded-epoch.md has what each level saves and costs.
+constexpr std::array<Level, 6> kLevels{{
+    {{}, 0, 100},
+    {{.fine_bounds = true}, 60, 160},
+    {{.fine_bounds = true, .ride_search = true}, 130, 240},
+    {{.fine_bounds = true, .ride_search = true, .signal = true}, 180, 240},
+    {{.fine_bounds = true, .ride_search = true, .signal = true, .most_peers = 32}, 180, 240},
+    {{.fine_bounds = true, .ride_search = true, .signal = true, .most_peers = 16}, 160, 240},
+}};
 
 // A longer step outlasts the samples that the correlator holds.
 constexpr LocalNs kLongestStepNs = 300 * kNsPerMs;
-
-// The time of an epoch's answer, and that of all its steps.
-struct Load {
-  LocalNs answer_ns;
-  LocalNs busy_ns;
-};
-// Above either of these, the device sheds a level more. Its answers can begin 300 ms before their deadline.
-constexpr Load kBehind{220 * kNsPerMs, 700 * kNsPerMs};
-// Under both of these it sheds a level less, which costs up to half as much again.
-constexpr Load kEasy{150 * kNsPerMs, 450 * kNsPerMs};
-// Under both of these the load has ended, and it sheds nothing.
-constexpr Load kIdle{40 * kNsPerMs, 150 * kNsPerMs};
+// Like a level's two times, for all the steps of an epoch.
+constexpr LocalNs kEasyBusyNs = 450 * kNsPerMs;
+constexpr LocalNs kMostBusyNs = 700 * kNsPerMs;
+// Under both of these the load has ended, and the device sheds nothing.
+constexpr LocalNs kIdleAnswerNs = 40 * kNsPerMs;
+constexpr LocalNs kIdleBusyNs = 150 * kNsPerMs;
 // Devices that share a machine get a core in a random order, so one quick answer is chance.
 constexpr int kEasyEpochs = 3;
 constexpr int kIdleEpochs = 2;
@@ -43,13 +49,13 @@ void LoadShedder::note_step(LocalNs length_ns) {
 
 // A process that was paused also begins its answer late, so a wait counts only from the second in a row.
 void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns) {
-  waiting_epochs_ = waited_ns > kIdle.answer_ns ? waiting_epochs_ + 1 : 0;
-  answer_ns_ = worked_ns + (waiting_epochs_ > 1 || is_hurried_ ? waited_ns : 0);
+  waiting_epochs_ = waited_ns > kIdleAnswerNs ? waiting_epochs_ + 1 : 0;
+  answer_ns_ = worked_ns + (waiting_epochs_ > 1 || is_hurried() ? waited_ns : 0);
 }
 
 void LoadShedder::close_epoch(bool has_searched) {
-  const bool is_late = answer_ns_ > kBehind.answer_ns;
-  const bool is_behind = is_late || busy_ns_ > kBehind.busy_ns || longest_step_ns_ > kLongestStepNs;
+  const bool is_late = answer_ns_ > kLevels.at(level_).behind_ms * kNsPerMs;
+  const bool is_behind = is_late || busy_ns_ > kMostBusyNs || longest_step_ns_ > kLongestStepNs;
   // Searches are the dearest work, and may be all that it takes to keep up. They end before the answer begins.
   choose_level(is_late || (is_behind && !has_searched));
 
@@ -57,22 +63,21 @@ void LoadShedder::close_epoch(bool has_searched) {
   search_chance_ = std::clamp(search_chance_ * (is_behind ? 0.5 : kSearchChanceRise), kLeastSearchChance, 1.0);
   const bool sheds_searches =
       (is_behind || shedding_.searches) && !std::bernoulli_distribution(search_chance_)(random_);
-  shedding_ = kLevels.at(level_);
+  shedding_ = kLevels.at(level_).sheds;
   shedding_.searches = sheds_searches;
   epochs_behind_ += is_behind || level_ > 0 ? 1 : 0;
   busy_ns_ = longest_step_ns_ = answer_ns_ = 0;
 }
 
 void LoadShedder::choose_level(bool is_behind) {
-  const auto is_under = [&](const Load& load) { return answer_ns_ < load.answer_ns && busy_ns_ < load.busy_ns; };
-  easy_epochs_ = is_under(kEasy) ? easy_epochs_ + 1 : 0;
-  idle_epochs_ = is_under(kIdle) ? std::min(idle_epochs_ + 1, kIdleEpochs) : 0;
-  is_hurried_ = is_hurried_ || answer_ns_ > kIdle.answer_ns;
+  const bool is_easy = answer_ns_ < kLevels.at(level_).easy_ms * kNsPerMs && busy_ns_ < kEasyBusyNs;
+  const bool is_idle = answer_ns_ < kIdleAnswerNs && busy_ns_ < kIdleBusyNs;
+  easy_epochs_ = is_easy ? easy_epochs_ + 1 : 0;
+  idle_epochs_ = is_idle ? std::min(idle_epochs_ + 1, kIdleEpochs) : 0;
   if (is_behind) {
     level_ = std::min<int>(level_ + 1, kLevels.size() - 1);
   } else if (idle_epochs_ == kIdleEpochs) {
     level_ = easy_epochs_ = 0;
-    is_hurried_ = false;
   } else if (easy_epochs_ >= kEasyEpochs) {
     level_ = std::max(level_ - 1, 0);
     easy_epochs_ = 0;

@@ -27,7 +27,7 @@ class LoadShedder {
 
   const Shedding& shedding() const { return shedding_; }
   // Whether its answers have lately been slow for lack of CPU, so that they should begin earlier than usual.
-  bool is_hurried() const { return is_hurried_; }
+  bool is_hurried() const { return level_ > 0; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
 
  private:
@@ -37,7 +37,6 @@ class LoadShedder {
   Shedding shedding_;
   double search_chance_ = 1;
   int level_ = 0;
-  bool is_hurried_ = false;
   // In a row.
   int waiting_epochs_ = 0;
   int easy_epochs_ = 0;

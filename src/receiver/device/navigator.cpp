@@ -113,7 +113,10 @@ FusionInput Navigator::input() const {
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
-void Navigator::choose_grids(const Inbox& inbox, bool own_is_durable) {
+void Navigator::choose_grids(const Inbox& inbox, std::size_t durable_parts) {
+  durable_parts_ = durable_parts;
+  const bool own_is_durable = durable_parts > 0;
+  own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());
   grids_ = inbox.grids_of(epoch_);
   std::vector<const NamedGrid*> all = inbox.grids_of(epoch_, true);
   provisional_ = !tracker().knows_time() && 2 * (grids_.size() + (own_is_durable ? 1 : 0)) <= all.size();
@@ -172,21 +175,22 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                    tracker().carried_m_s(), sample});
 }
 
-void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort) {
-  effort_ = std::move(effort);
-  durable_parts_ = durable_parts;
-  const bool own_is_durable = durable_parts > 0;
-  own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());
+void Navigator::solve_neighbourhood(const Inbox& inbox, std::size_t durable_parts) {
   const Reference clock = tracker().clock(epoch_);
   instant_ = clock.middle;
-  choose_grids(inbox, own_is_durable);
+  choose_grids(inbox, durable_parts);
   work::count_us(200 + 20 * static_cast<double>(grids_.size()));  // the sky positions and the monitor
   const Sky& seen = steering_.sky(clock);
-  const std::vector<relative_nav::SkyPosition> places =
+  places_ =
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{};
-  neighbourhood_.solve(instant_, clock.local_at(1), places);
-  if (const auto carried_m_s = find_carried_m_s(input(), places)) steering_.carry(*carried_m_s);
-  update_monitor(clock, inbox, places, sample);
+  neighbourhood_.solve(instant_, clock.local_at(1), places_);
+  if (const auto carried_m_s = find_carried_m_s(input(), places_)) steering_.carry(*carried_m_s);
+}
+
+void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort) {
+  effort_ = std::move(effort);
+  choose_grids(inbox, durable_parts);
+  update_monitor(tracker().clock(epoch_), inbox, places_, sample);
   steering_.prepare(input(), inbox);
 }
 

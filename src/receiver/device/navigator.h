@@ -62,9 +62,10 @@ class Navigator {
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches() { return steering_.finish_searches(); }
 
-  // The four calls below end an epoch, in this order.
-  // Solves the neighbourhood and brings the monitor and the time up to date, from all that has been taken in.
-  // A fix may name the first `durable_parts` of the own parts.
+  // The five calls below end an epoch, in this order and on the same inbox. They read only the first
+  // `durable_parts` of the own parts, which a fix may name.
+  void solve_neighbourhood(const Inbox& inbox, std::size_t durable_parts);
+  // Brings the monitor and the time up to date.
   void prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort);
   struct Answer {
     hal::Output output{};
@@ -82,7 +83,7 @@ class Navigator {
 
  private:
   FusionInput input() const;
-  void choose_grids(const Inbox& inbox, bool own_is_durable);
+  void choose_grids(const Inbox& inbox, std::size_t durable_parts);
   std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
                       std::span<const relative_nav::SkyPosition> places, const link::Sample& sample);
@@ -114,6 +115,7 @@ class Navigator {
   integrity::OwnRide own_ride_;
   OwnVelocity own_velocity_;
   std::vector<const NamedGrid*> grids_;
+  std::vector<relative_nav::SkyPosition> places_;  // by each of those alone
   std::size_t durable_parts_ = 0;
   bool provisional_ = false;  // grids_ holds provisional grids, which steer but give no fix
   relative_nav::Effort effort_;

@@ -40,6 +40,11 @@ std::optional<LocalNs> Publisher::next_step(LocalNs present) const {
   return present < cutoff ? cutoff : present + kSampleWaitStepNs;
 }
 
+bool Publisher::is_syncing() {
+  writer_.poll(now());
+  return writer_.pending();
+}
+
 void Publisher::count_into(Health& health) const {
   health.grids_published = published_;
   health.grids_withheld = withheld_;
@@ -48,9 +53,10 @@ void Publisher::count_into(Health& health) const {
 // Whether a part can be cut at `to_s`: its samples have come, or it can wait for them no longer. A part that
 // lacks its last blocks is worth more than one whose sync ends after the fusion.
 bool Publisher::has_reached(double to_s) const {
-  const double latest_s = std::max(table_.fuse_s - writer_.lag_s() - kCutMarginS, to_s + kFrontEndDelayS);
+  const double answer_s = table_.fuse_s + table_.sync_wait_s;
+  const double latest_s = std::max(answer_s - writer_.lag_s() - kCutMarginS, to_s + kFrontEndDelayS);
   return context_.ports.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s)) + 1 ||
-         now() >= clock_.local_at(std::min({to_s + kMostSampleWaitS, latest_s, table_.fuse_s}));
+         now() >= clock_.local_at(std::min({to_s + kMostSampleWaitS, latest_s, answer_s}));
 }
 
 void Publisher::cut_sent_part() {
@@ -78,14 +84,14 @@ void Publisher::cut_own_part() {
   phase_ = Phase::kDone;
   const auto part = navigator.cut(Navigator::Part::kOwn, table_.own_s);
   navigator.extend_part(table_.end_s);
-  const bool is_in_time = table_.logs_own_part && now() < clock_.local_at(table_.fuse_s);
+  const bool is_in_time = table_.logs_own_part && (table_.sync_wait_s > 0 || now() < clock_.local_at(table_.fuse_s));
   if (part && is_in_time && named_parts() > 0 && !writer_.pending()) submit(*part);
 }
 
 // False if the epoch cannot be named. The log may still refuse a part that can.
 bool Publisher::submit(const hal::GridRecord& part) {
   EpochGuard& guard = context_.guard;
-  const LocalNs present = guard.watch(now());
+  const LocalNs present = now();
   const bool can_log = guard.can_log(clock_) && guard.has_begun(clock_, present);
   const bool is_taken = can_log && writer_.submit(part, guard.oldest_unused(present), present);
   if (part.part == hal::kFirstPart) {

@@ -29,6 +29,8 @@ class Publisher {
   // brings a step of its own.
   std::optional<LocalNs> next_step(LocalNs present) const;
 
+  // Looks at the log, and says whether a part has yet to become durable.
+  bool is_syncing();
   // How many of the own parts a fix may name.
   std::size_t named_parts() const { return is_provisional_ ? 0 : writer_.durable_parts(); }
   // Why none is durable, if a part was cut.
@@ -44,7 +46,7 @@ class Publisher {
     kDone,
   };
 
-  LocalNs now() const { return context_.ports.hardware.now(); }
+  LocalNs now() const { return context_.guard.read(context_.ports.hardware); }
   bool has_reached(double to_s) const;
   void cut_sent_part();
   void cut_own_part();

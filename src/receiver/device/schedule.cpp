@@ -26,6 +26,7 @@ constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
 // The answer is a third of an epoch's work, so a device that needs longer cannot keep up anyway.
 constexpr double kMostHurriedMarginS = 0.3;
+constexpr double kHurriedSyncWaitS = 0.08;
 constexpr double kLatenessMemory = 0.97;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
 constexpr double kLatenessFactor = 1.3;
@@ -83,8 +84,9 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   Timetable table;
   table.fuse_s = fuse_s(lead_s, is_hurried);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
-  const double durable_by_s = table.fuse_s - gnss::kBitS;
-  table.end_s = std::min(whole_blocks_s(durable_by_s), 1.0);
+  table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
+  const double durable_by_s = table.fuse_s + table.sync_wait_s - gnss::kBitS;
+  table.end_s = std::min(whole_blocks_s(std::min(durable_by_s, table.fuse_s)), 1.0);
 
   table.takes_turns = is_tracking && !is_alone && round_s > kTurnS;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;

@@ -159,6 +159,8 @@ class Hardware {
   virtual ~Hardware() = default;
   // The oscillator's present reading, good to about a millisecond. It runs on while the process is down.
   virtual LocalNs now() = 0;
+  // A second clock that never steps, if the host has one.
+  virtual std::optional<std::int64_t> host_now_ns() { return std::nullopt; }
   virtual Readings poll() = 0;
   // The result must carry `token`. Requests past 8 in a second are dropped.
   virtual void request_ranging(DeviceId peer, RangingToken token) = 0;

@@ -243,6 +243,11 @@ LocalNs Handset::now() {
   return clock_.local(reading_.monotonic_ns);
 }
 
+std::optional<std::int64_t> Handset::host_now_ns() {
+  catch_up();
+  return to_ns(now_s_);
+}
+
 void Handset::step(Process& process) {
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   show_time(process);

@@ -55,6 +55,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   };
 
   LocalNs now() override;
+  std::optional<std::int64_t> host_now_ns() override;
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override;
   void send(DeviceId to, ByteView datagram) override;
