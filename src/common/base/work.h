@@ -1,8 +1,9 @@
 // Counts computing in a way that is the same on every machine.
 //
-// Each dear routine counts the time that it takes on one core of a Zen 5 at 3.6 GHz, by the size of its input. A
-// device limits its optional work by this count, so what it sheds does not depend on who else wants the core.
-// The simulator turns the count into simulated time, so a run under `slow_cpu` is the same for the same seed.
+// Each dear routine counts the time that it takes on one core of a Zen 5 at 3.6 GHz, by the size of its
+// input. A device limits its optional work by this count, so what it sheds does not depend on who else wants
+// the core. The simulator turns the count into simulated time, so a run under `slow_cpu` is the same for the
+// same seed.
 #pragma once
 
 #include <cstdint>

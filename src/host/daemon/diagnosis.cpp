@@ -10,7 +10,8 @@ using enum Problem;
 constexpr auto kTexts = std::to_array<ProblemText>({
     {kNoSamples, "no_samples", "the radio delivers nothing: look at it, its antenna and its pipe"},
     {kLogFailing, "log_failing", "the log cannot be written, so no grid is published"},
-    {kOverloaded, "overloaded", "the device is short of CPU, so it searches less and may miss deadlines"},
+    {kOverloaded, "overloaded",
+     "the device is short of CPU, so it searches less, states wider bounds and may miss deadlines"},
     {kSamplesLost, "samples_lost", "samples are being lost: the radio or its pipe overflows"},
     {kMembersOld, "members_old",
      "the member list or the key file is old or damaged: the daemon's messages say which. Install the "

@@ -25,7 +25,8 @@ constexpr double kGiveUpS = 0.5;
 constexpr double kHeldS = 0.3;
 // It follows the newest ranges of a full neighbourhood about twice.
 constexpr std::int64_t kShortRideSearchNs = 150'000;
-// Of the time from the start of an answer to its deadline. The rest is left for the work that no fix can do without.
+// Of the time from the start of an answer to its deadline. The rest is left for the work that no fix can do
+// without.
 constexpr double kNarrowingShare = 0.85;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
@@ -194,13 +195,14 @@ class Device::Core {
     // A device that its own work has kept from the start of a window takes the rest of it.
     const bool has_lost_start = cpu_.is_hurried() && tracker.knows_time() && now() > clock_.local_at(kHeldS);
     const Shedding& shedding = cpu_.shedding();
-    link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     table_ =
         schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
-                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(), cpu_.is_hurried(), has_lost_start || (shedding.signal && tracker.knows_time())});
+                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(),
+                        cpu_.is_hurried(), has_lost_start || (shedding.signal && tracker.knows_time())});
     table_.may_search = !shedding.searches && !has_lost_start;
     const double from_s = has_lost_start && table_.skips_start ? kGapS : 0;
-    navigator_.begin(epoch, table_, now() > clock_.local_at(from_s + kLatestOpenS), ports_.correlator.capabilities());
+    navigator_.begin(epoch, table_, now() > clock_.local_at(from_s + kLatestOpenS),
+                     ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
@@ -232,19 +234,22 @@ class Device::Core {
     resume();
   }
 
-  // Only a hurried device ever has to wait here: for the sync of its last part, and for the end of its second.
+  // Only a hurried device ever has to wait here: for the sync of its last part, and for the end of its
+  // second.
   void resume() {
     if (stage_ == Stage::kPrepared && (!publisher_.is_syncing() || now() >= resume_at_)) answer();
     if (stage_ == Stage::kAnswered && now() >= resume_at_) release();
   }
 
   LocalNs narrow_until() const {
-    return fuse_at_ + std::llround(kNarrowingShare * static_cast<double>(guard_.deadline(clock_.epoch) - fuse_at_));
+    return fuse_at_ +
+           std::llround(kNarrowingShare * static_cast<double>(guard_.deadline(clock_.epoch) - fuse_at_));
   }
 
   relative_nav::Effort effort() {
     const Shedding& shedding = cpu_.shedding();
-    return {shedding.ride_search ? kShortRideSearchNs : relative_nav::Effort::kUnlimited, shedding.fine_bounds,
+    return {shedding.ride_search ? kShortRideSearchNs : relative_nav::Effort::kUnlimited,
+            shedding.fine_bounds,
             [this, until = std::max(closed_at_, narrow_until())] { return now() > until; }};
   }
 
@@ -263,7 +268,8 @@ class Device::Core {
 
   void give_up() {
     if (outputs_.has_sent() && navigator_.tracker().knows_time() && guard_.can_place_deadline())
-      outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), guard_.deadline(clock_.epoch));
+      outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(),
+                    guard_.deadline(clock_.epoch));
     turn_epoch();
   }
 
@@ -281,7 +287,8 @@ class Device::Core {
     stage_ = Stage::kTakingIn;
     const LocalNs present = now();
     cpu_.note_step(present - std::exchange(step_began_, present));
-    const bool needed_search = navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
+    const bool needed_search =
+        navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
     cpu_.close_epoch(table_.may_search && needed_search);
     guard_.expect_waits(cpu_.is_hurried());
     open_epoch();

@@ -21,10 +21,14 @@ constexpr double kMostStatedDoubtS = 1e6;
 
 // The host's clock is read first, so a wait between the two readings passes for a leap and cannot hide one.
 LocalNs EpochGuard::read(hal::Hardware& hardware) {
-  const auto is_leap = [](LocalNs gain_ns) { return static_cast<double>(gain_ns) * 1e-9 > kLeapS; };
   const std::optional<std::int64_t> host_ns = expects_waits_ ? hardware.host_now_ns() : std::nullopt;
-  const LocalNs now = hardware.now();
-  const bool has_kept_pace = host_ns && ahead_of_host_ns_ && !is_leap(std::abs(now - *host_ns - *ahead_of_host_ns_));
+  return watch(hardware.now(), host_ns);
+}
+
+LocalNs EpochGuard::watch(LocalNs now, std::optional<std::int64_t> host_ns) {
+  const auto is_leap = [](LocalNs gain_ns) { return static_cast<double>(gain_ns) * 1e-9 > kLeapS; };
+  const bool has_kept_pace =
+      host_ns && ahead_of_host_ns_ && !is_leap(std::abs(now - *host_ns - *ahead_of_host_ns_));
   ahead_of_host_ns_ = host_ns ? std::optional(now - *host_ns) : std::nullopt;
   if (is_leap(now - expected_) && !has_kept_pace) leapt_at_ = now;
   return expected_ = now;
@@ -94,7 +98,8 @@ bool EpochGuard::can_place_deadline() const {
 // Behind late samples, or timestamps that may be ahead, the window can have ended sooner than the clock says.
 LocalNs EpochGuard::window_end(Epoch epoch) const {
   const TimeRange range = tracker_.time().range().value_or(TimeRange{});
-  const double sooner_s = tracker_.sample_delay_s() + tracker_.sample_range().value_or(range).most_s - range.most_s;
+  const double sooner_s =
+      tracker_.sample_delay_s() + tracker_.sample_range().value_or(range).most_s - range.most_s;
   return tracker_.clock(epoch).local_at(1 - range.least_s - sooner_s);
 }
 

@@ -12,8 +12,11 @@ class EpochGuard {
 
   // Takes in a reading of the oscillator, and returns it. A leap can come during a step as well as between
   // two.
+  LocalNs watch(LocalNs now, std::optional<std::int64_t> host_ns = std::nullopt);
+  // The same for the present reading.
   LocalNs read(hal::Hardware& hardware);
-  // A device that is short of CPU often waits that long for a core. It then asks the host's clock which it was.
+  // A device that is short of CPU often waits for a core for as long as a leap. The host's clock tells them
+  // apart.
   void expect_waits(bool is_so) { expects_waits_ = is_so; }
   // The device asks to sleep until then. Returns that time.
   LocalNs plan(LocalNs next) { return expected_ = next; }

@@ -13,8 +13,8 @@ struct Level {
   int easy_ms;
   int behind_ms;
 };
-// The first two cost less than an earlier answer does, which has less of the peers' signal. So they come early.
-// journal/system/bounded-epoch.md has what each level saves and costs.
+// The first two cost less than an earlier answer does, which has less of the peers' signal. So they come
+// early. journal/system/bounded-epoch.md has what each level saves and costs.
 constexpr std::array<Level, 6> kLevels{{
     {{}, 0, 100},
     {{.fine_bounds = true}, 60, 160},
@@ -56,11 +56,13 @@ void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns) {
 void LoadShedder::close_epoch(bool has_searched) {
   const bool is_late = answer_ns_ > kLevels.at(level_).behind_ms * kNsPerMs;
   const bool is_behind = is_late || busy_ns_ > kMostBusyNs || longest_step_ns_ > kLongestStepNs;
-  // Searches are the dearest work, and may be all that it takes to keep up. They end before the answer begins.
+  // Searches are the dearest work, and may be all that it takes to keep up. They end before the answer
+  // begins.
   choose_level(is_late || (is_behind && !has_searched));
 
   // A find takes some epochs to become a fix, so a device keeps its turn for as long as it keeps up.
-  search_chance_ = std::clamp(search_chance_ * (is_behind ? 0.5 : kSearchChanceRise), kLeastSearchChance, 1.0);
+  search_chance_ =
+      std::clamp(search_chance_ * (is_behind ? 0.5 : kSearchChanceRise), kLeastSearchChance, 1.0);
   const bool sheds_searches =
       (is_behind || shedding_.searches) && !std::bernoulli_distribution(search_chance_)(random_);
   shedding_ = kLevels.at(level_).sheds;

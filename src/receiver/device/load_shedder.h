@@ -3,8 +3,9 @@
 // A worse epoch costs more to bound than a good one, and a late answer makes the next epoch worse. Unless it
 // sheds work, a device that is once behind therefore stays behind.
 //
-// Searches go by lot, since a search that loses its samples finds nothing: each device halves its chance when it
-// is behind, and devices that share a machine then find the signal a few at a time. The rest goes by levels.
+// Searches go by lot, since a search that loses its samples finds nothing: each device halves its chance when
+// it is behind, and devices that share a machine then find the signal a few at a time. The rest goes by
+// levels.
 #pragma once
 
 #include <random>

@@ -1,8 +1,8 @@
 #include "device/navigator.h"
 
+#include "base/work.h"
 #include "fusion/sky_position.h"
 #include "positioning/rides.h"
-#include "base/work.h"
 
 namespace canopy::device {
 namespace {
@@ -108,8 +108,9 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
 }
 
 FusionInput Navigator::input() const {
-  return {neighbourhood_,  instant_, grids_,    settings_.id,   tracker().carried_m_s(),
-          settings_.audit, monitor_, own_ride_, last_parted_m_, usual_reach_m_, effort_};
+  return {neighbourhood_,          instant_,        grids_,   settings_.id,
+          tracker().carried_m_s(), settings_.audit, monitor_, own_ride_,
+          last_parted_m_,          usual_reach_m_,  effort_};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
@@ -142,7 +143,8 @@ hal::Reason Navigator::objection(const Fusion& fusion, const Tracker& tracker) c
 // Strong peers that are too few to confirm one another still give a place, and the assistance bounds it. That
 // fix must not steer, since a signal that only possible liars show must not end the search for the true one.
 std::optional<Fusion> Navigator::fuse_without_trust(const Steering::View& view) const {
-  if (view.fusion.fix || !view.fusion.solution || !monitor_.only_doubts_finders() || effort_.is_out_of_time()) return std::nullopt;
+  if (view.fusion.fix || !view.fusion.solution || !monitor_.only_doubts_finders() || effort_.is_out_of_time())
+    return std::nullopt;
   FusionInput distrustful = input();
   distrustful.trusts_no_signal = true;
   distrustful.carried_m_s = view.tracker->carried_m_s();
@@ -187,7 +189,8 @@ void Navigator::solve_neighbourhood(const Inbox& inbox, std::size_t durable_part
   if (const auto carried_m_s = find_carried_m_s(input(), places_)) steering_.carry(*carried_m_s);
 }
 
-void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort) {
+void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample,
+                        relative_nav::Effort effort) {
   effort_ = std::move(effort);
   choose_grids(inbox, durable_parts);
   update_monitor(tracker().clock(epoch_), inbox, places_, sample);

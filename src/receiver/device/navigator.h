@@ -66,7 +66,8 @@ class Navigator {
   // `durable_parts` of the own parts, which a fix may name.
   void solve_neighbourhood(const Inbox& inbox, std::size_t durable_parts);
   // Brings the monitor and the time up to date.
-  void prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample, relative_nav::Effort effort);
+  void prepare(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample,
+               relative_nav::Effort effort);
   struct Answer {
     hal::Output output{};
     Bytes alignment{};

@@ -84,7 +84,8 @@ void Publisher::cut_own_part() {
   phase_ = Phase::kDone;
   const auto part = navigator.cut(Navigator::Part::kOwn, table_.own_s);
   navigator.extend_part(table_.end_s);
-  const bool is_in_time = table_.logs_own_part && (table_.sync_wait_s > 0 || now() < clock_.local_at(table_.fuse_s));
+  const bool is_in_time =
+      table_.logs_own_part && (table_.sync_wait_s > 0 || now() < clock_.local_at(table_.fuse_s));
   if (part && is_in_time && named_parts() > 0 && !writer_.pending()) submit(*part);
 }
 

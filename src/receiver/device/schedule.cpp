@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "base/statistics.h"
-#include "gnss/signal.h"
 #include "correlation/grid.h"
+#include "gnss/signal.h"
 
 namespace canopy::device {
 namespace {
@@ -54,12 +54,12 @@ constexpr double kHopelessS = kDeadlineS - kLeastMarginS - 1 + kSendByS - kShort
 
 double whole_blocks_s(double time_s) { return std::floor(time_s / gnss::kBitS + 0.25) * gnss::kBitS; }
 
-// Earlier ends, a turn apart, such that a round that starts at the first is over a turn after the last. None is before `first_s`.
+// Earlier ends, a turn apart, such that a round that starts at the first is over a turn after the last. None
+// is before `first_s`.
 std::vector<double> turns_until(double last_s, double turn_s, double round_s, double first_s) {
   std::vector<double> ends_s{last_s};
   for (double left_s = round_s - turn_s; left_s > gnss::kBitS; left_s -= turn_s) {
-    const double end_s =
-        std::max(whole_blocks_s(ends_s.front() - std::min(turn_s, left_s)), first_s);
+    const double end_s = std::max(whole_blocks_s(ends_s.front() - std::min(turn_s, left_s)), first_s);
     if (ends_s.front() - end_s < kShortestPartS) break;
     ends_s.insert(ends_s.begin(), end_s);
   }
@@ -79,8 +79,8 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 }
 
 Timetable Schedule::lay_out(const Conditions& conditions) const {
-  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses, is_hurried, skips_start] =
-      conditions;
+  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
+               is_hurried, skips_start] = conditions;
   Timetable table;
   table.fuse_s = fuse_s(lead_s, is_hurried);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
@@ -91,11 +91,12 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   table.takes_turns = is_tracking && !is_alone && round_s > kTurnS;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
   table.skips_start = skips_start && durable_by_s - lag_s >= kGapS + kShortestWindowS;
-  const double first_s = table.skips_start ? kGapS + kShortestWindowS : is_tracking ? kShortestWindowS : kShortestSearchS;
+  const double first_s = table.skips_start ? kGapS + kShortestWindowS
+                         : is_tracking     ? kShortestWindowS
+                                           : kShortestSearchS;
   // The end of a part that must be durable by `ready_s`.
   const auto end_for = [&](double ready_s) {
-    return std::clamp(whole_blocks_s(std::min(ready_s, durable_by_s) - conditions.log_lag_s),
-                      first_s,
+    return std::clamp(whole_blocks_s(std::min(ready_s, durable_by_s) - conditions.log_lag_s), first_s,
                       conditions.is_alone ? 1 : kLongestSentS);
   };
 

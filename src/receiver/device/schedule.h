@@ -33,9 +33,10 @@ struct Timetable {
   std::optional<double> ranging_s;
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
-  // A hurried device solves its neighbourhood while its last part is being synced, and then waits so long for it.
+  // A hurried device solves its neighbourhood while its last part is being synced, and then waits so long for
+  // it.
   double sync_wait_s = 0;
-  bool may_search = true;  // there is CPU for it
+  bool may_search = true;    // there is CPU for it
   bool skips_start = false;  // for lack of CPU, the window begins after its gap
 };
 

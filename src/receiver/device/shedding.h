@@ -9,7 +9,7 @@ struct Shedding {
   bool searches = false;
   bool fine_bounds = false;  // for each count of wrong peers
   bool ride_search = false;  // all but a short one
-  bool signal = false;  // of the start of its window
+  bool signal = false;       // of the start of its window
   std::optional<std::size_t> most_peers{};
 };
 

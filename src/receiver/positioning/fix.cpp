@@ -1,10 +1,10 @@
 #include "positioning/fix.h"
 
+#include "base/work.h"
 #include "correlation/parts.h"
 #include "positioning/blend.h"
 #include "positioning/rides.h"
 #include "positioning/velocity.h"
-#include "base/work.h"
 
 namespace canopy::device {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <Eigen/LU>
 
+#include "base/work.h"
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
 #include "positioning/claims.h"
 #include "positioning/rides.h"
-#include "base/work.h"
 
 namespace canopy::device {
 namespace {
@@ -103,7 +103,8 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   std::vector<Geometry> geometries;
-  for (const relative_nav::GeometryError& error : input.neighbourhood.geometry_errors(shares, ladder, input.effort)) {
+  for (const relative_nav::GeometryError& error :
+       input.neighbourhood.geometry_errors(shares, ladder, input.effort)) {
     const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
     const double bias_m = is_known ? error.ambiguity_m + swing_m : integrity::kUnbounded;
     geometries.push_back({error.expected_m2,

@@ -18,7 +18,7 @@ struct FusionInput {
   double last_parted_m = integrity::kUnbounded;  // Fusion::parted_m of the epoch before
   double usual_reach_m = integrity::kUnbounded;  // the mean of own_ride's reach over the last epochs
   relative_nav::Effort effort{};
-  bool trusts_no_signal = false;                 // so the bound rests on the assistance
+  bool trusts_no_signal = false;  // so the bound rests on the assistance
 };
 
 // Slower than this, a grid's unexplained velocity is the error of its sender's sensors.

@@ -1,5 +1,6 @@
 #include "relative_nav/neighbourhood.h"
 
+#include "base/work.h"
 #include "relative_nav/bound/geometry_error.h"
 #include "relative_nav/bound/site.h"
 #include "relative_nav/clocks/stamp_check.h"
@@ -8,7 +9,6 @@
 #include "relative_nav/layout/sky_means.h"
 #include "relative_nav/measurements/schedule.h"
 #include "relative_nav/proximity.h"
-#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -220,7 +220,8 @@ RangingState Neighbourhood::ranging_state() const {
 }
 
 std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share> shares,
-                                                          std::span<const Faults> ladder, const Effort& effort) const {
+                                                          std::span<const Faults> ladder,
+                                                          const Effort& effort) const {
   Weights weights;
   for (const Share& share : shares) {
     const auto found = std::ranges::find(state_->ids, share.device);
@@ -233,7 +234,8 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
   std::vector<GeometryError> errors =
       bound_geometry(weights, ladder,
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
-                      state_->link_range_m}, effort);
+                      state_->link_range_m},
+                     effort);
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,
                                   ladder[rung], [this](DeviceId peer) { return relative(peer); });

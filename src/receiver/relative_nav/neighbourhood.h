@@ -182,8 +182,8 @@ class Neighbourhood {
   // As in Survey.
   std::uint64_t undated_rangings() const;
   // One error for each of `ladder`, whose members differ only in their rising counts of peers.
-  std::vector<GeometryError> geometry_errors(std::span<const Share> shares,
-                                             std::span<const Faults> ladder, const Effort& effort = {}) const;
+  std::vector<GeometryError> geometry_errors(std::span<const Share> shares, std::span<const Faults> ladder,
+                                             const Effort& effort = {}) const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {
     return geometry_errors(shares, {&faults, 1}).front();
   }

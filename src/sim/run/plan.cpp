@@ -12,7 +12,8 @@ using Kind = Action::Kind;
 using world::EventKind;
 
 bool touches_process(EventKind kind) {
-  return kind == EventKind::kKill || kind == EventKind::kPause || kind == EventKind::kDisk || kind == EventKind::kSlowCpu;
+  return kind == EventKind::kKill || kind == EventKind::kPause || kind == EventKind::kDisk ||
+         kind == EventKind::kSlowCpu;
 }
 
 // Overlapping events add up, so the process follows the world's conditions rather than each event's edges.

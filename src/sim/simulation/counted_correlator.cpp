@@ -5,8 +5,8 @@
 namespace canopy::simulation {
 namespace {
 
-// For one block of one satellite, with its share of the samples' conditioning and of the reading of its result.
-// They are about twice what dsp_bench measures, because a daemon's caches are cold.
+// For one block of one satellite, with its share of the samples' conditioning and of the reading of its
+// result. They are about twice what dsp_bench measures, because a daemon's caches are cold.
 constexpr double kBlockUs = 5.5;
 constexpr double kScanUs = 15;
 // The same for each shift of a pilot's code.

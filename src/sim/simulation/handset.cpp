@@ -4,10 +4,10 @@
 #include <cmath>
 #include <limits>
 
+#include "base/work.h"
 #include "run/clocks.h"
 #include "simulation/wall_clock.h"
 #include "truth/line.h"
-#include "base/work.h"
 
 namespace canopy::simulation {
 namespace {
@@ -220,9 +220,10 @@ double Handset::next_stop_s() const {
   return kNever;
 }
 
-// Lets simulated time pass for the work that a slow device has counted, before it reads a clock or acts on the
-// world. The handset then runs ahead of its round, as a busy process does not read its socket. A step cannot be
-// interrupted, so whatever is left of it when the process is stopped or changes its speed takes no time.
+// Lets simulated time pass for the work that a slow device has counted, before it reads a clock or acts on
+// the world. The handset then runs ahead of its round, as a busy process does not read its socket. A step
+// cannot be interrupted, so whatever is left of it when the process is stopped or changes its speed takes no
+// time.
 void Handset::catch_up() {
   if (!slow_step_ || slow_step_->counted_ns == work::counted_ns()) return;
   const std::int64_t work_ns = work::counted_ns() - std::exchange(slow_step_->counted_ns, work::counted_ns());

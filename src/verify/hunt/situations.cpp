@@ -99,8 +99,8 @@ void Faults::hop() {
   wrong_fifth("hop", 30);
 }
 
-// Devices that are short of CPU state coarser bounds, from less signal and fewer peers. Those bounds must hold
-// against the faults that the fine ones were made for.
+// Devices that are short of CPU state coarser bounds, from less signal and fewer peers. Those bounds must
+// hold against the faults that the fine ones were made for.
 void Faults::overload() {
   Event slow = event(EventKind::kSlowCpu, "slow cpu", {1, 1, 4, 2});
   const double early_s = std::min(slow.at_s, std::round(genome_.uniform("slow cpu leads", 0, 8)));

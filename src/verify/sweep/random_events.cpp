@@ -174,7 +174,8 @@ void add_slow_cpus(Dice& dice, world::Scenario& scenario) {
   for (int left = dice.integer(1, 3); left > 0 && std::ssize(events) < world::kMaxEvents; --left) {
     const double around_s = events[dice.integer(0, static_cast<int>(events.size()) - 1)].at_s;
     const Event slow = random_event(dice, scenario, EventKind::kSlowCpu, around_s, 10);
-    events.insert(std::ranges::find_if(events, [&](const Event& event) { return event.at_s > slow.at_s; }), slow);
+    events.insert(std::ranges::find_if(events, [&](const Event& event) { return event.at_s > slow.at_s; }),
+                  slow);
   }
 }
 

@@ -215,7 +215,8 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   Dice riders_dice(world::Key(seed).with("rider's day"));
   if (riders_dice.chance(kRidersDayShare) || std::ranges::count(focus, world::EventKind::kTransfer) > 0)
     draw_riders_day(riders_dice, scenario);
-  if (Dice cpu_dice(world::Key(seed).with("slow cpu")); !scenario.events.empty() && cpu_dice.chance(kSlowCpuShare))
+  if (Dice cpu_dice(world::Key(seed).with("slow cpu"));
+      !scenario.events.empty() && cpu_dice.chance(kSlowCpuShare))
     add_slow_cpus(cpu_dice, scenario);
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   return scenario;

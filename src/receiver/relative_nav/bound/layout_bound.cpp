@@ -1,8 +1,8 @@
 #include "relative_nav/bound/layout_bound.h"
 
+#include "base/work.h"
 #include "relative_nav/bound/minima.h"
 #include "relative_nav/bound/wrong_height.h"
-#include "base/work.h"
 
 namespace canopy::relative_nav {
 namespace {

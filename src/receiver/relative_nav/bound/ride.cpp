@@ -3,8 +3,8 @@
 #include <functional>
 #include <numeric>
 
-#include "relative_nav/bound/ties.h"
 #include "base/work.h"
+#include "relative_nav/bound/ties.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -77,8 +77,8 @@ double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
 }
 
 // For rides of up to `longest_m`. Takes in the ranges since which a ride can have gone `first_m`, and then
-// ever older ones, until the error is small, the older ranges are too loose to lower it, or the allowance is spent. `partings_of`
-// reads the partings from the ties.
+// ever older ones, until the error is small, the older ranges are too loose to lower it, or the allowance is
+// spent. `partings_of` reads the partings from the ties.
 template <typename PartingsOf>
 double search_m(const Problem& problem, Ties ties, double first_m, double longest_m,
                 const PartingsOf& partings_of, const Allowance& allowance) {
@@ -101,23 +101,27 @@ double search_m(const Problem& problem, Ties ties, double first_m, double longes
 
 // The own ranges and the sky positions are few, and mostly suffice. A peer without a sky position may need
 // ranges that are much older than the error that it leaves, since that is only its share of the parting.
-double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step, const Effort& effort) {
+double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
+                   const Effort& effort) {
   const Allowance allowance(effort, effort.ride_search_ns);
   Ties ties(problem, doubts, {}, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow(allowance);
   const double error_m = worst_error_m(problem, ties.with_sky_m());
   if (error_m < kSmallRideM || allowance.is_spent()) return error_m;
-  return search_m(problem, std::move(ties), error_m, kUnknownReachM, std::mem_fn(&Ties::with_sky_m), allowance);
+  return search_m(problem, std::move(ties), error_m, kUnknownReachM, std::mem_fn(&Ties::with_sky_m),
+                  allowance);
 }
 
 // The own signal limits a ride that began in its window. If it leaves an older ride open, that ride has had
 // the whole window to show in the ranges.
-double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step, const Effort& effort) {
+double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
+                const Effort& effort) {
   const Faults& faults = problem.faults;
   const auto reach_m = [&](std::optional<double> under_way_by_s, double longest_m) {
     return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
-                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m), Allowance(effort, effort.ride_search_ns));
+                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m),
+                    Allowance(effort, effort.ride_search_ns));
   };
   if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
   const double window_s = problem.lever.after_s - *faults.older_ride_before_s;
@@ -130,11 +134,12 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
 // directions.
 template <typename Reach>
-double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m,
-                          const Effort& effort, const Reach& reach_m) {
+double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m, const Effort& effort,
+                          const Reach& reach_m) {
   double most_m = reach_m(problem, doubts, untied_m, 0, effort);
   for (int step = 1; step < kFineSteps && most_m > kLongRideM; ++step)
-    most_m = std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, effort));
+    most_m =
+        std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, effort));
   return most_m;
 }
 

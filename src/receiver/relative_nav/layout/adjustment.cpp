@@ -1,7 +1,7 @@
 #include "relative_nav/layout/adjustment.h"
 
-#include "relative_nav/layout/ambiguity.h"
 #include "base/work.h"
+#include "relative_nav/layout/ambiguity.h"
 
 namespace canopy::relative_nav {
 namespace {

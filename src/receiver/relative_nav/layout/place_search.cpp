@@ -3,8 +3,8 @@
 #include <Eigen/LU>
 
 #include "base/statistics.h"
-#include "relative_nav/math/rotation_fit.h"
 #include "base/work.h"
+#include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
 namespace {

@@ -61,8 +61,8 @@ std::int64_t monotonic_ns() {
   return now.tv_sec * kNsPerSecond + now.tv_nsec;
 }
 
-// Under `slow_cpu`, a thread stands still for its computing so far whenever it reads a clock. It cannot tell that
-// from a slow core, and takes no core from the other daemons.
+// Under `slow_cpu`, a thread stands still for its computing so far whenever it reads a clock. It cannot tell
+// that from a slow core, and takes no core from the other daemons.
 void stall_for_work(int (*read_clock)(clockid_t, timespec*)) {
   constexpr std::int64_t kShortestStallNs = 500'000;  // a sleep overruns by about 50 µs
   thread_local std::int64_t paid_ns = -1;             // the thread's CPU time at its last stall
@@ -77,7 +77,8 @@ void stall_for_work(int (*read_clock)(clockid_t, timespec*)) {
     return used.tv_sec * kNsPerSecond + used.tv_nsec;
   };
   if (paid_ns >= 0) {
-    const auto stall_ns = static_cast<std::int64_t>(stall_per_cpu_s * static_cast<double>(cpu_ns() - paid_ns));
+    const auto stall_ns =
+        static_cast<std::int64_t>(stall_per_cpu_s * static_cast<double>(cpu_ns() - paid_ns));
     if (stall_ns < kShortestStallNs) return;
     const timespec stall{stall_ns / kNsPerSecond, stall_ns % kNsPerSecond};
     nanosleep(&stall, nullptr);

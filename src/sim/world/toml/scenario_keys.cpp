@@ -18,7 +18,8 @@ constexpr Interval kPlaceM{-5e5, 5e5};
 constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "kill",          "pause",      "partition",        "isolate",    "link",   "disk",        "clock_jump",
     "fade",          "sample_gap", "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
-    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer", "slow_cpu"};
+    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer",
+    "slow_cpu"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
