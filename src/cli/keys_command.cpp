@@ -20,6 +20,7 @@ struct Arguments {
   std::vector<std::string> ids;
   std::vector<std::filesystem::path> files;
   std::string at;
+  std::string role;
   bool operator_key = false;
   bool trust = false;
 };
@@ -71,7 +72,9 @@ void ask_for_copies_before_roll(const KeyFolder& folder) {
 void certify(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
-  folder.certify(ids);
+  std::optional<link::Role> role;
+  if (!arguments.role.empty()) role = arguments.role == "guest" ? link::Role::kGuest : link::Role::kReceiver;
+  folder.certify(ids, role);
   if (folder.adopts_key()) {
     fmt::print(stderr,
                "canopy: this starts a new member list for an existing key. If that key has signed a list "
@@ -160,6 +163,8 @@ void show_file(const Arguments& arguments) {
       daemon::read_member_list(is_folder ? arguments.path / daemon::kMemberListName : arguments.path);
   show(list.membership());
   print_ids("members", list.membership().members);
+  for (const auto& [role, ids] : daemon::ids_by_role(list.membership().roles))
+    print_ids(("with the role " + daemon::role_name(role) + ":").c_str(), ids);
   print_ids("revoked", list.membership().revoked);
   if (list.membership().terms.empty())
     fmt::print("An earlier release signed this list. `canopy keys migrate` signs it anew.\n");
@@ -186,8 +191,12 @@ void add_keys_commands(CLI::App& app) {
     on_call(command, action);
     return command;
   };
-  for (CLI::App* command : {add("certify", "Give devices their keys, and sign the member list", certify),
-                            add("revoke", "Take devices off the member list", revoke)}) {
+  CLI::App* certifying = add("certify", "Give devices their keys, and sign the member list", certify);
+  certifying
+      ->add_option("--role", arguments->role,
+                   "Of new ids. A guest is no device's neighbour or witness. Default: receiver")
+      ->check(CLI::IsMember({"receiver", "guest"}));
+  for (CLI::App* command : {certifying, add("revoke", "Take devices off the member list", revoke)}) {
     command->add_option("IDS", arguments->ids, "Ids and ranges, like 7 or 1-40000")
         ->required()
         ->delimiter(',');

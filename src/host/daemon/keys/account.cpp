@@ -11,6 +11,7 @@ namespace {
 link::Membership membership_of(const Summary& list, const Ids& revoked) {
   link::Membership membership{list.revision, list.generations, without(ids_in(list.ids), list.revoked),
                               revoked, list.past};
+  membership.roles = list.roles;
   if (list.signer.term == 0) return membership;
   membership.terms = {{list.signer.key, list.signer.term}};
   // The record has no term for the key that the signer replaces, but it is a lower one.

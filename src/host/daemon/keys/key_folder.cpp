@@ -239,6 +239,9 @@ void KeyFolder::draft_list(Drafts& drafts) {
   if (membership_.terms.size() > link::kMaxOperatorKeys ||
       membership_.past.numbers.size() > link::kMaxPastGenerations)
     throw InputError("the member list has no room for another roll");
+  std::erase_if(membership_.roles, [&](const auto& entry) {
+    return !std::ranges::binary_search(membership_.members, entry.first);
+  });
   ++membership_.revision;
   has_migrated_ |= std::exchange(is_of_earlier_release_, false);
   for (link::Generation& generation : membership_.generations) generation.is_lost = !holds(generation.issuer);
@@ -255,10 +258,19 @@ void KeyFolder::save(std::span<const DeviceId> with_key_files) {
   if (!with_key_files.empty()) sync();
 }
 
-void KeyFolder::certify(std::span<const DeviceId> ids) {
+void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role> role) {
   if (const Ids revoked = common(ids, membership_.revoked); !revoked.empty()) {
     throw InputError(fmt::format(
         "device {} is revoked, and its key would be the same again. Give it a new id", revoked.front()));
+  }
+  for (const DeviceId id : common(ids, membership_.members)) {
+    if (const link::Role held = role_of(membership_.roles, id); held != role.value_or(held)) {
+      throw InputError(fmt::format("device {} has the role {}, and a role never changes. Give it a new id",
+                                   id, role_name(held)));
+    }
+  }
+  if (role && role != link::Role::kReceiver) {
+    for (const DeviceId id : ids) membership_.roles[id] = *role;
   }
   Ids members = united(membership_.members, ids);
   Drafts drafts;
@@ -330,6 +342,7 @@ void KeyFolder::merge(const Account& account, std::uint32_t from_second) {
   if (!is_forged) membership_.revision = std::max(own.revision, other.revision);
   membership_.revoked = united(own.revoked, other.revoked);
   membership_.members = without(united(own.members, other.members), membership_.revoked);
+  membership_.roles.insert(other.roles.begin(), other.roles.end());
   remember(own);
   remember(other);
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "daemon/keys/account.h"
-#include "daemon/keys/id_sets.h"
+#include "daemon/keys/roles.h"
 #include "os/descriptor.h"
 
 namespace canopy::daemon {
@@ -21,7 +21,8 @@ class KeyFolder {
   KeyFolder(std::filesystem::path folder, Open open, std::uint32_t now_second);
 
   // `ids` are in increasing order. The key file of one that is a member already is written again, the same.
-  void certify(std::span<const DeviceId> ids);
+  // New ids get the role, or else are receivers. It is an error to name a role that a member does not have.
+  void certify(std::span<const DeviceId> ids, std::optional<link::Role> role = std::nullopt);
   // A roll that has not started gets keys that these devices have never had.
   void revoke(std::span<const DeviceId> ids);
   // Starts a new generation at that time, in place of any that has not started. With `new_operator_key` every

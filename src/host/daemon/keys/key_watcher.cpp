@@ -57,6 +57,10 @@ link::Keyring with_members_of(const link::Keyring& held, link::Keyring offered) 
         const std::optional<link::PublicKey> key = listed(id);
         return key ? key : kept(id);
       };
+      if (!same.roles) continue;
+      link::Roles roles = *same.roles;
+      if (keys.roles) roles.insert(keys.roles->begin(), keys.roles->end());
+      keys.roles = std::make_shared<const link::Roles>(std::move(roles));
     }
   }
   return offered;
@@ -183,7 +187,11 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
                 bytes};
   loaded.locker = own.locker;
   if (needs_earlier) loaded.earlier = load_earlier(keys, loaded);
-  if (loaded.keyring.empty()) {
+  if (membership.roles.contains(id_)) {
+    loaded.description =
+        fmt::format("device {} has the role {} in {}. This release pools only receivers, so it has no peers",
+                    id_, role_name(role_of(membership.roles, id_)), members_.string());
+  } else if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
     loaded.description = fmt::format("device {} is {} in {}, so it has no peers", id_,
                                      revoked ? "revoked" : "not listed", members_.string());

@@ -37,6 +37,10 @@ std::string objection_within_term(const Summary& last, const Offer& offer) {
     return fmt::format("has forgotten the roll to generation {}", last.generations.back().number);
   if (!forgotten.members.empty())
     return "has forgotten devices that were certified: " + first_few(forgotten.members);
+  for (const auto& [id, role] : last.roles) {
+    if (!list.roles.contains(id) && std::ranges::binary_search(list.members, id))
+      return fmt::format("has forgotten that device {} has the role {}", id, role_name(role));
+  }
   if (list.revision == last.revision && !last.digest.empty())
     return fmt::format("is not the list of revision {} that this device has taken", last.revision);
   return {};
@@ -101,7 +105,7 @@ std::string ListRecord::consider(const Offer& offer) {
         "is from release 0.2.0, so its revocations would reach no neighbour. {} signs it anew", kMigrate);
   } else {
     take({*signer, list.revision, offer.digest, list.generations, list.past,
-          runs_of(united(list.members, list.revoked)), list.revoked});
+          runs_of(united(list.members, list.revoked)), list.revoked, list.roles});
   }
   revoked = united(revoked, list.revoked);
   return refusal;

@@ -10,8 +10,8 @@
 #include <map>
 #include <string>
 
-#include "daemon/keys/id_sets.h"
 #include "daemon/keys/key_file.h"
+#include "daemon/keys/roles.h"
 
 namespace canopy::daemon {
 
@@ -40,6 +40,7 @@ struct Summary {
   link::History past{};
   Runs ids{};  // the revoked included
   Ids revoked{};
+  link::Roles roles{};
 
   Forgotten forgotten_by(const link::Membership& list) const;
   friend bool operator==(const Summary&, const Summary&) = default;
