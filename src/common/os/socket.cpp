@@ -127,9 +127,11 @@ std::string to_text(const UdpAddress& address) {
 Descriptor bind_udp(const UdpAddress& address, PortUse use) {
   const SocketAddress local(address);
   Descriptor socket(::socket(local.get()->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  // Room for a crowd's greetings between two steps. The kernel may grant less.
+  // Room for a crowd's greetings between two steps, and for those that wait for a link address. The kernel
+  // may grant less.
   constexpr int kBufferBytes = 512 << 10;
   if (!socket || !set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes) ||
+      !set_option(socket, SOL_SOCKET, SO_SNDBUF, kBufferBytes) ||
       !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kShared ? 1 : 0) ||
       (address.ipv6 && !set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       ::bind(socket.get(), local.get(), local.size()) != 0) {

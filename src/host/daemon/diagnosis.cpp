@@ -98,7 +98,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(now.inputs.lost_sample_ms > before.inputs.lost_sample_ms, kSamplesLost);
   add_if(now.members_old, kMembersOld);
   add_if(!link.certified && !now.members_old, kNotCertified);
-  add_if(link.certified && !heard && refused, kWrongKey);
+  // The first datagram of a peer with another version cannot be told from a forgery.
+  add_if(link.certified && !heard && refused && !hears_other_version, kWrongKey);
   add_if(hears_other_version, kOtherVersion);
   add_if(cannot_send, kSendsFailing);
   add_if(link.certified && has_ranged && is_silent, kClientIsolation);

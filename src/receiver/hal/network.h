@@ -20,6 +20,8 @@ inline constexpr std::size_t kCells = 128;
 constexpr GroupId cell_group(std::size_t cell) { return static_cast<GroupId>(cell - kCells); }
 constexpr bool is_cell(GroupId group) { return group >= cell_group(0); }
 inline constexpr std::size_t kMaxGroups = 256;
+// A network with public groups may tell them apart by so many of their low bits alone.
+inline constexpr unsigned kLeastGroupBits = 18;
 
 // On a shared channel each datagram takes this long beside its bytes, for contention and the preamble.
 inline constexpr double kAirOverheadS = 0.2e-3;
@@ -30,6 +32,9 @@ struct LinkOffer {
   bool needs_discovery = false;  // with multicast: the hardware's list of neighbours may be incomplete
   double air_mbit_s = 0;         // of the channel that neighbours share, or 0 if they share none
   std::size_t header_bytes = kIpUdpHeaderBytes;
+  // With `needs_discovery`, and alike on all devices: outsiders can see to which group a datagram goes. A
+  // device's group is then an alias that changes, and around a change up to twice kMaxGroups are joined.
+  bool groups_are_public = false;
 
   // The time for which a datagram holds a shared channel. `bytes` include the headers.
   double air_s(double bytes) const { return air_mbit_s > 0 ? kAirOverheadS + 8e-6 * bytes / air_mbit_s : 0; }
@@ -41,6 +46,9 @@ class Network {
   virtual ~Network() = default;
   // The datagram may wait until flush().
   virtual void send(DeviceId to, ByteView datagram) = 0;
+  // The same for a device that has not been heard lately. It may be switched off, so the network should drop
+  // such a datagram rather than let it hold up others.
+  virtual void probe(DeviceId to, ByteView datagram) { send(to, datagram); }
   virtual void flush() = 0;
   // The next datagram that has arrived, from anyone at all, or empty. The view lasts until the next call.
   virtual ByteView receive() = 0;

@@ -195,6 +195,7 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   if (opened->message) header.terms.demand = std::max(header.terms.demand, bytes - kGrowthBytes);
   Contact* contact = admit(header, waited_s, now);
   if (contact == nullptr) return std::nullopt;
+  end_.network.note_clock(header, now.local);
 
   bool is_new = contact->guard.follows_echo(header);
   if (header.cast == Cast::kMulticast) {

@@ -24,7 +24,7 @@ std::vector<Section> bulk_sections(ByteView datagram) {
 }
 
 bool Bulk::hold(ByteView datagram) {
-  if (type_of(datagram) != DatagramType::kBulk) return false;
+  if (bulk_sections(datagram).empty()) return false;
   if (held_.size() >= kMostHeld) held_.pop_front();
   held_.emplace_back(datagram.begin(), datagram.end());
   return true;

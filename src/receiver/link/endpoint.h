@@ -2,7 +2,7 @@
 #pragma once
 
 #include "link/budget.h"
-#include "link/identity/sealer.h"
+#include "link/group_aliases.h"
 #include "link/other_versions.h"
 #include "link/peer_link.h"
 #include "link/roster.h"
@@ -31,8 +31,8 @@ inline LocalNs signal_window_start(const LinkTime& now) {
 struct Endpoint {
   Endpoint(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
       : self(id),
-        network(port),
         sealer(id, keyring),
+        network(port, sealer),
         session(static_cast<std::uint32_t>(nonce_seed)),
         counter(static_cast<std::uint32_t>(nonce_seed >> 32) & kCounterMask / 2),
         unused_challenge(ring_position(session) ^ counter),
@@ -57,6 +57,7 @@ struct Endpoint {
     terms.has_signal = has_signal;
     terms.warns = terms.warns || now.local < warns_until;
     stamps.note(now);
+    network.set_time(stamp(now), now.local);
     Header header{self, session, counter, stamp(now), terms, cast, now.gps.fraction};
     header.is_signal_time = now.is_from_signal;
     header.were_stamps_right = stamps.were_right();
@@ -80,9 +81,9 @@ struct Endpoint {
   }
 
   DeviceId self;
-  hal::Network& network;
   hal::LinkOffer offer;
   Sealer sealer;
+  GroupAliases network;
   OtherVersions other_versions;
   // A nonce repeats only if two starts stamp the same second and draw the same 54 bits for these.
   std::uint32_t session;

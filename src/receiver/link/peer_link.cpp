@@ -217,6 +217,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   Endpoint& end = state.end;
   end.started_at = end.started_at.value_or(now.local);
   end.stamps.note(now);
+  end.network.set_time(stamp(now), now.local);
   if (const hal::LinkOffer offer = end.network.offer(); offer != end.offer) {
     const bool discovered = end.discovers();
     end.offer = offer;

@@ -126,7 +126,8 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   Header header = end_.next_header(Cast::kUnicast, terms, now);
   header.echo = contact.echo;
   if (challenges) header.challenge = contact.guard.challenge(end_.unused_challenge, now.local);
-  end_.network.send(contact.id, end_.sealer.seal(contact.id, header, body));
+  const Bytes datagram = end_.sealer.seal(contact.id, header, body);
+  hears ? end_.network.send(contact.id, datagram) : end_.network.probe(contact.id, datagram);
   ++end_.counters.sent;
   return true;
 }

@@ -8,12 +8,10 @@
 namespace canopy::daemon {
 namespace {
 
-// The default of net.ipv4.igmp_max_memberships.
-constexpr std::size_t kGroupsPerSocket = 20;
-// 239.192.0.0/14, which RFC 2365 leaves to organisations. Ids that differ by a multiple of the count share a
-// group.
+// 239.192.0.0/14, which RFC 2365 leaves to organisations. The group's low bits are the rest.
 constexpr std::uint32_t kFirstIpv4Group = 0xEFC00000;
-constexpr std::uint32_t kIpv4Groups = (1 << 18) - 1;
+constexpr std::uint32_t kIpv4Groups = 1U << 18;
+static_assert(kIpv4Groups == 1U << hal::kLeastGroupBits);
 // ff12::4710:0:0/96: transient, and of link-local scope. The group is the last four bytes.
 constexpr std::array<std::uint8_t, 16> kIpv6Groups = {0xff, 0x12, 0, 0, 0, 0, 0, 0, 0, 0, 0x47, 0x10};
 
@@ -33,7 +31,7 @@ MulticastSocket::MulticastSocket(const MulticastSettings& settings, bool ipv6)
 }
 
 os::UdpAddress MulticastSocket::address_of(hal::GroupId group) const {
-  if (!ipv6_) return {kFirstIpv4Group + (group == 0 ? 0 : 1 + (group - 1) % kIpv4Groups), port_};
+  if (!ipv6_) return {kFirstIpv4Group + group % kIpv4Groups, port_};
   os::UdpAddress address{.port = port_, .ipv6 = kIpv6Groups, .scope = interface_};
   const std::uint32_t big_endian = htonl(group);
   std::memcpy(address.ipv6->data() + 12, &big_endian, sizeof big_endian);
@@ -49,15 +47,15 @@ bool MulticastSocket::change(const Holder& holder, int option, const os::UdpAddr
 }
 
 bool MulticastSocket::join(const os::UdpAddress& group) {
-  auto holder =
-      std::ranges::find_if(holders_, [](const Holder& h) { return h.groups.size() < kGroupsPerSocket; });
-  if (holder == holders_.end()) {
-    os::Descriptor socket(::socket(ipv6_ ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    if (!socket) return false;
-    holder = holders_.insert(holder, {std::move(socket), {}});
+  for (Holder& holder : holders_) {
+    if (holder.is_full) continue;
+    if (change(holder, MCAST_JOIN_GROUP, group)) return holder.groups.insert(group).second;
+    if (errno != ENOBUFS && errno != ENOMEM) return false;
+    holder.is_full = true;
   }
-  if (!change(*holder, MCAST_JOIN_GROUP, group)) return false;
-  holder->groups.insert(group);
+  Holder holder{os::Descriptor(::socket(ipv6_ ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)), {group}};
+  if (!holder.socket || !change(holder, MCAST_JOIN_GROUP, group)) return false;
+  holders_.push_back(std::move(holder));
   return true;
 }
 
@@ -69,6 +67,7 @@ bool MulticastSocket::set_groups(std::span<const hal::GroupId> groups) {
     std::erase_if(holder.groups, [&](const os::UdpAddress& group) {
       if (missing.erase(group) > 0) return false;
       change(holder, MCAST_LEAVE_GROUP, group);
+      holder.is_full = false;
       return true;
     });
   }

@@ -39,11 +39,13 @@ class MulticastSocket {
   bool mend(bool is_silent);
 
  private:
-  // Linux lets a socket join only 20 groups, but delivers to any socket on the port what another has joined.
-  // So sockets that receive nothing hold the memberships.
+  // Linux limits the groups of a socket: to igmp_max_memberships by IPv4, 20 by default, and to what fits in
+  // optmem_max by IPv6. But it delivers to any socket on the port what another has joined, so sockets that
+  // receive nothing hold the memberships.
   struct Holder {
     os::Descriptor socket;
     std::set<os::UdpAddress> groups;
+    bool is_full = false;
   };
 
   bool join(const os::UdpAddress& group);

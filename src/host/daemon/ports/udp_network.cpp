@@ -67,7 +67,7 @@ void UdpNetwork::mend() {
 
 hal::LinkOffer UdpNetwork::offer() {
   hal::LinkOffer offer = radio_.link ? radio_.link().offer : hal::LinkOffer{};
-  if (multicast_) offer.multicast = offer.needs_discovery = true;
+  if (multicast_) offer.multicast = offer.needs_discovery = offer.groups_are_public = true;
   if (air_mbit_s_ > 0) offer.air_mbit_s = air_mbit_s_;
   if (ipv6_) offer.header_bytes = hal::kIpv6UdpHeaderBytes;
   return offer;
@@ -88,6 +88,15 @@ void UdpNetwork::send(DeviceId to, ByteView datagram) {
   if (sender == senders_.end() || !multicast_ ||
       !multicast_->send(multicast_->descriptor(), sender->second, datagram))
     ++send_errors_;
+}
+
+void UdpNetwork::probe(DeviceId to, ByteView datagram) {
+  if (probes_.admits(sending_socket(), to)) send(to, datagram);
+}
+
+// A socket whose address the host has lost sends nothing.
+const os::Descriptor& UdpNetwork::sending_socket() const {
+  return multicast_ && was_on_link_ && !is_on_link_ ? multicast_->descriptor() : socket_;
 }
 
 void UdpNetwork::note_sender(DeviceId from) {
@@ -117,6 +126,7 @@ void UdpNetwork::set_groups(std::span<const hal::GroupId> groups) {
 
 // The kernel stops at a datagram that it cannot send, which must not cost the other peers theirs.
 void UdpNetwork::flush() {
+  probes_.note_flush();
   if (out_.empty()) return;
   std::vector<iovec> pieces(out_.size());
   std::vector<mmsghdr> headers(out_.size());
@@ -124,11 +134,8 @@ void UdpNetwork::flush() {
     pieces[k] = {out_bytes_.data() + begin, out_[k].end - begin};
     headers[k].msg_hdr = {out_[k].to.get(), out_[k].to.size(), &pieces[k], 1, nullptr, 0, 0};
   }
-  // A socket whose address the host has lost sends nothing.
-  const os::Descriptor& socket =
-      multicast_ && was_on_link_ && !is_on_link_ ? multicast_->descriptor() : socket_;
   for (std::size_t next = 0; next < headers.size();) {
-    const int sent = ::sendmmsg(socket.get(), &headers[next], headers.size() - next, 0);
+    const int sent = ::sendmmsg(sending_socket().get(), &headers[next], headers.size() - next, 0);
     if (sent <= 0) ++send_errors_;
     next += std::max(sent, 1);
   }

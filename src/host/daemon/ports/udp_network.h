@@ -9,6 +9,7 @@
 
 #include "daemon/ports/interfaces.h"
 #include "daemon/ports/multicast_socket.h"
+#include "daemon/ports/probe_gate.h"
 #include "frontend/neighbour.h"
 
 namespace canopy::daemon {
@@ -27,6 +28,7 @@ class UdpNetwork final : public hal::Network {
   UdpNetwork(const os::UdpAddress& local, Radio radio, const MulticastSettings& multicast = {});
 
   void send(DeviceId to, ByteView datagram) override;
+  void probe(DeviceId to, ByteView datagram) override;
   void flush() override;
   ByteView receive() override;
   hal::LinkOffer offer() override;
@@ -58,6 +60,7 @@ class UdpNetwork final : public hal::Network {
   };
 
   void queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram);
+  const os::Descriptor& sending_socket() const;
   void mend();
 
   const bool ipv6_;
@@ -72,6 +75,7 @@ class UdpNetwork final : public hal::Network {
   std::unordered_map<DeviceId, os::UdpAddress> senders_;
   Clock::time_point mended_at_ = Clock::now();
   Clock::time_point multicast_at_ = Clock::now();  // when one last came
+  ProbeGate probes_;
   std::vector<Outgoing> out_;
   Bytes out_bytes_;
   Incoming in_;

@@ -67,6 +67,7 @@ Secret wrapping_key(const Secret& device_secret, std::uint32_t generation) {
 }
 
 Secret veil_key(const Secret& group_key) { return derive(group_key, "veil    ", 0); }
+Secret alias_key(const Secret& group_key) { return derive(group_key, "alias   ", 0); }
 
 Keyring shared_keyring(const NetworkKey& key, DeviceId self) {
   const auto identity = [key](DeviceId id) { return identity_of(device_secret(key, id), 0); };

@@ -56,6 +56,8 @@ Signer identity_of(const Secret& device_secret, std::uint32_t generation);
 Secret wrapping_key(const Secret& device_secret, std::uint32_t generation);
 // Hides from outsiders who has sent a datagram.
 Secret veil_key(const Secret& group_key);
+// And whose a multicast group is.
+Secret alias_key(const Secret& group_key);
 
 // What the operator has certified a member to be. A list may hold numbers that this release does not know.
 // Only a receiver is ever a neighbour, a peer or a witness.

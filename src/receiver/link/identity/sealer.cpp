@@ -54,6 +54,7 @@ void Sealer::set_keyring(const Keyring& keyring) {
   for (const Credentials& credentials : keyring) {
     Keys& keys = next.emplace_back(Keys{credentials, credentials.identity.exchange_secret(), {}, {}});
     keys.veil = veil_key(credentials.group_key);
+    keys.alias = link::alias_key(credentials.group_key);
     crypto_scalarmult_base(keys.exchange_key.data(), keys.exchange_secret.data());
     const auto same = std::ranges::find(generations_, keys.exchange_key, &Keys::exchange_key);
     if (same == generations_.end()) continue;
@@ -112,6 +113,13 @@ bool Sealer::has_other_role(DeviceId id) const {
   return std::ranges::any_of(generations_, [&](const Keys& keys) {
     return keys.credentials.roles && keys.credentials.roles->contains(id);
   });
+}
+
+// Until a roll's grace has ended, only the old keys are sure to be shared. The key changes on a whole minute,
+// as an alias does, so that a listener never meets two changes at once.
+const Secret* Sealer::alias_key(std::uint32_t second) {
+  const Keys* const keys = keys_at(std::max(second - second % 60, kGraceS) - kGraceS);
+  return keys != nullptr ? &keys->alias : nullptr;
 }
 
 // Its list may be one whose roll has since been given other keys. Nothing shows who it is, so any member that

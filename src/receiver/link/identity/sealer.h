@@ -21,6 +21,8 @@ class Sealer {
   bool is_member_of_any(DeviceId id);  // of its generations
   // The operator has certified it as a guest, or in a role that this release does not know.
   bool has_other_role(DeviceId id) const;
+  // For the group of a device whose clock reads `second`. Null if this device has no keys for that time.
+  const Secret* alias_key(std::uint32_t second);
 
   // The header's second picks the generation, unless the receiver has shown that it needs the other. A
   // multicast ignores `to`. Empty if either end is no member, or if a multicast's key is exposed.
@@ -69,6 +71,7 @@ class Sealer {
     // Members that should be using this generation by their stamps, and have not shown that they have it.
     std::unordered_set<DeviceId> lacking{};
     Secret veil{};
+    Secret alias{};
   };
 
   Keys* keys_from(IssuerTag issuer);
