@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+
+#include "base/types.h"
 
 namespace canopy::run {
 
@@ -40,6 +43,8 @@ struct Options {
   std::int64_t stamps_ahead_every_ns = 0;
   // And if this is not zero, the counts of all ranging radios have this period.
   std::int64_t stamps_wrap_ns = 0;
+  // And what goes on the air in place of each datagram, as from another release. `to` is 0 for a multicast.
+  std::function<Bytes(DeviceId from, DeviceId to, ByteView datagram)> rewrite_datagram{};
 };
 
 // The last window's output is due 250 ms after the scenario ends.

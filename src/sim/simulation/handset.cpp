@@ -295,6 +295,8 @@ void Handset::send(DeviceId to, ByteView datagram) {
   work::count_us(kSendUs);
   catch_up();
   audit(AuditKind::kSent, id_, to, datagram, now_s_);
+  Bytes rewritten;
+  if (options_.rewrite_datagram) datagram = rewritten = options_.rewrite_datagram(id_, to, datagram);
   outbox_.push_back(radio_.send(to, datagram, now_s_));
 }
 
@@ -302,6 +304,8 @@ void Handset::send_to_group(hal::GroupId group, ByteView datagram) {
   work::count_us(kSendUs);
   catch_up();
   audit(AuditKind::kSent, id_, 0, datagram, now_s_);
+  Bytes rewritten;
+  if (options_.rewrite_datagram) datagram = rewritten = options_.rewrite_datagram(id_, 0, datagram);
   outbox_.push_back(radio_.send_to_group(group, datagram, now_s_));
 }
 

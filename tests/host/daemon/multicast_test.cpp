@@ -2,9 +2,9 @@
 // own.
 #include <deque>
 
-#include "daemon/ports/udp_network.h"
+#include "base/bytes.h"
+#include "local_link.h"
 #include "standalone/assistant.h"
-#include "support.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
@@ -12,75 +12,35 @@ namespace {
 
 using ::testing::HasSubstr;
 
-constexpr const char* kInsideVariable = "CANOPY_TEST_IN_NAMESPACE";
-constexpr const char* kMakeLink =
-    "ip link set dev lo up && ip link add name air0 type veth peer name air1 && "
-    "ip address add 192.0.2.1/24 dev air0 && ip address add fe80::1/64 dev air0 nodad && "
-    "ip address add fe80::2/64 dev air1 nodad && ip link set dev air0 up && ip link set dev air1 up && "
-    "until ip -6 route show table local dev air1 | grep -q ff00; do sleep 0.05; done && "
-    "until ip -6 route show table local dev air0 | grep -q ff00; do sleep 0.05; done";
-const std::string kRemakeLink = std::string("ip link delete dev air0 && ") + kMakeLink;
-
-class LocalLink : public Daemons, public ::testing::WithParamInterface<bool> {
- protected:
-  // False in the outer process, which has by then run the test in a namespace, or skipped it.
-  static bool is_inside() {
-    if (std::getenv(kInsideVariable) != nullptr) return true;
-    run_inside();
-    return false;
-  }
-  static void run_inside() {
-    const Words shell{"env", std::string(kInsideVariable) + "=1", "unshare", "--map-root-user", "--net", "sh",
-                      "-c"};
-    const testing::Outcome trial = testing::run_program(Words{"timeout", "10"} + shell + Words{kMakeLink});
-    if (trial.status != 0) GTEST_SKIP() << "cannot make a network namespace with a veth pair: " << trial.err;
-    const ::testing::TestInfo& test = *::testing::UnitTest::GetInstance()->current_test_info();
-    const testing::Outcome outcome = testing::run_program(
-        shell + Words{std::string(kMakeLink) + R"( && exec "$0" "$1")",
-                      std::filesystem::read_symlink("/proc/self/exe"),
-                      fmt::format("--gtest_filter={}.{}", test.test_suite_name(), test.name())});
-    EXPECT_EQ(outcome.status, 0) << outcome.out << outcome.err;
-  }
-
-  static bool ipv6() { return GetParam(); }
-  static const char* any_address() { return ipv6() ? "[::]:0" : "0.0.0.0:0"; }
-  // IPv6 crosses the pair. IPv4 would refuse a source that is the host's own, so it is looped back.
-  static const char* interface(int id) { return ipv6() && id % 2 == 0 ? "air1" : "air0"; }
-
-  static bool moves_address() {
-    const char* move = ipv6()
-                           ? "ip address del fe80::1/64 dev air0 && ip address add fe80::3/64 dev air0 nodad"
-                           : "ip address del 192.0.2.1/24 dev air0 && ip address add 192.0.2.3/24 dev air0";
-    return testing::run_program({"sh", "-c", move}).status == 0;
-  }
-
-  static std::vector<Bytes> receive(UdpNetwork& network, std::size_t count) {
-    std::vector<Bytes> received;
-    eventually([&] {
-      for (ByteView view; !(view = network.receive()).empty();)
-        received.emplace_back(view.begin(), view.end());
-      return received.size() >= count;
-    });
-    return received;
-  }
-};
-
 TEST_P(LocalLink, ASocketHearsAsManyGroupsAsItMayJoinAndNoneThatItHasLeft) {
   if (!is_inside()) return;
   UdpNetwork sender(os::parse_udp_address(any_address()), {}, {interface(1)});
   UdpNetwork receiver(os::parse_udp_address(any_address()), {}, {interface(2)});
   EXPECT_TRUE(receiver.offer().multicast);
   EXPECT_EQ(receiver.offer().header_bytes, ipv6() ? 48 : 28);
-  for (const hal::GroupId first : {1, 101}) {
+  const auto naming = [](hal::GroupId group) {
+    Bytes bytes;
+    ByteWriter(bytes).put(group);
+    return bytes;
+  };
+  // Twice the link's most, as while aliases change. The first range runs from the cells on through zero.
+  constexpr hal::GroupId kJoined = 2 * hal::kMaxGroups;
+  for (const hal::GroupId first : {hal::cell_group(0), 101U}) {
     std::vector<hal::GroupId> groups;
     std::vector<Bytes> expected;
-    for (hal::GroupId group = first; group < first + hal::kMaxGroups; ++group) {
-      groups.push_back(group);
-      expected.emplace_back(1, group);
+    for (hal::GroupId k = 0; k < kJoined; ++k) {
+      groups.push_back(first + k);
+      expected.push_back(naming(first + k));
     }
+    std::ranges::sort(groups);
+    sender.set_groups({});
     receiver.set_groups(groups);
-    for (hal::GroupId group = 1; group < 255; ++group) sender.send_to_group(group, Bytes(1, group));
-    EXPECT_THAT(receive(receiver, expected.size()), ::testing::UnorderedElementsAreArray(expected));
+    std::vector<Bytes> received;
+    for (hal::GroupId group = hal::cell_group(0); group != 2 * kJoined; ++group) {
+      sender.send_to_group(group, naming(group));
+      std::ranges::move(receive(receiver, group - first < kJoined ? 1 : 0), std::back_inserter(received));
+    }
+    EXPECT_EQ(received, expected);
   }
   EXPECT_EQ(sender.send_errors() + receiver.send_errors(), 0);
 }

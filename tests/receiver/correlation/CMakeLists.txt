@@ -1,1 +1,1 @@
-canopy_test(correlation canopy_device)
+canopy_test(correlation canopy_device canopy_store)

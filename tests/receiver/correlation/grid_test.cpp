@@ -2,8 +2,10 @@
 
 #include <random>
 
+#include "correlation/parts.h"
 #include "gnss/geodesy.h"
 #include "sharing/remarks.h"
+#include "store/reader.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -117,6 +119,40 @@ TEST(Grid, RefusesAnyOtherLength) {
     EXPECT_FALSE(decode_grid(ByteView(payload).first(size), kEpoch));
   payload.push_back(0);
   EXPECT_FALSE(decode_grid(payload, kEpoch));
+}
+
+TEST(Grid, HoldsNoVoteAndNoRequest) {
+  Cluster cluster(1);
+  cluster.add(1);
+  Grid grid = decode_grid(cluster.payloads[0], kEpoch).value_or(Grid{});
+  const Bytes plain = encode_grid(grid);
+  grid.time.proposal = {-2, 12};
+  grid.needs_signal = true;
+  grid.head_start_s = 0.1;
+  EXPECT_EQ(encode_grid(grid), plain);
+
+  Grid read;
+  take_remarks(read, remarks_of(grid));
+  EXPECT_TRUE(read.needs_signal);
+  EXPECT_DOUBLE_EQ(read.head_start_s, 0.1);
+  take_remarks(read, {});
+  EXPECT_EQ(read.time.status, TimeStatus::kUnknown);
+  EXPECT_EQ(read.time.stamps, kAnyTime);
+}
+
+// Commit 08e03ce5 wrote this log, from a cold start near the default origin. It must never change.
+TEST(Grid, OfAnEarlierLogIsReadAndSummedAsAReplayNeeds) {
+  const store::LogContent log = store::read_log(CANOPY_SOURCE_DIR "/tests/receiver/correlation/format-4");
+  ASSERT_GT(log.grids.size(), 30U);
+  Grid sum;
+  for (const hal::GridRecord& record : log.grids) {
+    const Grid part = decode_grid(record.payload, record.epoch).value_or(Grid{});
+    ASSERT_EQ(satellites_in(part), record.satellites);
+    EXPECT_NEAR(part.to_s * 1e3, record.to_ms, 1e-6);
+    EXPECT_LT((part.reference.ecef - gnss::to_ecef({47.6, -122.34, 20})).norm(), 500);
+    EXPECT_TRUE(record.part == hal::kFirstPart || add_part(sum, part));
+    if (record.part == hal::kFirstPart) sum = part;
+  }
 }
 
 TEST(Align, AnInheritedReferenceNeedsNoShift) {
