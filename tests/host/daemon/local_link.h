@@ -24,7 +24,14 @@ class LocalLink : public Daemons, public ::testing::WithParamInterface<bool> {
     return false;
   }
   static void run_inside() {
-    const Words shell{"env", "--unset=GTEST_TOTAL_SHARDS", "--unset=GTEST_SHARD_INDEX", std::string(kInsideVariable) + "=1", "unshare", "--map-root-user", "--net", "sh",
+    const Words shell{"env",
+                      "--unset=GTEST_TOTAL_SHARDS",
+                      "--unset=GTEST_SHARD_INDEX",
+                      std::string(kInsideVariable) + "=1",
+                      "unshare",
+                      "--map-root-user",
+                      "--net",
+                      "sh",
                       "-c"};
     const testing::Outcome trial = testing::run_program(Words{"timeout", "10"} + shell + Words{kMakeLink});
     if (trial.status != 0) GTEST_SKIP() << "cannot make a network namespace with a veth pair: " << trial.err;

@@ -97,7 +97,8 @@ TEST_P(Peers, DaemonsPoolAndLoseNoDatagramThoughMostOfTheirListIsSwitchedOff) {
   }
   expect_pooling(2);
   for (const int id : {1, 2}) {
-    EXPECT_TRUE(eventually([&] { return status(id).value("sent_total", 0) > 350; }));
+    EXPECT_TRUE(eventually([&] { return status(id).value("accepted_total", 0) >= 15; }));
+    EXPECT_GT(status(id)["sent_total"], 120 + 15);
     EXPECT_EQ(status(id)["send_errors_total"], 0);
   }
 }
