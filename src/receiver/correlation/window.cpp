@@ -103,6 +103,7 @@ void Window::advance(hal::Correlator& correlator) {
   }
   std::vector<hal::BlockGrid> grids(replicas.size());
   if (!replicas.empty()) correlator.correlate(replicas, grids);
+  canceller_.cancel(correlator, replicas, grids);
   for (auto grid = grids.begin(); done_ < end; ++done_) {
     const auto& [track, block] = pending_[done_];
     tracks_[track].blocks.push_back(integrate(block.bit, *grid++));

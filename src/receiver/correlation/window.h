@@ -1,6 +1,7 @@
 // Correlates one epoch's samples against a reference, open loop, and reduces them to slices.
 #pragma once
 
+#include "correlation/cross_correlation.h"
 #include "correlation/grid.h"
 #include "correlation/sky.h"
 
@@ -68,6 +69,7 @@ class Window {
   std::vector<Pending> pending_;                     // in order of time
   std::size_t done_ = 0;
   std::vector<BlockSeries> tracks_;
+  LeakCanceller canceller_;
 };
 
 // The mean power of each track's blocks in the present part. Levels, lock state and time are left for the

@@ -1,6 +1,7 @@
 #include "fusion/align.h"
 
 #include "base/statistics.h"
+#include "correlation/cross_correlation.h"
 
 namespace canopy::device {
 namespace {
@@ -8,10 +9,7 @@ namespace {
 // Past this, or the readable reach along the code axis, too little of the peak is left in the slice.
 constexpr double kMostShiftHz = 32;
 
-// The codes of one system leak into each other by this over their length, which is 27 dB down for C/A, in
-// lines that are one cycle a period apart.
-constexpr double kCrossCorrelationChips = 2.046;
-constexpr double kLeastLeakingPower = 8;
+// A leak is the same at every device and does not average out, so a slice may hold no more than this.
 constexpr double kMostLeakShare = 0.1;
 
 // This device's oscillator reading when the peer's read `peer_local`.
@@ -26,17 +24,15 @@ struct Leaker {
   double doppler_hz;
 };
 
+// The sender has cancelled the leaks among GPS satellites.
 double leaked_power(std::span<const Leaker> leakers, gnss::SatelliteId id, double doppler_hz) {
   const gnss::Signal& signal = gnss::signal_of(id);
   double sum = 0;
   for (const Leaker& leaker : leakers) {
     if (leaker.id == id || leaker.id.system != id.system) continue;
-    const double from_line_hz =
-        std::remainder(leaker.doppler_hz - doppler_hz, 1000.0 / signal.code_period_ms());
-    sum += leaker.power * kCrossCorrelationChips / signal.code_chips /
-           std::max(1.0, square(kPi * from_line_hz * gnss::kBitS) / 2);
+    sum += leaker.power * leaked_share(signal, leaker.doppler_hz - doppler_hz);
   }
-  return sum;
+  return signal.has_pilot() ? sum : kUncancelledShare * sum;
 }
 
 // A carrier correlates equally at every code phase, where a satellite leaves at least one end of the slice

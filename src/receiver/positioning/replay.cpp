@@ -8,7 +8,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 8;
+constexpr std::uint8_t kFormat = 9;
 
 // What a grid was to the fix.
 struct Use {

@@ -1,1 +1,1 @@
-canopy_test(correlation canopy_device canopy_store)
+canopy_test(correlation canopy_device canopy_dsp canopy_generator canopy_store)

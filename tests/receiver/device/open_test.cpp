@@ -79,14 +79,14 @@ TEST(Open, FifteenFaintDevicesWithGpsAloneExcludeAWideRepeater) {
 
 // Their cross-correlation reaches the weak satellites whose Doppler shifts differ by nearly a whole
 // kilohertz.
-TEST(Open, StrongSatellitesCostAPoolWithGpsAloneNoFixes) {
+TEST(BlockedSky, StrongSatellitesCostAPoolWithGpsAloneNoFixes) {
   const double without = available_under_a_blocked_sky("").by_sound_bound;
   EXPECT_GT(without, 0.5);
   const double with =
       available_under_a_blocked_sky(
           R"(event = [{kind = "strong_satellite", at_s = 0, for_s = 36, satellites = 3, cn0_dbhz = 50}])")
           .by_sound_bound;
-  testing::expect_failure("without - 0.1", [&] { EXPECT_GT(with, without - 0.1); });
+  EXPECT_GT(with, without - 0.1);
 }
 
 double available_alone_with(const std::string& system) {
