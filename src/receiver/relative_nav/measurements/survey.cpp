@@ -8,13 +8,25 @@
 namespace canopy::relative_nav {
 namespace {
 
-// Edges are kept from this long before the solved instant until this long after it.
-constexpr LocalNs kWindowNs = 25 * kNsPerSecond;
-// Within that, they are kept while they are this young, or one end has fewer newer ones than most_rank_.
+// Edges are kept from this long before the solved instant. A motion sensor's heading errs in one way for about
+// as long, which the bound relies on.
+constexpr LocalNs kWindowNs = 50 * kNsPerSecond;
+// A ranging that arrives later than this is dropped.
+constexpr LocalNs kMostDelayNs = 25 * kNsPerSecond;
+// Every edge is kept while it is this young, and after that while one end has fewer newer ones than most_rank_.
 constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
+// A device with no more partners than this is loosely held, and keeps this many edges.
+constexpr std::size_t kFewPartners = 12;
+constexpr int kRankWithFewPartners = 128;
 // Of the older edges, each pair keeps one in each period of this length. Two in one period share their
 // excess, and their devices have hardly moved.
 constexpr LocalNs kPairSpacingNs = 2 * kNsPerSecond;
+// From this age on, the error of the steps since an edge outweighs its noise, and the periods are longer. Such
+// an edge also adds nothing to a newer one unless its devices have moved this far against each other.
+constexpr LocalNs kOldNs = 8 * kNsPerSecond;
+constexpr LocalNs kOldSpacingNs = 6 * kNsPerSecond;
+constexpr double kLeastMoveM = 2;
+// Edges are kept until this long after the solved instant.
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
 // From the start of the last epoch to the instant of this one.
 constexpr LocalNs kTwoEpochsNs = 1500 * kNsPerMs;
@@ -47,6 +59,11 @@ bool remember_ranging(Node& node, const Ranging& ranging) {
   std::shift_right(node.last_rangings.begin(), node.last_rangings.end(), 1);
   node.last_rangings.front() = {ranging.peer, ranging.at};
   return true;
+}
+
+bool is_repeated_by(const Edge& edge, const Edge& newer, LocalNs instant) {
+  if (edge.at >= instant - kOldNs) return edge.at / kPairSpacingNs == newer.at / kPairSpacingNs;
+  return edge.at / kOldSpacingNs == newer.at / kOldSpacingNs || (edge.walked_m - newer.walked_m).norm() < kLeastMoveM;
 }
 
 }  // namespace
@@ -96,7 +113,7 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   if (!ranging || result.peer == self.id) return;
   const std::optional<LocalNs> began = stamp_clock_.date(result, now, sample_delay_ns_);
   judge_own_timestamps();
-  if (!began || now - *began > kWindowNs) {
+  if (!began || now - *began > kMostDelayNs) {
     ++undated_rangings_;
     return;
   }
@@ -197,22 +214,32 @@ double Survey::rise_m(int from, int to) const {
 // Where ranging is short, a device has few partners and ranges each of them several times a second. A walker
 // meets others over time, and sees the same ones from other places, which ties it far better than repeats do.
 void Survey::thin_edges(LocalNs instant) {
-  // The periods are fixed in time, and are counted from 1 for one that starts before the window.
-  const LocalNs start = ((instant - kWindowNs) / kPairSpacingNs - 1) * kPairSpacingNs;
-  std::vector<std::uint8_t> kept_periods(std::size_t{kSlots} * kSlots);  // of each pair's last edge
-  std::erase_if(edges_, [&](const Edge& edge) {
-    if (edge.at > instant - kLeastWindowNs) return false;
+  std::vector<std::uint16_t> next_kept(std::size_t{kSlots} * kSlots);  // each pair's next newer edge, or 0
+  for (std::size_t i = edges_.size(); i-- > 0;) {
+    Edge& edge = edges_[i];
+    if (edge.at > instant - kLeastWindowNs) continue;
     const auto [low, high] = std::minmax(edge.from, edge.to);
-    const auto period = static_cast<std::uint8_t>(1 + (edge.at - start) / kPairSpacingNs);
-    return std::exchange(kept_periods[high * kSlots + low], period) == period;
-  });
+    std::uint16_t& next = next_kept[high * kSlots + low];
+    if (next != 0 && is_repeated_by(edge, edges_[next], instant)) {
+      edge.at = kLongAgo;
+    } else {
+      next = static_cast<std::uint16_t>(i);
+    }
+  }
+  std::erase_if(edges_, [](const Edge& edge) { return edge.at == kLongAgo; });
 }
 
 // Edges are admitted epoch by epoch, so their order is near enough that of time.
 void Survey::rank_edges(LocalNs instant) {
   BySlot<int> newer{};
+  BySlot<SlotSet> partners{};
+  const auto rank_at = [&](int slot, int other) {
+    const int rank = newer[slot]++;
+    const bool is_loose = partners[slot].set(other).count() <= kFewPartners && rank < kRankWithFewPartners;
+    return is_loose ? std::min(rank, 1) : rank;
+  };
   for (auto edge = edges_.rbegin(); edge != edges_.rend(); ++edge) {
-    const int rank = std::min(newer[edge->from]++, newer[edge->to]++);
+    const int rank = std::min(rank_at(edge->from, edge->to), rank_at(edge->to, edge->from));
     edge->rank = edge->at > instant - kLeastWindowNs ? 0 : std::min(rank, most_rank_);
   }
   std::erase_if(edges_, [&](const Edge& edge) { return edge.rank == most_rank_; });
@@ -270,7 +297,7 @@ void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& 
     checks.push_back({waiting.from, to_slot, leapt, at});
     if (leapt) return;
   }
-  if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return;
+  if (at < instant - kMostDelayNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return;
   const Vec2 from_walked_m = from.walked_m(at);
   edges_.push_back({at, to.walked_m(at) - from_walked_m, from_walked_m, offset_ns,
                     static_cast<float>(ranging.range_m), static_cast<float>(rise_m(waiting.from, *slot)),

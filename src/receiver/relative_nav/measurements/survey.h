@@ -44,7 +44,8 @@ struct Edge {
   float rise_m = 0;  // of `to` above `from` by their barometers, when it was admitted
   std::uint8_t from = 0;
   std::uint8_t to = 0;
-  // 0 if it is recent. Otherwise the number of newer edges at the end that has fewer.
+  // 0 if it is recent. Otherwise the number of newer edges at the end that has fewer, but at most 1 for an
+  // end with few partners.
   std::uint8_t rank = 0;
   bool fresh = true;  // admitted by the last advance()
 };
