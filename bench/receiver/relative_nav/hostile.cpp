@@ -140,20 +140,21 @@ Trial hostile_trial(std::uint64_t seed, bool biased) {
       .scenario = text, .seed = seed, .sky_sigma_m = sky_sigma_m, .observers = 4, .uneven = dice.chance(0.5)};
 }
 
-Trial hop_trial(std::uint64_t seed) {
+Trial hop_trial(std::uint64_t seed, bool is_late) {
   Dice dice(world::Key(seed).with("hop"));
   const int devices = dice.integer(12, 40);
   const double range_m = dice.uniform(25, 70);
   const double partners = dice.uniform(4, 9);
-  std::string text = fmt::format("seed = {}\nduration_s = 36\n[ranging]\ntimestamps = false\n", seed);
+  std::string text = fmt::format("seed = {}\nduration_s = {}\n[ranging]\ntimestamps = false\n", seed, is_late ? 75 : 36);
   text += fmt::format("range_m = {}\nsigma_m = {}\n", range_m, dice.up_to_limit(1, 0.1, 2));
   text += fmt::format("blocked_excess_m = {}\n", dice.uniform(2, 15));
   const double radius_m = range_m * std::sqrt(devices / partners);
   text += venue(devices, fmt::format("radius_m = {}\nwalking = {}", radius_m, dice.uniform(0, 1)));
-  const double way_m = dice.scale(15, 120);
-  const double speed_m_s = dice.scale(10, 100);
-  text += fmt::format("[[event]]\nat_s = 18\nfor_s = {}\nkind = 'carry'\nshare = {}\nspeed_m_s = {}\n",
-                      std::min(way_m / speed_m_s, 3.0), dice.uniform(0.05, 0.5), speed_m_s);
+  const double way_m = is_late ? dice.scale(10, 60) : dice.scale(15, 120);
+  const double speed_m_s = dice.scale(is_late ? 0.5 : 10, 100);
+  const double for_s = std::min(way_m / speed_m_s, is_late ? 40.0 : 3.0);
+  text += fmt::format("[[event]]\nat_s = {}\nfor_s = {}\nkind = 'carry'\nshare = {}\nspeed_m_s = {}\n",
+                      is_late ? 50 - for_s : 18, for_s, dice.uniform(0.05, 0.5), speed_m_s);
   return {.scenario = text, .seed = seed, .sky_sigma_m = dice.chance(0.6) ? 8 : dice.scale(8, 50)};
 }
 

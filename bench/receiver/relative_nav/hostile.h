@@ -10,6 +10,7 @@ namespace canopy::relative_nav {
 Trial hostile_trial(std::uint64_t seed, bool biased);
 
 // Some devices of a crowd with short ranging ride 15 to 120 m, and stay there.
-Trial hop_trial(std::uint64_t seed);
+// A late one ends when the oldest ranges are in use, and may be slow.
+Trial hop_trial(std::uint64_t seed, bool is_late);
 
 }  // namespace canopy::relative_nav

@@ -20,6 +20,8 @@ struct Options {
   bool by_second = false;
   bool print = false;
   double list_above = 1e9;
+  std::optional<int> partners;
+  int from_s = 0;
 };
 
 using Outcomes = std::vector<Outcome>;
@@ -36,7 +38,7 @@ Trial random_trial(std::uint64_t seed) {
 
 Trial make_trial(const Case& example, std::uint64_t seed, int duration_s) {
   if (!example.scenario.empty()) return trial_of(example, seed, duration_s);
-  if (example.name == "hop") return hop_trial(seed);
+  if (example.name.ends_with("hop")) return hop_trial(seed, example.name == "late_hop");
   return example.name == "random" ? random_trial(seed)
                                   : hostile_trial(seed, example.name == "hostile_biased");
 }
@@ -48,7 +50,12 @@ std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (int i = next++; i < options.seeds; i = next++) {
-        runs[i] = run_trial(make_trial(example, options.first_seed + i, options.duration_s));
+        Trial trial = make_trial(example, options.first_seed + i, options.duration_s);
+        trial.partners = options.partners;
+        // A device chooses its partners by its layout, so all must solve.
+        if (options.partners) trial.observers = std::numeric_limits<int>::max();
+        runs[i] = run_trial(trial);
+        std::erase_if(runs[i], [&](const Outcome& outcome) { return outcome.second < options.from_s; });
       }
     });
   }
@@ -59,15 +66,15 @@ std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
 void print_header() {
   fmt::print(
       "{:16} {:>6} | {:>5} {:>5} {:>6} | {:>5} {:>5} {:>5} {:>4} | {:>5} {:>5} {:>5} | {:>5} {:>5} | {:>5} "
-      "{:>5} | {:>5} | {:>5} {:>5} {:>5} causes\n",
+      "{:>5} | {:>5} | {:>5} {:>5} {:>5} | {:>5} causes\n",
       "case", "pooled", "e50", "e95", "stated", "b50", "b95", "e/b", "over", "clk95", "/sig", "wrong",
-      "ppb95", "/sig", "off95", "vel95", "ms", "amb", "ride", "bv");
+      "ppb95", "/sig", "off95", "vel95", "ms", "amb", "ride", "bv", "good");
 }
 
 // Errors and bounds leave out the first seconds of a process. Their worst ratio and the wrong clocks do not.
 void print_row(const std::string& name, const Outcomes& outcomes, double least_age_s) {
   std::vector<double> errors, expected, bounds, clocks, clock_ratios, rates, rate_ratios, offsets, velocities;
-  double worst = 0, cpu_s = 0, heard = 1e-9;
+  double worst = 0, good = 0, cpu_s = 0, heard = 1e-9;
   std::vector<double> ambiguities, rides, verticals;
   std::array<int, 6> causes{};
   int over = 0, wrong_clocks = 0;
@@ -83,6 +90,7 @@ void print_row(const std::string& name, const Outcomes& outcomes, double least_a
       wrong_clocks += std::abs(peer.clock_m) > 6 * peer.clock_sigma_m + 3 ? 1 : 0;
     if (outcome.age_s < least_age_s) continue;
     heard += outcome.heard;
+    good += outcome.allows_good_fix() ? 1 : 0;
     errors.push_back(outcome.horizontal_m());
     expected.push_back(outcome.expected_m);
     bounds.push_back(outcome.bound_m);
@@ -101,12 +109,12 @@ void print_row(const std::string& name, const Outcomes& outcomes, double least_a
   }
   fmt::print(
       "{:16} {:6.3f} | {:5.2f} {:5.1f} {:6.2f} | {:5.1f} {:5.1f} {:5.2f} {:4} | {:5.2f} {:5.2f} {:5} | "
-      "{:5.1f} {:5.2f} | {:5.1f} {:5.2f} | {:5.2f} | {:5.1f} {:5.1f} {:5.1f} {}\n",
+      "{:5.1f} {:5.2f} | {:5.1f} {:5.2f} | {:5.2f} | {:5.1f} {:5.1f} {:5.1f} | {:5.3f} {}\n",
       name, static_cast<double>(clocks.size()) / heard, quantile(errors, 0.5), quantile(errors, 0.95),
       quantile(expected, 0.5), quantile(bounds, 0.5), quantile(bounds, 0.95), worst, over,
       quantile(clocks, 0.95), quantile(clock_ratios, 0.95), wrong_clocks, quantile(rates, 0.95),
       quantile(rate_ratios, 0.95), quantile(offsets, 0.95), quantile(velocities, 0.95), 1e3 * cpu_s,
-      quantile(ambiguities, 0.5), quantile(rides, 0.5), quantile(verticals, 0.5), fmt::join(causes, "/"));
+      quantile(ambiguities, 0.5), quantile(rides, 0.5), quantile(verticals, 0.5), good / (static_cast<double>(errors.size()) + 1e-9), fmt::join(causes, "/"));
   std::fflush(stdout);
 }
 
@@ -150,13 +158,15 @@ int main(int argc, char** argv) try {
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--duration", options.duration_s, "Seconds in each run")->check(CLI::Range(3, 3600));
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
+  app.add_option("--partners", options.partners, "The sessions that a radio holds")->check(CLI::Range(1, 127));
+  app.add_option("--from", options.from_s, "Counts from this second of each run");
   app.add_flag("--by-second", options.by_second, "Adds a row for each second");
   app.add_option("--list-above", options.list_above, "Lists the errors above this share of their bounds");
   app.add_flag("--print", options.print, "Prints the first seed's scenario, and runs nothing");
   CLI11_PARSE(app, argc, argv);
   if (!options.print) print_header();
   std::vector<Case> all = cases();
-  for (const char* name : {"random", "hostile", "hostile_biased", "hop"}) all.push_back({name, ""});
+  for (const char* name : {"random", "hostile", "hostile_biased", "hop", "late_hop"}) all.push_back({name, ""});
   for (const Case& example : all) {
     if (!options.names.empty() && std::ranges::count(options.names, example.name) == 0) continue;
     if (options.print) {

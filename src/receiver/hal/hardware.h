@@ -46,12 +46,18 @@ struct Assistance {
   // Whether `position` moves in jumps, as that of a cell or an access point does. Its changes then show no
   // ride.
   bool position_jumps = false;
+  // The most peers with which the ranging radio holds sessions at one time, or 0 if it needs no sessions.
+  int ranging_partners = 0;
 };
 
 // The oscillator's reading is good to a millisecond, so two readings of one instant differ by up to this.
 inline constexpr LocalNs kReadingErrorNs = 2 * kNsPerMs;
 // A radio starts an exchange within this of its request. A busy one may start some of them later.
 inline constexpr LocalNs kLatestRangingStartNs = 40 * kNsPerMs;
+// On a radio with sessions, the first request for a peer opens one, and requests get results from this long
+// after. A session that neither end has used for the idle time gives up its place.
+inline constexpr LocalNs kSessionSetUpNs = 2 * kNsPerSecond;
+inline constexpr LocalNs kSessionIdleNs = 10 * kNsPerSecond;
 
 // Names a request for ranging. It is the oscillator's reading at the request, but a driver only echoes it.
 using RangingToken = LocalNs;

@@ -7,6 +7,7 @@
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/paths.h"
 #include "relative_nav/layout/sky_means.h"
+#include "relative_nav/measurements/partners.h"
 #include "relative_nav/measurements/schedule.h"
 #include "relative_nav/proximity.h"
 
@@ -27,11 +28,11 @@ constexpr std::uint64_t kMostUnanswered = 32;
 }  // namespace
 
 struct Neighbourhood::State {
-  explicit State(DeviceId self) : survey(self) {}
+  explicit State(DeviceId self) : survey(self), partners(self) {}
 
   std::optional<Relative> describe(int slot, LocalNs instant) const;
   Vec2 velocity_m_s(int slot, LocalNs instant) const;
-  bool is_near(DeviceId peer) const;
+  std::optional<double> reach_share(DeviceId peer) const;
 
   Survey survey;
   Clocks clocks;
@@ -43,6 +44,9 @@ struct Neighbourhood::State {
   Proximity proximity;
   StampCheck stamp_check;
   RangingSchedule schedule;
+  Partners partners;
+  int session_places = 0;  // of the radio, or 0 if it needs no sessions
+  LocalNs read_at = 0;  // of the last readings
   std::shared_ptr<const hal::Site> site;
   double link_range_m = kUnknownReachM;
   bool has_peers = false;
@@ -104,18 +108,24 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
 Neighbourhood::Neighbourhood(DeviceId self) : state_(std::make_unique<State>(self)) {}
 Neighbourhood::~Neighbourhood() = default;
 
-bool Neighbourhood::State::is_near(DeviceId peer) const {
+std::optional<double> Neighbourhood::State::reach_share(DeviceId peer) const {
   const std::optional<int> slot = survey.slot_of(peer);
   const BySlot<Place>& places = tracker.layout().places;
-  return slot && places[*slot].placed && places[kSelf].placed &&
-         (places[*slot].position_m - places[kSelf].position_m).norm() <= tracker.longest_range_m();
+  if (!slot || !places[*slot].placed || !places[kSelf].placed) return std::nullopt;
+  const double distance_m = (places[*slot].position_m - places[kSelf].position_m).norm();
+  return distance_m / std::max(tracker.longest_range_m(), 1e-9);
 }
 
 void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   state_->survey.add_readings(readings, now);
   for (const hal::RangingResult& result : readings.ranging) {
-    if (to_ranging(result)) state_->schedule.note_answer(result.peer);
+    if (!to_ranging(result)) continue;
+    state_->schedule.note_answer(result.peer);
+    if (state_->session_places > 0) state_->partners.note_answer(result.peer, now);
   }
+  state_->read_at = now;
+  state_->partners.forget_old(now);
+  if (readings.assistance) state_->session_places = readings.assistance->ranging_partners;
   if (readings.assistance && readings.assistance->link_range_m > 0)
     state_->link_range_m = std::min(readings.assistance->link_range_m, kUnknownReachM);
   if (readings.site) state_->site = readings.site;
@@ -124,8 +134,12 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
 }
 
 DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers) {
-  return state_->schedule.next(state_->survey.node(kSelf).id, peers,
-                               [&](DeviceId peer) { return state_->is_near(peer); });
+  State& state = *state_;
+  const auto reach_share = [&](DeviceId peer) { return state.reach_share(peer); };
+  if (state.session_places > 0 && std::ssize(peers) > state.session_places)
+    return state.partners.next(peers, state.session_places, reach_share, state.read_at);
+  return state.schedule.next(state.survey.node(kSelf).id, peers,
+                             [&](DeviceId peer) { return reach_share(peer).value_or(2) <= 1; });
 }
 
 Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }
@@ -134,6 +148,9 @@ bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now) {
   const std::optional<Report> unpacked = unpack(report);
   if (!unpacked || from == 0 || from == state_->survey.node(kSelf).id) return false;
   state_->survey.add_report(from, *unpacked, now);
+  const DeviceId self = state_->survey.node(kSelf).id;
+  if (state_->session_places > 0 && std::ranges::count(unpacked->rangings, self, &Ranging::peer) > 0)
+    state_->partners.note_report(from, now);
   return true;
 }
 

@@ -1,1 +1,1 @@
-canopy_test(relative_nav canopy_relative_nav canopy_world)
+canopy_test(relative_nav canopy_relative_nav canopy_run canopy_world)

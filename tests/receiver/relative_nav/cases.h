@@ -32,6 +32,20 @@ inline std::string line(int venues, int devices, double spacing_m, double radius
   return text;
 }
 
+inline std::string mall(double radius_m) {
+  const std::string keys = fmt::format("radius_m = {}\nfloors = 3\n", radius_m);
+  return "[link]\nrange_m = 90\n[ranging]\ntimestamps = false\nrange_m = 40\nsigma_m = 1.5\n" +
+         venue(45, keys + "name = 'shoppers'\nchurn_per_min = 1") +
+         venue(30, keys + "name = 'staff'\nwalking = 0.3\nchurn_per_min = 0");
+}
+
+// A train comes into reach of a platform at 20 s, when both crowds have long had partners of their own.
+inline const std::string kArrival =
+    "[ranging]\ntimestamps = false\nrange_m = 80\nsigma_m = 1.5\n" +
+    venue(20, "name = 'platform'\nradius_m = 40\nfloors = 1") +
+    venue(16, "name = 'train'\nradius_m = 20\nnorth_m = 25\nfloors = 1\nwalking = 0.1\nchurn_per_min = 0") +
+    "[[event]]\nat_s = 0\nfor_s = 20\nkind = 'partition'\nvenue = 'train'\n";
+
 inline std::vector<Case> cases() {
   const std::string harsh = "[ranging]\nsigma_m = 2\nblocked = 0.7\nblocked_excess_m = 8\n";
   return {
@@ -94,6 +108,10 @@ inline std::vector<Case> cases() {
       {"handsets",
        "[link]\nrange_m = 100\n[ranging]\ntimestamps = false\nrange_m = 40\n" + venue(60, "radius_m = 80"),
        7},
+      {"wide_mall", mall(110), 7},
+      {"mall", mall(65), 7},
+      {"shop", "[ranging]\ntimestamps = false\nrange_m = 40\nsigma_m = 1.5\n" + venue(30, "radius_m = 40\nchurn_per_min = 0.6"), 7},
+      {"arrival", kArrival, 7},
       {"lossy", "[link]\nloss = 0.4\ndelay_ms = [50, 1500]\n" + venue(40)},
       {"churn", venue(40, "churn_per_min = 2")},
       {"bad_ranging_5", venue(40) + event("bad_ranging", 0.18, "excess_m = 5")},

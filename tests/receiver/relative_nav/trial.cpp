@@ -7,6 +7,7 @@
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/planar.h"
 #include "relative_nav/neighbourhood.h"
+#include "run/ranging_sessions.h"
 #include "world/envelope.h"
 #include "world/hardware/sensor_feed.h"
 
@@ -41,11 +42,12 @@ struct Letter {
 
 struct Phone {
   Phone(const world::World& world, DeviceId id)
-      : device(world.device(id)), link(world, id), feed(world, id, link) {}
+      : device(world.device(id)), link(world, id), feed(world, id, link), sessions(world, id) {}
 
   const world::Device& device;
   world::LinkEnd link;
   world::SensorFeed feed;
+  run::RangingSessions sessions;
   std::unique_ptr<Neighbourhood> process;
   double started_s = 0;
   std::vector<DeviceId> peers;
@@ -121,9 +123,16 @@ class Run {
     phone.peers = std::move(neighbours);
   }
 
-  static void range(Phone& phone, double time_s) {
-    if (const DeviceId target = phone.process->next_ranging_target(phone.peers))
-      phone.feed.request_ranging(target, time_s, phone.device.oscillator().local_ns(time_s));
+  void range(Phone& phone, double time_s) {
+    const DeviceId self = phone.device.id();
+    const DeviceId peer = phone.process->next_ranging_target(phone.peers);
+    if (peer == 0 || !phone.sessions.admits(peer, time_s) ||
+        !phone.feed.request_ranging(peer, time_s, phone.device.oscillator().local_ns(time_s)))
+      return;
+    run::RangingSessions& other = phones_[peer - 1]->sessions;
+    const bool is_admitted = other.admits(self, time_s);
+    if (is_admitted) other.use(self, time_s);
+    if (!is_admitted || !phone.sessions.use(peer, time_s)) phone.feed.cancel_ranging(peer, time_s);
   }
 
   void report(Phone& phone, double time_s) {
@@ -275,6 +284,7 @@ class Run {
     outcome.bound_m = kBoundSigmas * std::sqrt(major_variance(stated.overbound_m2)) + stated.ambiguity_m;
     outcome.vertical_bound_m = kBoundSigmas * stated.vertical_sigma_m + stated.vertical_bias_m;
     outcome.ride_m = stated.ride_m;
+    outcome.peers_ride_m = stated.peers_ride_m;
     outcome.cause = stated.cause;
     outcome.rides = std::ranges::any_of(world_.scenario().events, [&](const world::Event& event) {
       const double ramp_s = event.accel_m_s2 ? std::abs(event.speed_m_s) / *event.accel_m_s2 : 0;
@@ -294,6 +304,7 @@ class Run {
 std::vector<Outcome> run_trial(const Trial& trial) {
   world::Scenario scenario = world::parse_scenario(trial.scenario);
   scenario.seed = trial.seed;
+  if (trial.partners) scenario.ranging.partners = trial.partners;
   return Run(trial, std::move(scenario)).run();
 }
 

@@ -19,6 +19,7 @@ struct Trial {
   // The reach that each device's own window gives a ride within it, while it leaves an older ride open.
   std::optional<double> undated_ride_m{};
   bool barometers = true;
+  std::optional<int> partners{};  // replaces the scenario's `ranging.partners`
 };
 
 // One peer as one device saw it in one epoch.
@@ -49,12 +50,15 @@ struct Outcome {
   double ambiguity_m = 0;
   double vertical_bound_m = 0;
   double ride_m = 0;
+  double peers_ride_m = 0;
   bool rides = false;  // whether the lever's claim does not yet hold again after a ride
   GeometryCause cause = GeometryCause::kRanges;
   double cpu_s = 0;
 
   // Only an epoch up to 10 s after a ride may draw on that hypothesis.
   double allowed_m() const { return rides ? std::max(bound_m, ride_m) : bound_m; }
+  // Whether a weak device pools enough peers, with terms that leave the signal its part of a bound of 75 m.
+  bool allows_good_fix() const { return pooled.size() >= 10 && bound_m < 55 && peers_ride_m < 55; }
   double horizontal_m() const { return error_m.head<2>().norm(); }
 };
 

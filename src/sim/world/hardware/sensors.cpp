@@ -174,6 +174,7 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   const Interval& tuner_hz = world.scenario().clock.carrier_offset_hz;
   assistance.tuner_limit_hz = std::max(-tuner_hz.low, tuner_hz.high);
   assistance.link_range_m = told_range_m(world.scenario());
+  assistance.ranging_partners = world.scenario().ranging.partners.value_or(0);
   return assistance;
 }
 
