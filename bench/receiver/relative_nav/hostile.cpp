@@ -145,7 +145,8 @@ Trial hop_trial(std::uint64_t seed, bool is_late) {
   const int devices = dice.integer(12, 40);
   const double range_m = dice.uniform(25, 70);
   const double partners = dice.uniform(4, 9);
-  std::string text = fmt::format("seed = {}\nduration_s = {}\n[ranging]\ntimestamps = false\n", seed, is_late ? 75 : 36);
+  std::string text =
+      fmt::format("seed = {}\nduration_s = {}\n[ranging]\ntimestamps = false\n", seed, is_late ? 75 : 36);
   text += fmt::format("range_m = {}\nsigma_m = {}\n", range_m, dice.up_to_limit(1, 0.1, 2));
   text += fmt::format("blocked_excess_m = {}\n", dice.uniform(2, 15));
   const double radius_m = range_m * std::sqrt(devices / partners);

@@ -114,7 +114,8 @@ void print_row(const std::string& name, const Outcomes& outcomes, double least_a
       quantile(expected, 0.5), quantile(bounds, 0.5), quantile(bounds, 0.95), worst, over,
       quantile(clocks, 0.95), quantile(clock_ratios, 0.95), wrong_clocks, quantile(rates, 0.95),
       quantile(rate_ratios, 0.95), quantile(offsets, 0.95), quantile(velocities, 0.95), 1e3 * cpu_s,
-      quantile(ambiguities, 0.5), quantile(rides, 0.5), quantile(verticals, 0.5), good / (static_cast<double>(errors.size()) + 1e-9), fmt::join(causes, "/"));
+      quantile(ambiguities, 0.5), quantile(rides, 0.5), quantile(verticals, 0.5),
+      good / (static_cast<double>(errors.size()) + 1e-9), fmt::join(causes, "/"));
   std::fflush(stdout);
 }
 
@@ -158,7 +159,8 @@ int main(int argc, char** argv) try {
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--duration", options.duration_s, "Seconds in each run")->check(CLI::Range(3, 3600));
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
-  app.add_option("--partners", options.partners, "The sessions that a radio holds")->check(CLI::Range(1, 127));
+  app.add_option("--partners", options.partners, "The sessions that a radio holds")
+      ->check(CLI::Range(1, 127));
   app.add_option("--from", options.from_s, "Counts from this second of each run");
   app.add_flag("--by-second", options.by_second, "Adds a row for each second");
   app.add_option("--list-above", options.list_above, "Lists the errors above this share of their bounds");
@@ -166,7 +168,8 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   if (!options.print) print_header();
   std::vector<Case> all = cases();
-  for (const char* name : {"random", "hostile", "hostile_biased", "hop", "late_hop"}) all.push_back({name, ""});
+  for (const char* name : {"random", "hostile", "hostile_biased", "hop", "late_hop"})
+    all.push_back({name, ""});
   for (const Case& example : all) {
     if (!options.names.empty() && std::ranges::count(options.names, example.name) == 0) continue;
     if (options.print) {

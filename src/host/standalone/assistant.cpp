@@ -36,7 +36,7 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
                                    .sample_delay_s = s.live() ? std::nullopt : std::optional(0.0),
                                    .link_range_m = s.link_range_m,
                                    .tuner_limit_hz = s.tuner_limit_hz,
- .ranging_partners = static_cast<int>(s.ranging_partners)};
+                                   .ranging_partners = static_cast<int>(s.ranging_partners)};
   return s.live() ? frontend::with_sample_delay(assistance, s.sample_delay_s) : assistance;
 }
 

@@ -52,7 +52,8 @@ inline constexpr auto kNumberSettings = std::to_array<NumberSetting>({
      "How far the tuner may be off the sample clock"},
     {"link_kbit_s", &Settings::link_kbit_s, 1, 100'000, "The budget for bytes sent plus received"},
     {"link_range_m", &Settings::link_range_m, 0, 100'000, "How far off a peer can be; 0 if unknown"},
-    {"ranging_partners", &Settings::ranging_partners, 0, 1000, "How many sessions the ranging radio holds; 0 if it needs none"},
+    {"ranging_partners", &Settings::ranging_partners, 0, 1000,
+     "How many sessions the ranging radio holds; 0 if it needs none"},
 });
 
 }  // namespace canopy::standalone

@@ -11,7 +11,8 @@ constexpr double kHarmlessShare = 0.02;
 // A window's noise hides any power under this.
 constexpr double kFaintestPower = 0.15;
 // A correlator scales each quarter to the noise that it measures in it. A probe's noise leaves the strong
-// satellite out. The weak one's has the mean leak over all lags, which is this share of each of the probe's taps.
+// satellite out. The weak one's has the mean leak over all lags, which is this share of each of the probe's
+// taps.
 constexpr auto kNoiseShare = static_cast<float>(hal::kTapChips / gnss::kCodeChips);
 
 using Cells = std::array<std::complex<float>, hal::kTaps>;
@@ -117,7 +118,8 @@ void LeakCanceller::subtract(const hal::Replica& weak, const hal::Replica& probe
     const std::complex<float> code = code_correlation(probe.prn, weak.prn, line_between(weak, probe), chips);
     for (int q = 0; q < hal::kQuarters; ++q) {
       for (int k = 0; k < hal::kTaps; ++k)
-        grid.cells[q][k] -= code * value_at(probed.cells[q], ahead_chips - chips + (k - hal::kPromptTap) * hal::kTapChips);
+        grid.cells[q][k] -=
+            code * value_at(probed.cells[q], ahead_chips - chips + (k - hal::kPromptTap) * hal::kTapChips);
     }
   }
 }

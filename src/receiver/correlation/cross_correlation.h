@@ -22,8 +22,8 @@ inline constexpr double kLeastLeakingPower = 8;
 // The share of a leak's power that may remain after it has been cancelled. On samples 0.07 does.
 inline constexpr double kUncancelledShare = 0.1;
 
-// The share of its power in a block that a satellite leaks into the replica of another of its system, if their
-// Doppler shifts are `apart_hz` apart.
+// The share of its power in a block that a satellite leaks into the replica of another of its system, if
+// their Doppler shifts are `apart_hz` apart.
 double leaked_share(const gnss::Signal& signal, double apart_hz);
 
 // For the blocks of one window, in order of time.
@@ -46,7 +46,7 @@ class LeakCanceller {
                 hal::BlockGrid& grid);
   std::complex<float> code_correlation(int strong_prn, int weak_prn, int line, int chips);
 
-  std::map<int, Track> tracks_;                                       // by PRN
+  std::map<int, Track> tracks_;                                          // by PRN
   std::map<std::array<int, 4>, std::complex<float>> code_correlations_;  // by that function's arguments
 };
 

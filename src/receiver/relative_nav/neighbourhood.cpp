@@ -46,7 +46,7 @@ struct Neighbourhood::State {
   RangingSchedule schedule;
   Partners partners;
   int session_places = 0;  // of the radio, or 0 if it needs no sessions
-  LocalNs read_at = 0;  // of the last readings
+  LocalNs read_at = 0;     // of the last readings
   std::shared_ptr<const hal::Site> site;
   double link_range_m = kUnknownReachM;
   bool has_peers = false;

@@ -20,8 +20,7 @@ Leak leak_of(Mode mode, double from_line_hz) {
   constexpr int kBlocks = 500;
   constexpr int kMostLine = 5;
   generator::BothModes modes(generator::venue(
-      1, "cn0_dbhz = [5, 6]" +
-             generator::always("strong_satellite", "satellites = 1\ncn0_dbhz = 55")));
+      1, "cn0_dbhz = [5, 6]" + generator::always("strong_satellite", "satellites = 1\ncn0_dbhz = 55")));
   LeakCanceller canceller;
   Leak leak;
   for (int block = 0; block < kBlocks; ++block) {
@@ -41,7 +40,8 @@ Leak leak_of(Mode mode, double from_line_hz) {
       std::complex<double> sum;
       for (const hal::BlockGrid& grid : std::span(grids).subspan(1)) {
         for (int q = quarters_apart; q < hal::kQuarters; ++q) {
-          for (int k = 0; k < hal::kTaps; ++k) sum += std::conj(grid.cells[q - quarters_apart][k]) * grid.cells[q][k];
+          for (int k = 0; k < hal::kTaps; ++k)
+            sum += std::conj(grid.cells[q - quarters_apart][k]) * grid.cells[q][k];
         }
       }
       return sum / (1.0 * kBlocks * (2 * kMostLine + 1) * (hal::kQuarters - quarters_apart) * hal::kTaps);

@@ -110,7 +110,10 @@ inline std::vector<Case> cases() {
        7},
       {"wide_mall", mall(110), 7},
       {"mall", mall(65), 7},
-      {"shop", "[ranging]\ntimestamps = false\nrange_m = 40\nsigma_m = 1.5\n" + venue(30, "radius_m = 40\nchurn_per_min = 0.6"), 7},
+      {"shop",
+       "[ranging]\ntimestamps = false\nrange_m = 40\nsigma_m = 1.5\n" +
+           venue(30, "radius_m = 40\nchurn_per_min = 0.6"),
+       7},
       {"arrival", kArrival, 7},
       {"lossy", "[link]\nloss = 0.4\ndelay_ms = [50, 1500]\n" + venue(40)},
       {"churn", venue(40, "churn_per_min = 2")},

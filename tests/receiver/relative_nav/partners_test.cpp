@@ -56,7 +56,8 @@ class FewSessions : public testing::Test {
           std::erase(peers, id);
           Partners& partners = members.at(id).partners;
           partners.forget_old(now());
-          if (const DeviceId peer = partners.next(peers, kPlaces, [](DeviceId) { return 0.5; }, now()))
+          if (const DeviceId peer = partners.next(
+                  peers, kPlaces, [](DeviceId) { return 0.5; }, now()))
             ask(id, peer);
         }
       }
@@ -71,8 +72,9 @@ class FewSessions : public testing::Test {
     return partners;
   }
 
-  const world::World world{world::parse_scenario(fmt::format(
-      "duration_s = 400\nranging = {{partners = {}}}\n{}", kPlaces, venue(kDevices, "radius_m = 9\nchurn_per_min = 0")))};
+  const world::World world{
+      world::parse_scenario(fmt::format("duration_s = 400\nranging = {{partners = {}}}\n{}", kPlaces,
+                                        venue(kDevices, "radius_m = 9\nchurn_per_min = 0")))};
   std::map<DeviceId, Member> members;
   double time_s = 1;
 };
@@ -119,7 +121,8 @@ TEST_F(FewSessions, ForgedReportsHoldNoPlaceAndTakeFewTurns) {
   int to_forgers = 0;
   for (int turn = 0; turn < 480; ++turn, time_s += 0.125) {
     for (const DeviceId forger : ids(15, kDevices)) partners.note_report(forger, now());
-    const DeviceId peer = partners.next(peers, kPlaces, [](DeviceId) { return 0.5; }, now());
+    const DeviceId peer = partners.next(
+        peers, kPlaces, [](DeviceId) { return 0.5; }, now());
     if (peer >= 15) ++to_forgers;
     if (peer != 0 && peer < 15) partners.note_answer(peer, now());
   }
@@ -130,7 +133,8 @@ TEST_F(FewSessions, ForgedReportsHoldNoPlaceAndTakeFewTurns) {
 TEST(FewPartners, ANewcomerIsPlacedWithinSeconds) {
   const std::string scenario = "duration_s = 34\n" + venue(14, "radius_m = 40\nchurn_per_min = 0") +
                                "[[event]]\nat_s = 16\nfor_s = 30\nkind = 'crowd'\ndevices = 2\n";
-  std::vector<Outcome> outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 7, .observers = 16, .partners = 8});
+  std::vector<Outcome> outcomes =
+      run_trial({.scenario = scenario, .sky_sigma_m = 7, .observers = 16, .partners = 8});
   std::erase_if(outcomes, [](const Outcome& o) { return o.device <= 14 || o.age_s < 10; });
   ASSERT_GE(outcomes.size(), 6);
   for (const Outcome& outcome : outcomes) {

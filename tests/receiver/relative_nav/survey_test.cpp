@@ -34,15 +34,11 @@ TEST(Survey, EveryReportCarriesTheLastSecondAndNoRangingCountsTwice) {
   EXPECT_EQ(receiver.edges().size(), kTurns);
 }
 
-// A device that walks at `speed_m_s` ranges with one standing peer for a minute.
-std::vector<double> ages_of_old_edges_s(double speed_m_s) {
+TEST(Survey, ADeviceWithFewPartnersKeepsAFewRangesOfMostOfAMinute) {
   Survey survey(1);
   LocalNs now = kStart;
   for (int turn = 0; turn <= 60 * hal::kRangingsPerSecond; ++turn) {
     now += kTurn;
-    hal::Readings readings;
-    readings.motion.push_back({now, speed_m_s, 0});
-    survey.add_readings(readings, now);
     range(survey, 2, 20, now);
     if (turn % hal::kRangingsPerSecond != 0) continue;
     survey.add_report(2, {now, Vec2::Zero(), {}, {}}, now);
@@ -52,17 +48,10 @@ std::vector<double> ages_of_old_edges_s(double speed_m_s) {
   for (const Edge& edge : survey.edges()) {
     if (seconds(now - edge.at) > 8) ages_s.push_back(seconds(now - edge.at));
   }
-  return ages_s;
-}
-
-TEST(Survey, AWalkerWithFewPartnersKeepsAFewRangesOfMostOfAMinute) {
-  const std::vector<double> ages_s = ages_of_old_edges_s(1);
   ASSERT_FALSE(ages_s.empty());
   EXPECT_NEAR(ages_s.front(), 47, 3);
   EXPECT_LE(ages_s.size(), 8);
 }
-
-TEST(Survey, AStandingPairKeepsNoOldRepeats) { EXPECT_TRUE(ages_of_old_edges_s(0).empty()); }
 
 TEST(Survey, ALateReportStillCarriesWhatNoneHas) {
   Survey survey(1);

@@ -37,7 +37,9 @@ class BothModes {
     return slot_;
   }
   hal::Replica replica(const Arrival& arrival) const { return matched_replica(arrival, index_); }
-  hal::Correlator& correlator(Mode mode) { return mode == kSamples ? static_cast<hal::Correlator&>(sampled_) : drawn_; }
+  hal::Correlator& correlator(Mode mode) {
+    return mode == kSamples ? static_cast<hal::Correlator&>(sampled_) : drawn_;
+  }
 
   Grids correlate(const hal::Replica& replica) {
     Grids grids;

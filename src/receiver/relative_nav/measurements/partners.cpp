@@ -28,10 +28,10 @@ constexpr int kTurnsPerInvitation = 16;
 // An invitation takes two turns, and the partners need the rest.
 constexpr int kLeastTurnsPerInvitation = 3;
 
-// Near partners lie on all sides of a device, whereas far ones lie towards the middle of its crowd, where their
-// ranges cannot tell its distance from a bias. A peer at the limit of the reach is worth about 1.
+// Near partners lie on all sides of a device, whereas far ones lie towards the middle of its crowd, where
+// their ranges cannot tell its distance from a bias. A peer at the limit of the reach is worth about 1.
 double worth_of(std::optional<double> reach_share, int refusals) {
-  constexpr double kUnplaced = 8;  // a newcomer, or one of a crowd that no range joins to this one yet
+  constexpr double kUnplaced = 8;       // a newcomer, or one of a crowd that no range joins to this one yet
   constexpr double kBeyondReach = 0.1;  // only a range can show that the layout has it too far away
   constexpr double kNearestShare = 0.1;
   if (!reach_share) return kUnplaced / (1 + refusals);
@@ -121,7 +121,8 @@ Partners::Candidate Partners::best_candidate(std::span<const DeviceId> peers, co
     const double worth = worth_of(reach_share(peer), session.refusals);
     best.any_is_promising |= worth >= 1;
     if (session.is_opening(now) || now - session.asked_at < kAnswerNs) continue;
-    const LocalNs rested_ns = std::min(now - std::max(session.invited_at, session.ranged_at + hal::kSessionIdleNs), kRetryNs);
+    const LocalNs rested_ns =
+        std::min(now - std::max(session.invited_at, session.ranged_at + hal::kSessionIdleNs), kRetryNs);
     const double score = worth * static_cast<double>(rested_ns) * tie_breaker(self_, peer);
     if (score > best_score) best.peer = peer;
     best_score = std::max(best_score, score);

@@ -28,8 +28,8 @@ class Partners {
   // Whom to ask next among `peers`, which is sorted by id, or 0. The radio holds `places` sessions.
   DeviceId next(std::span<const DeviceId> peers, int places, const ReachShare& reach_share, LocalNs now);
   void note_answer(DeviceId peer, LocalNs now);
-  // The peer reports an exchange with this device. A report can be forged, so it holds no place until the peer
-  // has answered a request too.
+  // The peer reports an exchange with this device. A report can be forged, so it holds no place until the
+  // peer has answered a request too.
   void note_report(DeviceId peer, LocalNs now);
   void forget_old(LocalNs now);
 
@@ -39,7 +39,7 @@ class Partners {
     LocalNs met_at = kLongAgo;      // its first range
     LocalNs ranged_at = kLongAgo;
     LocalNs claimed_at = kLongAgo;  // by the peer's report, while it held no place
-    LocalNs tested_at = kLongAgo;  // the last request that followed such a claim
+    LocalNs tested_at = kLongAgo;   // the last request that followed such a claim
     LocalNs asked_at = kLongAgo;
     std::optional<LocalNs> unanswered_since;
     int refusals = 0;  // invitations since the last range

@@ -8,12 +8,13 @@
 namespace canopy::relative_nav {
 namespace {
 
-// Edges are kept from this long before the solved instant. A motion sensor's heading errs in one way for about
-// as long, which the bound relies on.
+// Edges are kept from this long before the solved instant. A motion sensor's heading errs in one way for
+// about as long, which the bound relies on.
 constexpr LocalNs kWindowNs = 50 * kNsPerSecond;
 // A ranging that arrives later than this is dropped.
 constexpr LocalNs kMostDelayNs = 25 * kNsPerSecond;
-// Every edge is kept while it is this young, and after that while one end has fewer newer ones than most_rank_.
+// Every edge is kept while it is this young, and after that while one end has fewer newer ones than
+// most_rank_.
 constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
 // A device with no more partners than this is loosely held, and keeps this many edges.
 constexpr std::size_t kFewPartners = 12;
@@ -21,11 +22,10 @@ constexpr int kRankWithFewPartners = 128;
 // Of the older edges, each pair keeps one in each period of this length. Two in one period share their
 // excess, and their devices have hardly moved.
 constexpr LocalNs kPairSpacingNs = 2 * kNsPerSecond;
-// From this age on, the error of the steps since an edge outweighs its noise, and the periods are longer. Such
-// an edge also adds nothing to a newer one unless its devices have moved this far against each other.
+// From this age on, the error of a walker's steps since an edge outweighs its noise, and the periods are
+// longer.
 constexpr LocalNs kOldNs = 8 * kNsPerSecond;
 constexpr LocalNs kOldSpacingNs = 6 * kNsPerSecond;
-constexpr double kLeastMoveM = 2;
 // Edges are kept until this long after the solved instant.
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
 // From the start of the last epoch to the instant of this one.
@@ -62,8 +62,8 @@ bool remember_ranging(Node& node, const Ranging& ranging) {
 }
 
 bool is_repeated_by(const Edge& edge, const Edge& newer, LocalNs instant) {
-  if (edge.at >= instant - kOldNs) return edge.at / kPairSpacingNs == newer.at / kPairSpacingNs;
-  return edge.at / kOldSpacingNs == newer.at / kOldSpacingNs || (edge.walked_m - newer.walked_m).norm() < kLeastMoveM;
+  const LocalNs spacing_ns = edge.at < instant - kOldNs ? kOldSpacingNs : kPairSpacingNs;
+  return edge.at / spacing_ns == newer.at / spacing_ns;
 }
 
 }  // namespace
