@@ -62,6 +62,9 @@ Bound bound(const Evidence& evidence) {
   result.parts = {alone, result.levels, by_peers.levels, doubt.levels_about(evidence.fix_m)};
   result.if_sound = all;
   result.if_sound.narrow(alone);
+  if (evidence.pool && evidence.sound_margin)
+    result.if_sound.narrow(
+        bound_whole({evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier}, evidence));
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;

@@ -29,6 +29,7 @@ struct Evidence {
   std::optional<Source> pool;  // all grids
   Influence influence;         // on the pool
   OwnDoubt doubt;
+  std::optional<Margin> sound_margin;  // of the pool, if the own signal is sound though it is in doubt
 };
 
 struct Bound {

@@ -66,10 +66,11 @@ integrity::Allowance allowance_of(const Sum& sum, const Geometry& geometry, doub
 // The geometry's error is that of the peers' places, each times its mean share of the pool. This is how many
 // times further the solution can follow them. A geometry that does without the own signal allows for all of
 // it already.
-double geometry_gain(const Setting& setting, const Sum& pool, const integrity::Influence& influence) {
+double geometry_gain(const Setting& setting, const Sum& pool, const integrity::Influence& influence,
+                     bool doubts_own_signal) {
   const auto own =
       std::ranges::find(pool.grids, setting.self, [](const Contribution* grid) { return grid->id.device; });
-  if (own == pool.grids.end() || setting.doubt.is_open) return 1;
+  if (own == pool.grids.end() || doubts_own_signal) return 1;
   const auto index = own - pool.grids.begin();
   const double peers_share = 1 - pool.joint.shares[static_cast<std::size_t>(index)];
   const bool are_tied =
@@ -94,15 +95,19 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
 
   const double by_power_m = pool_ride_m(*sums.pool, setting);
   evidence.influence = influence_on(*sums.pool, sums.dissenting);
-  const double gain = geometry_gain(setting, *sums.pool, evidence.influence);
-  evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
-  for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
-    Geometry geometry = setting.geometries[rung];
+  const auto margin_of = [&](std::size_t rung, Geometry geometry, double gain) {
     geometry.allowance.plane_m *= gain;
     geometry.allowance.plane_m2 *= square(gain);
-    evidence.pool->margins.push_back({setting.wrong_peers.rungs[rung],
-                                      allowance_of(*sums.pool, geometry, up_m_s),
-                                      ride_reach_m(setting.own_ride, by_power_m, geometry)});
+    return integrity::Margin{setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry, up_m_s),
+                             ride_reach_m(setting.own_ride, by_power_m, geometry)};
+  };
+  const double gain = geometry_gain(setting, *sums.pool, evidence.influence, setting.doubt.is_open);
+  evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
+  for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung)
+    evidence.pool->margins.push_back(margin_of(rung, setting.geometries[rung], gain));
+  if (setting.sound_geometry) {
+    evidence.sound_margin =
+        margin_of(0, *setting.sound_geometry, geometry_gain(setting, *sums.pool, evidence.influence, false));
   }
   for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {
     for (const Contribution* grid : *grids)
@@ -147,6 +152,7 @@ Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, in
     const double apart_m = (travel_m(setting, sums, *sums.own) - travel_m(setting, sums, *sums.pool)).norm();
     for (integrity::Margin& margin : (&sum == &*sums.own ? evidence.pool : evidence.own)->margins)
       margin.allowance.plane_m += apart_m;
+    if (&sum == &*sums.own && evidence.sound_margin) evidence.sound_margin->allowance.plane_m += apart_m;
   }
   work::count_us(160 + 220 * static_cast<double>(evidence.pool ? evidence.pool->margins.size() : 0));
   Choice choice{&sum, pool_weight, evidence.fix_m, integrity::bound(evidence)};

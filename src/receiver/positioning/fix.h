@@ -45,6 +45,7 @@ struct Setting {
   bool own_signal_has_gone = false;  // from its window, in the last two epochs
   // Of the pool, for each rung of the wrong peers.
   std::vector<Geometry> geometries = std::vector<Geometry>(1);
+  std::optional<Geometry> sound_geometry;  // the first of those if the own signal is sound
   Geometry own_geometry;
   Surroundings peers;
 

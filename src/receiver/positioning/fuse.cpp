@@ -76,7 +76,7 @@ bool is_covariance(const Mat2& m2) {
 
 // One for each rung of the ladder of wrong peers.
 std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& setting, const Sum& sum,
-                                    Contributions dissenting) {
+                                    Contributions dissenting, bool doubts_own_signal) {
   // They are no part of the fix, but its bound rests on them if all who are could be wrong.
   constexpr double kDissentingShare = 1e-6;
   std::vector<relative_nav::Share> shares;
@@ -98,7 +98,7 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
     // Peers that are left out of the pool have still helped to turn the layout.
     ladder.push_back(
         {static_cast<int>(rung.count + input.monitor.repeater().strays), input.monitor.witnesses().is_crowd,
-         !input.monitor.trusts_own_signal(), ride_m_s, own.is_dated ? own.reach_m : own.within_m,
+         doubts_own_signal, ride_m_s, own.is_dated ? own.reach_m : own.within_m,
          own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m});
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
@@ -114,6 +114,13 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
                           error.expected_up_m2});
   }
   return geometries;
+}
+
+// In a small pool the own signal is much of what orients the layout, so a doubt of it would widen the sound
+// bounds too. A signal that is displaced has misled the layout, and the sound bounds must not trust that.
+bool gains_by_sound_geometry(const FusionInput& input, const Setting& setting, const Sum& pool) {
+  return !input.monitor.trusts_own_signal() && !setting.doubt.is_displaced &&
+         pool.grids.size() <= integrity::kEnvelope.sound_neighbours;
 }
 
 // The own grid needs no geometry but the device's own way to the fix's instant, which its sensors give.
@@ -226,7 +233,10 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
     setting.peers = surroundings_of(input, *sums.pool);
-    setting.geometries = geometries_of(input, setting, *sums.pool, sums.dissenting);
+    setting.geometries =
+        geometries_of(input, setting, *sums.pool, sums.dissenting, !input.monitor.trusts_own_signal());
+    if (gains_by_sound_geometry(input, setting, *sums.pool))
+      setting.sound_geometry = geometries_of(input, setting, *sums.pool, sums.dissenting, false).front();
     fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
