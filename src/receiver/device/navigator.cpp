@@ -34,6 +34,7 @@ void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
     monitor_.list(*readings.neighbours, readings.neighbours_are_exact);
   }
   if (!readings.barometer.empty()) barometer_ = readings.barometer.back();
+  accelerometer_.add(readings.acceleration);
   if (readings.assistance) {
     monitor_.assist(*readings.assistance);
     hal::Assistance assistance = *readings.assistance;
@@ -173,6 +174,7 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
   own_ride_ = own ? own_ride(own_->grid, parts_.window()->tracks(), durable_parts_, own->sky,
                              parts_.carrier_offset_hz())
                   : integrity::OwnRide{};
+  own_ride_.felt = accelerometer_.felt(clock.local_at(0), tracker().assistance().sample_delay_s.value_or(hal::kMostSampleDelayS));
   monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), places, own, neighbourhood_,
                    tracker().carried_m_s(), sample});
 }

@@ -104,6 +104,7 @@ class Navigator {
   Steering steering_;
   OwnParts parts_;
   Monitor monitor_;
+  integrity::Accelerometer accelerometer_;
   DutyCycle duty_cycle_;
 
   // Of the open epoch.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "integrity/felt_ride.h"
 #include "integrity/older_ride.h"
 
 namespace canopy::integrity {
@@ -36,6 +37,7 @@ struct OwnRide {
   Vec2 velocity_m_s = Vec2::Zero();  // of the window's reference. A ride is a change from that
   double clock_rate = 0;             // of that reference
   double carrier_offset_hz = 0;      // likewise
+  FeltRide felt{};
 };
 
 // The largest change of a device's velocity from this one. The envelope limits a vehicle's speed, so one that

@@ -111,6 +111,14 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
          .wrong_peers = 0}) = places;
 }
 
+// The mean velocities of the two halves of the felt time differ by no more than any two velocities in it.
+void state_felt_ride(const integrity::FeltRide& felt, hal::Claims& claims) {
+  if (felt.until_s == 0) return;
+  const double half_s = felt.until_s / 2;
+  claims.region("felt_ride", Vec3::Zero(), felt.change_m_s * half_s).places = {
+      {0, 1, felt.until_s}, {0, -2, half_s}, {0, 1, 0}};
+}
+
 // The own grid places its signal, sound or not, if the venue is no harsher than the residuals have shown.
 void state_venue(const Setting& setting, hal::Claims& claims) {
   const Region& own = setting.own_place;
@@ -143,6 +151,7 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   state_hypotheses(setting, verdict, counts_peers, claims);
   state_venue(setting, claims);
   state_rides(input, setting, sums, verdict, claims);
+  state_felt_ride(input.own_ride.felt, claims);
   if (sums.pool && counts_peers) state_wrong_peers(input, setting, claims);
   if (sums.pool) state_lever(input, setting, sums, claims);
   input.monitor.claim(claims, counts_peers);

@@ -23,6 +23,7 @@ struct OwnReach {
   double within_m = integrity::kUnbounded;  // of a ride that began in the window
   double from_s = 0;                        // the window's start, in the epoch
   double apart_m = 0;                       // between the fix's travel and the way of the window's reference
+  double felt_m = integrity::kUnbounded;    // from a steady way, by the accelerometer
 };
 
 // Where the pool's grids lie about this device, as means by their shares.

@@ -32,6 +32,11 @@ double older_reach_m(double older_m_s, const Vec2& reference_m_s) {
   return (older_m_s + (is_open ? reference_m_s.norm() : 0)) * kMiddleToFixS;
 }
 
+// A ride began either in the window or before it. What an accelerometer feels may come on top of an older one.
+double any_ride_m(double within_m, double older_m, double felt_m) {
+  return std::min(std::max(within_m, older_m), older_m + felt_m);
+}
+
 double older_ride_m_s(const Sum& pool, const Sky& sky) {
   std::vector<Vec2> directions;
   directions.reserve(sky.size());
@@ -96,8 +101,9 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   const double older_m_s = is_tuned ? older.if_tuned_m_s : older.speed_m_s;
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
-  return {std::max(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s)) + apart_m,
-          older_m_s <= kDatingSpeedMS, window.reach_m + apart_m, window.from_s, apart_m};
+  const double felt_m = window.felt.reach_m(setting.velocity_m_s);
+  return {any_ride_m(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
+          older_m_s <= kDatingSpeedMS, window.reach_m + apart_m, window.from_s, apart_m, felt_m};
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
@@ -111,11 +117,11 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
     spans.push_back({pool.joint.shares[i], grid.from_s,
                      std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
+  const double reach_m = any_ride_m(
+      integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans, setting.velocity_m_s),
+      older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s), setting.own_ride.felt_m);
   // The own grid's power cannot show more than the blocks that it is made of.
-  return std::max(
-      {integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans, setting.velocity_m_s),
-       older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s),
-       own_share * setting.own_ride.reach_m});
+  return std::max(reach_m, own_share * setting.own_ride.reach_m);
 }
 
 // The own window dates any ride of this device, unless it never shows the signal: the ride may then be older.

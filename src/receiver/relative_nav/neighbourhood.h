@@ -99,6 +99,8 @@ struct Faults {
   std::optional<double> older_ride_before_s{};
   // How far a ride can have taken this device from its place by the last epoch's fix.
   double last_parted_m = std::numeric_limits<double>::infinity();
+  // By its accelerometer, this device has kept within this of a steady way since the window's start.
+  double felt_m = std::numeric_limits<double>::infinity();
 };
 
 // The largest term of a bound.

@@ -113,7 +113,7 @@ double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m
                   allowance);
 }
 
-// The own signal limits a ride that began in its window. If it leaves an older ride open, that ride has had
+// The own signal or an accelerometer limits a ride that began in the window. If the signal leaves an older ride open, that ride has had
 // the whole window to show in the ranges.
 double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
                 const Effort& effort) {
@@ -124,11 +124,12 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
                     Allowance(effort, effort.ride_search_ns));
   };
   if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
-  const double window_s = problem.lever.after_s - *faults.older_ride_before_s;
-  if (faults.own_ride_m >= kOpenShare * faults.ride_m_s * window_s)
-    return reach_m(std::nullopt, kUnknownReachM);
-  return std::max(reach_m(std::nullopt, faults.own_ride_m),
-                  reach_m(faults.older_ride_before_s, kUnknownReachM));
+  const double open_m = kOpenShare * faults.ride_m_s * (problem.lever.after_s - *faults.older_ride_before_s);
+  if (std::min(faults.own_ride_m, faults.felt_m) >= open_m) return reach_m(std::nullopt, kUnknownReachM);
+  const double older_m = reach_m(faults.older_ride_before_s, kUnknownReachM);
+  if (faults.felt_m < kSmallRideM) return older_m + faults.felt_m;
+  const double within_m = reach_m(std::nullopt, faults.own_ride_m < open_m ? faults.own_ride_m : kUnknownReachM);
+  return std::min(std::max(within_m, older_m), older_m + faults.felt_m);
 }
 
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
