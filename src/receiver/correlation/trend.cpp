@@ -7,7 +7,9 @@ namespace {
 constexpr double kFading = 0.5;
 constexpr std::size_t kThirds = 3;
 
-double power_variance(double level, double looks) { return (1 + 2 * level) / looks + square(kFading * level); }
+double power_variance(double level, double looks) {
+  return (1 + 2 * level) / looks + square(kFading * level);
+}
 
 // The mean power of some blocks' prompts, and its variance.
 struct MeanPower {

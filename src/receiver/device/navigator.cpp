@@ -174,7 +174,8 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
   own_ride_ = own ? own_ride(own_->grid, parts_.window()->tracks(), durable_parts_, own->sky,
                              parts_.carrier_offset_hz())
                   : integrity::OwnRide{};
-  own_ride_.felt = accelerometer_.felt(clock.local_at(0), tracker().assistance().sample_delay_s.value_or(hal::kMostSampleDelayS));
+  own_ride_.felt = accelerometer_.felt(
+      clock.local_at(0), tracker().assistance().sample_delay_s.value_or(hal::kMostSampleDelayS));
   monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), places, own, neighbourhood_,
                    tracker().carried_m_s(), sample});
 }

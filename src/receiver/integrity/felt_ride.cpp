@@ -54,7 +54,8 @@ FeltRide Accelerometer::felt(LocalNs start, double early_s) const {
   for (const Sample& sample : samples_) {
     if (sample.at <= until) continue;
     if (until >= end || !is_usable(sample) || sample.at - sample.span > until + hal::kReadingErrorNs) break;
-    change_m_s += (length_m_s2(sample) + kMostErrorMS2) / kLeastScale * static_cast<double>(sample.span) * 1e-9;
+    change_m_s +=
+        (length_m_s2(sample) + kMostErrorMS2) / kLeastScale * static_cast<double>(sample.span) * 1e-9;
     until = sample.at;
   }
   if (until - start < kLeastFeltNs) return {};

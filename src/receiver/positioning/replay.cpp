@@ -56,8 +56,9 @@ void visit_record(Archive& archive, Record& record) {
   integrity::OwnDoubt& doubt = setting.doubt;
   fields(doubt.is_open, doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m,
          setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power,
-         setting.own_ride.reach_m, setting.own_ride.is_dated, setting.own_ride.apart_m, setting.own_ride.felt_m,
-         setting.most_confidence, setting.peers.lever_m, setting.peers.range_m, setting.sighted_m_s);
+         setting.own_ride.reach_m, setting.own_ride.is_dated, setting.own_ride.apart_m,
+         setting.own_ride.felt_m, setting.most_confidence, setting.peers.lever_m, setting.peers.range_m,
+         setting.sighted_m_s);
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
            e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share, e->storm);

@@ -42,7 +42,8 @@ double trend_if_lost(const Contribution& grid) {
   return std::min(std::sqrt(squares), kMostTrend);
 }
 
-// A ride began either in the window or before it. What an accelerometer feels may come on top of an older one.
+// A ride began either in the window or before it. What an accelerometer feels may come on top of an older
+// one.
 double any_ride_m(double within_m, double older_m, double felt_m) {
   return std::min(std::max(within_m, older_m), older_m + felt_m);
 }
@@ -113,7 +114,11 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   const double felt_m = window.felt.reach_m(setting.velocity_m_s);
   return {any_ride_m(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
-          older_m_s <= kDatingSpeedMS, window.reach_m + apart_m, window.from_s, apart_m, felt_m};
+          older_m_s <= kDatingSpeedMS,
+          window.reach_m + apart_m,
+          window.from_s,
+          apart_m,
+          felt_m};
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
@@ -125,7 +130,8 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
     const Contribution& grid = *pool.grids[i];
     if (grid.id.device == setting.self) own_share = pool.joint.shares[i];
     spans.push_back({pool.joint.shares[i], grid.from_s,
-                     std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend, trend_if_lost(grid)});
+                     std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend,
+                     trend_if_lost(grid)});
   }
   const double reach_m = any_ride_m(
       integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans, setting.velocity_m_s),

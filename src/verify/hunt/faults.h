@@ -29,6 +29,8 @@ class Faults {
   void channel();
   void short_ranging();
   void hop();
+  void felt_ride();
+  void first_fix();
   void restart();
   void overlap();
   void faint_repeater();

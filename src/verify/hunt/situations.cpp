@@ -113,6 +113,45 @@ void Faults::overload() {
   (this->*kFaults[genome_.pick("fault under overload", {4, 2, 1, 3, 2, 2, 1, 2})])();
 }
 
+// A ride that stays within the accelerometers' full scale, or that is already steady when a window starts.
+// The riders' signal is often too faint to date it, so that their bounds rest on what they feel.
+void Faults::felt_ride() {
+  scenario_.device.accelerometer = true;
+  Event carry = event(EventKind::kCarry, "felt ride", {4, 1, 2, 4});
+  carry.speed_m_s = genome_.uniform("felt speed", 10, world::kMaxCarryMS);
+  if (std::ranges::count(scenario_.events, EventKind::kCarry, &Event::kind) % 2 == 1)
+    carry.speed_m_s = -carry.speed_m_s;
+  if (genome_.chance("felt ride is smooth", 0.5))
+    carry.accel_m_s2 = genome_.scale("felt acceleration", 2, 22);
+  carry.at_s = std::max(carry.at_s, 12.0) + genome_.uniform("felt phase", 0, 1);
+  carry.for_s = std::min(carry.for_s, genome_.scale("felt ride lasts", 1, 12));
+  carry.group = "felt";
+  Event fade = carry;
+  fade.kind = EventKind::kFade;
+  fade.speed_m_s = 0;
+  fade.accel_m_s2.reset();
+  fade.db = genome_.scale("felt fade", 3, 60);
+  fade.at_s -= 2;
+  fade.for_s += 5;
+  if (genome_.chance("riders are faint", 0.7)) add(fade);
+  add(carry);
+}
+
+// Everyone is picked up at once while newcomers keep coming, so that some have no history of the pool's
+// power.
+void Faults::first_fix() {
+  scenario_.venues.front().churn_per_min = genome_.scale("newcomers", 0.5, 4);
+  Event carry = event(EventKind::kCarry, "first fix", {0, 1, 6, 0});
+  carry.speed_m_s = genome_.uniform("first speed", 50, world::kMaxCarryMS);
+  carry.for_s = genome_.scale("first ride lasts", 0.3, 2);
+  const double period_s = genome_.uniform("first period", 3, 8);
+  for (int k = 1; span_s_.low + k * period_s < span_s_.high; ++k) {
+    carry.at_s = span_s_.low + k * period_s;
+    carry.speed_m_s = -carry.speed_m_s;
+    add(carry);
+  }
+}
+
 // A restart, with any damage to the disk, shortly before or after a jump of the signal.
 void Faults::restart() {
   Event kill = event(EventKind::kKill, "restart", {6, 1, 2, 1});

@@ -18,7 +18,7 @@ struct Threat {
   bool needs_ten;  // it needs a hall: the envelope covers most only among ten sound neighbours
 };
 
-constexpr std::array<Threat, 21> kThreats{{
+constexpr std::array<Threat, 23> kThreats{{
     {"noise", &Faults::nothing, false},
     {"satellites", &Faults::reflections, false},
     {"interference", &Faults::interference, false},
@@ -39,6 +39,8 @@ constexpr std::array<Threat, 21> kThreats{{
     {"overlap", &Faults::overlap, true},
     {"faint_repeater", &Faults::faint_repeater, true},
     {"hop", &Faults::hop, true},
+    {"felt_ride", &Faults::felt_ride, true},
+    {"first_fix", &Faults::first_fix, true},
     {"overload", &Faults::overload, true},
 }};
 
@@ -133,7 +135,7 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     sweep::Dice dice(world::Key(genome.integer("rider's day", 0, 999'999)));
     sweep::draw_riders_day(dice, scenario);
   }
-  scenario.device.accelerometer = genome.chance("has accelerometers", sweep::kAccelerometerShare);
+  scenario.device.accelerometer |= genome.chance("has accelerometers", sweep::kAccelerometerShare);
   return scenario;
 }
 

@@ -12,7 +12,7 @@ using Samples = std::vector<hal::AccelerationSample>;
 // The window is the second second. Reading k ends at 0.1 k + 0.03 s, so readings 10 to 20 cover the window.
 Samples at_rest() {
   Samples samples(22);
-  for (LocalNs at = 30 * kNsPerMs; hal::AccelerationSample& sample : samples) {
+  for (LocalNs at = 30 * kNsPerMs; hal::AccelerationSample & sample : samples) {
     sample.at = at;
     at += sample.span;
   }
@@ -44,7 +44,7 @@ TEST(FeltRide, TheFastestRideMayStartInAnyReadingThatIsLostOrUnusable) {
                             [](Samples& all, int k) { all.resize(k); },
                             [](Samples& all, int k) { all[k].east_m_s2 = -2 * 9.81; },
                             [](Samples& all, int k) { all[k].north_m_s2 = NAN; },
-                            [](Samples& all, int k) { all[k].span /= 2; },
+                            [](Samples& all, int k) { all[k].span /= 10; },
                             [](Samples& all, int k) { all[k].span = kNsPerSecond; }};
   for (const Damage damage : damages) {
     for (int k = 10; k <= 20; ++k) {

@@ -142,8 +142,8 @@ TEST(PoolRide, AWindowThatIsNotSteadyShowsNothing) {
 }
 
 // Each level is the window's own power, as after a cold start, so the power shows no loss. Each grid would
-// state a trend of 3 if it lost all. The ride takes nine tenths from `start_s` on, and the noise of the pooled
-// trend is three deviations in its favour.
+// state a trend of 3 if it lost all. The ride takes nine tenths from `start_s` on, and the noise of each
+// pooled change hides three deviations of it.
 double first_reach_m(int devices, double start_s) {
   constexpr double kThirdS = 0.28;
   const auto power = [&](int third) { return 0.1 + 0.9 * std::clamp(start_s / kThirdS - third, 0.0, 1.0); };

@@ -113,8 +113,8 @@ double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m
                   allowance);
 }
 
-// The own signal or an accelerometer limits a ride that began in the window. If the signal leaves an older ride open, that ride has had
-// the whole window to show in the ranges.
+// The own signal or an accelerometer limits a ride that began in the window. If the signal leaves an older
+// ride open, that ride has had the whole window to show in the ranges.
 double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
                 const Effort& effort) {
   const Faults& faults = problem.faults;
@@ -128,7 +128,8 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
   if (std::min(faults.own_ride_m, faults.felt_m) >= open_m) return reach_m(std::nullopt, kUnknownReachM);
   const double older_m = reach_m(faults.older_ride_before_s, kUnknownReachM);
   if (faults.felt_m < kSmallRideM) return older_m + faults.felt_m;
-  const double within_m = reach_m(std::nullopt, faults.own_ride_m < open_m ? faults.own_ride_m : kUnknownReachM);
+  const double within_m =
+      reach_m(std::nullopt, faults.own_ride_m < open_m ? faults.own_ride_m : kUnknownReachM);
   return std::min(std::max(within_m, older_m), older_m + faults.felt_m);
 }
 
