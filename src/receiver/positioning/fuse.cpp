@@ -101,11 +101,6 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
                       own.is_dated ? own.reach_m : own.within_m,
                       own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m,
                       own.felt_m});
-    ladder.push_back({static_cast<int>(rung.count + input.monitor.repeater().strays),
-                      input.monitor.witnesses().is_crowd, !input.monitor.trusts_own_signal(), ride_m_s,
-                      own.is_dated ? own.reach_m : own.within_m,
-                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m,
-                      own.felt_m});
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   std::vector<Geometry> geometries;
