@@ -32,7 +32,7 @@ def gpsd_seconds(field: Path, venue: str, start: datetime.datetime) -> list[list
 
 
 def describe(waits: Any) -> str:
-    return ", ".join("never" if waits[key] is None else f"{waits[key]:.0f}" for key in ("p50", "p90"))
+    return ", ".join(f"{float(waits[key]):.0f}" for key in ("p50", "p90"))
 
 
 def main() -> int:
