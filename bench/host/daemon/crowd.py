@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Starts real daemons, each in a network namespace of its own on one bridge, and times how they find each other.
+"""Starts real daemons on one bridge, each in its own network namespace, and times how they find each other.
 
-Their radios fall silent after 10 ms, so they use little CPU. Nothing leaves the namespaces, which end with this program.
-It exits with 1 unless every daemon comes to hear 90% of the others, or --least-heard of them, in each second.
+Their radios fall silent after 10 ms, so they use little CPU. Nothing leaves the namespaces, which end with
+this program. It exits with 1 unless, at the end, every daemon takes messages from 90% of the others, or
+from --least-heard of them.
 """
 
 import argparse
@@ -10,17 +11,17 @@ import contextlib
 import json
 import os
 import socket
-import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 RATE = 2_048_000
-START = "2024-03-01T08:14:25Z"  # GPS time reaches the quarter hour 17 s later, and all groups change their addresses
-Status = dict[str, Any]
+# GPS time reaches the quarter hour 17 s later, and all devices' groups then change their addresses.
+START = "2024-03-01T08:14:25Z"
 
 
 def ip(*commands: str) -> None:
@@ -28,25 +29,37 @@ def ip(*commands: str) -> None:
 
 
 def prepare(programs: Path, devices: int) -> None:
-    """Writes the keys, the ephemerides and the recording."""
-    Path("sky.toml").write_text(f"start = {START}\nsystems = ['G']\n[[venue]]\ndevices = 1\ncn0_dbhz = [5, 5]\n")
+    """Writes the keys, the ephemerides and a short recording."""
+    Path("sky.toml").write_text(f"start = {START}\nsystems = ['G']\n[[venue]]\ndevices = 1\n")
     Path("no-sensors").touch()
     for words in (["generate", "sky.toml", "--out", "sky", "--seconds", "0.5", "--rate", str(RATE)],
                   ["keys", "certify", "keys", f"1-{devices}"]):
         subprocess.run([str(programs / "canopy"), *words], stdout=subprocess.DEVNULL, check=True)
 
 
+def make_bridge(floods: bool) -> None:
+    """With a querier it forwards a multicast only to the ports that have joined, as a managed switch does.
+
+    It floods for its first 10 s, in which hosts would suppress each other's reports under older IGMP and MLD.
+    """
+    mode = "mcast_snooping 0" if floods else "mcast_querier 1 mcast_igmp_version 3 mcast_mld_version 2"
+    ip(f"link add name ap type bridge {mode}", "address add fe80::1/64 dev ap nodad", "link set dev ap up")
+
+
 def start_daemon(programs: Path, device: int, ipv6: bool, start_at: float) -> "subprocess.Popen[bytes]":
     address = f"fe80::1:{device:x}/64 nodad" if ipv6 else f"198.18.{device // 250}.{device % 250 + 1}/16"
-    join = (f"ip link add name wlan0 type veth peer name port{device} netns {os.getpid()} && ip link set dev wlan0 addrgenmode none && "
-            f'ip address add {address} dev wlan0 && ip link set dev wlan0 up && ip link set dev lo up && exec "$0" "$@"')
-    options = (f"--id {device} --data data{device} --key keys/devices/{device}.key --members keys/members --quiet --systems G "
-               f"--udp {'[::]' if ipv6 else '0.0.0.0'}:4710 --multicast wlan0 --metrics ./status{device} --navigation sky.rnx "
-               f"--position 47.6,-122.34,20 --samples - --format ci8 --rate {RATE} --time {START} --start-at {start_at} --sensors no-sensors")
-    return subprocess.Popen(["unshare", "--net", "sh", "-c", join, str(programs / "canopyd"), *options.split()], stdin=subprocess.PIPE)
+    steps = [f"ip link add name wlan0 type veth peer name port{device} netns {os.getpid()}",
+             "ip link set dev wlan0 addrgenmode none", f"ip address add {address} dev wlan0",
+             "ip link set dev wlan0 up", "ip link set dev lo up", 'exec "$0" "$@"']
+    options = f"""--id {device} --data data{device} --key keys/devices/{device}.key --members keys/members
+        --udp {'[::]' if ipv6 else '0.0.0.0'}:4710 --multicast wlan0 --metrics ./status{device} --quiet
+        --systems G --navigation sky.rnx --position 47.6,-122.34,20 --sensors no-sensors
+        --samples - --format ci8 --rate {RATE} --time {START} --start-at {start_at}"""
+    words = ["unshare", "--net", "sh", "-c", " && ".join(steps), str(programs / "canopyd"), *options.split()]
+    return subprocess.Popen(words, stdin=subprocess.PIPE)
 
 
-def status_of(device: int) -> Status:
+def status_of(device: int) -> dict[str, Any]:
     """Empty while the daemon does not answer."""
     with socket.socket(socket.AF_UNIX) as port, contextlib.suppress(OSError, ValueError):
         port.settimeout(5)
@@ -56,40 +69,44 @@ def status_of(device: int) -> Status:
     return {}
 
 
-def watch(devices: int, seconds: float, least_heard: float) -> bool:
-    """Prints a line every 2 s. True if the last showed every daemon hearing enough, with no datagram unsent or unauthentic."""
-    print("   s  neighbours: least median  messages a second: least median  unsent unauthentic")
+def cpu_ms(pids: list[int]) -> float:
+    """The mean of these processes so far."""
+    ticks = sum(int(word) for pid in pids for word in Path(f"/proc/{pid}/stat").read_text().split()[13:15])
+    return 1000 * ticks / os.sysconf("SC_CLK_TCK") / len(pids)
+
+
+def watch(pids: list[int], seconds: float, least_heard: float) -> bool:
+    """Prints a line every 4 s. True if in the last every daemon heard enough, and no datagram went wrong."""
+    print("   s  neighbours: least median  messages a second: least median  unsent unauthentic  CPU ms/s")
     start = time.monotonic()
-    before = [(start, 0)] * devices
+    before, cpu_before = [(start, 0)] * len(pids), cpu_ms(pids)
     is_found = False
     while time.monotonic() - start < seconds:
-        time.sleep(2)
-        answers = [(status_of(device), time.monotonic()) for device in range(1, devices + 1)]
-        after = [(at, status.get("accepted_total", 0)) for status, at in answers]
-        heard = [(count - old_count) / (at - old_at) for (old_at, old_count), (at, count) in zip(before, after)]
-        neighbours, unsent, unauthentic = ([status.get(key, 0) for status, _ in answers]
-                                           for key in ("neighbours", "send_errors_total", "unauthentic_total"))
-        print(f"{time.monotonic() - start:4.0f} {min(neighbours):18} {statistics.median(neighbours):6.0f} {min(heard):25.0f} "
-              f"{statistics.median(heard):6.0f} {sum(unsent):7} {sum(unauthentic):11}", flush=True)
+        time.sleep(4 - (time.monotonic() - start) % 4)
+        answers = [(status_of(device), time.monotonic()) for device in range(1, len(pids) + 1)]
+        after, cpu = [(at, status.get("accepted_total", 0)) for status, at in answers], cpu_ms(pids)
+        heard = [(count - old_count) / (at - then) for (then, old_count), (at, count) in zip(before, after)]
+        keys = ("neighbours", "send_errors_total", "unauthentic_total")
+        neighbours, unsent, unauthentic = ([status.get(key, 0) for status, _ in answers] for key in keys)
+        print(f"{time.monotonic() - start:4.0f} {min(neighbours):18} {median(neighbours):6.0f} "
+              f"{min(heard):25.0f} {median(heard):6.0f} {sum(unsent):7} {sum(unauthentic):11} "
+              f"{(cpu - cpu_before) / (after[-1][0] - before[-1][0]):9.1f}", flush=True)
         is_found = min(heard) >= least_heard and sum(unsent) + sum(unauthentic) == 0
-        before = after
+        before, cpu_before = after, cpu
     return is_found
 
 
 def run(arguments: argparse.Namespace) -> bool:
     ids = range(1, arguments.devices + 1)
-    prepare(arguments.bin, arguments.devices)
-    start_at = time.time() + 4 + arguments.devices / 25
-    # With a querier the bridge forwards a multicast only to the ports that have joined its group, as a managed switch does.
-    # It floods for its first seconds, in which hosts would suppress each other's reports under the older IGMP and MLD.
-    mode = "mcast_snooping 0" if arguments.flood else "mcast_querier 1 mcast_igmp_version 3 mcast_mld_version 2"
-    ip(f"link add name ap type bridge {mode}", "address add fe80::1/64 dev ap nodad", "link set dev ap up")
+    prepare(arguments.bin, len(ids))
+    make_bridge(arguments.flood)
+    start_at = time.time() + 4 + len(ids) / 25
     with contextlib.ExitStack() as stack:
         daemons = []
         for device in ids:
             daemons.append(stack.enter_context(start_daemon(arguments.bin, device, arguments.ipv6, start_at)))
             stack.callback(daemons[-1].kill)
-        while sum(name.startswith("port") for _, name in socket.if_nameindex()) < arguments.devices:
+        while sum(name.startswith("port") for _, name in socket.if_nameindex()) < len(ids):
             if any(daemon.poll() is not None for daemon in daemons):
                 raise SystemExit("a daemon did not start")
             time.sleep(0.1)
@@ -100,16 +117,17 @@ def run(arguments: argparse.Namespace) -> bool:
             daemon.stdin.write(samples)
             daemon.stdin.flush()
         time.sleep(max(start_at - time.time(), 0))
-        return watch(arguments.devices, arguments.seconds, min(0.9 * (arguments.devices - 1), arguments.least_heard))
+        least_heard = min(0.9 * (len(ids) - 1), arguments.least_heard)
+        return watch([daemon.pid for daemon in daemons], arguments.seconds, least_heard)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("devices", type=int)
     parser.add_argument("--ipv6", action="store_true")
-    parser.add_argument("--flood", action="store_true", help="the bridge sends every multicast to every port, as Wi-Fi does")
-    parser.add_argument("--seconds", type=float, default=20)
-    parser.add_argument("--least-heard", type=float, default=60, help="messages a second; the default is half of a link's places")
+    parser.add_argument("--flood", action="store_true", help="multicasts go to every port, as on Wi-Fi")
+    parser.add_argument("--seconds", type=float, default=24)
+    parser.add_argument("--least-heard", type=float, default=60, help="default: half of a link's places")
     parser.add_argument("--bin", type=lambda text: Path(text).resolve(), default="build/bin")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
