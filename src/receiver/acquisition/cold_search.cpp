@@ -74,6 +74,7 @@ std::optional<Hit> SearchRound::detect(const CollectiveDetector& detector, const
   if (const auto far = detector.faraway(limits_.far, margin - Hit::margin_of({}, kFarCells * guesses)))
     consider(*far, kFarCells * guesses);
   if (cells == 0) return std::nullopt;
+  if (detection.time_s == 0 && detection.up_m == 0) detection = detector.refined(detection);
   Hit hit(result_.shortlist.centre, guess, detector, detection, cells);
   for (std::size_t s = 0; s < sky_.size(); ++s) {
     const double advance_m = detector.advance_m(s, detection);

@@ -1,6 +1,7 @@
 #include "acquisition/collective_detector.h"
 
 #include <Eigen/Cholesky>
+#include <Eigen/LU>
 #include <algorithm>
 #include <numeric>
 
@@ -194,13 +195,11 @@ Detection CollectiveDetector::refined(Detection detection, const Detection& extr
 }
 
 Detection CollectiveDetector::within(const Lattice& lattice) const {
-  // The best of the fewest cells that any search tries is as high as this by chance.
-  constexpr double kRefineAboveSigmas = 4;
   const int clock = first_highest(highest_by_clock(lattice));
   Detection detection{lattice.points()[best_point(lattice, clock)],
                       clock_of_cell_m(lattice.first_clock() + clock)};
   detection.sigmas = sigmas_of(sum_at(detection));
-  return detection.sigmas > kRefineAboveSigmas ? refined(detection, {}) : detection;
+  return detection;
 }
 
 std::vector<Candidate> CollectiveDetector::candidates(std::size_t count) const {
@@ -260,7 +259,7 @@ std::vector<CollectiveDetector::Peak> CollectiveDetector::likely_peaks(const Far
 // Any four right peaks give the place, the clock and one more unknown, whose limit is `extra_limit`. The
 // other satellites then show which four those are.
 std::optional<Detection> CollectiveDetector::fit_four(std::span<const Peak> peaks, double position_limit_m,
-                                                      const Detection& extra_limit) const {
+                                                      const Detection& extra_limit, double least_sigmas) const {
   constexpr int kUnknowns = 4;
   constexpr double kPeakSigmaM = 40;
   std::optional<Detection> best;
@@ -277,7 +276,7 @@ std::optional<Detection> CollectiveDetector::fit_four(std::span<const Peak> peak
       normal += gradient * gradient.transpose();
       right += gradient * peaks[i].advance_m;
     }
-    const Eigen::Vector4d state = normal.llt().solve(right);
+    const Eigen::Vector4d state = normal.inverse() * right;
     if (!(state.head<2>().norm() <= position_limit_m && std::abs(state[3]) <= 1.2)) continue;
     const Detection detection = stepped({}, state, extra_limit);
     if (const double sum = sum_at(detection); sum > best_sum) {
@@ -285,7 +284,9 @@ std::optional<Detection> CollectiveDetector::fit_four(std::span<const Peak> peak
       best = detection;
     }
   }
-  if (!best) return std::nullopt;
+  // Refining gains less than this.
+  constexpr double kMostGainSigmas = 1.5;
+  if (!best || sigmas_of(best_sum) < least_sigmas - kMostGainSigmas) return std::nullopt;
   constexpr double kMostRateMS = 850;
   best = refined(*best, {.time_s = std::min(kTapM / kMostRateMS, extra_limit.time_s / 4),
                          .up_m = std::min(kTapM, extra_limit.up_m / 4)});
@@ -296,6 +297,8 @@ std::optional<Detection> CollectiveDetector::fit_four(std::span<const Peak> peak
 
 std::optional<Detection> CollectiveDetector::faraway(const FarLimits& limits, double least_sigmas) const {
   constexpr float kLeastScore = 3;
+  // True peaks are mostly the higher ones, so four are among these if a detection can succeed.
+  constexpr std::size_t kMostPeaks = 8;
   // The height is usually right, and a free one fits the noise a little better.
   constexpr double kHeightLead = 0.5;
   std::vector<Peak> peaks = likely_peaks(limits);
@@ -303,9 +306,11 @@ std::optional<Detection> CollectiveDetector::faraway(const FarLimits& limits, do
   for (const Peak& peak : peaks) most += peak.score;
   if (sigmas_of(most) < least_sigmas) return std::nullopt;
   std::erase_if(peaks, [](const Peak& peak) { return peak.score <= kLeastScore; });
-  std::optional<Detection> best = fit_four(peaks, limits.position_m, {.time_s = limits.time_s});
+  std::ranges::stable_sort(peaks, std::greater{}, &Peak::score);
+  peaks.resize(std::min(peaks.size(), kMostPeaks));
+  std::optional<Detection> best = fit_four(peaks, limits.position_m, {.time_s = limits.time_s}, least_sigmas);
   if (limits.height_m > kNearbyM) {
-    const std::optional<Detection> raised = fit_four(peaks, limits.position_m, {.up_m = limits.height_m});
+    const std::optional<Detection> raised = fit_four(peaks, limits.position_m, {.up_m = limits.height_m}, least_sigmas);
     if (raised && (!best || raised->sigmas > best->sigmas + kHeightLead)) best = raised;
   }
   return best && best->sigmas >= least_sigmas ? best : std::nullopt;

@@ -70,9 +70,11 @@ class CollectiveDetector {
   CollectiveDetector(const Sky& sky, std::span<const hal::LagProfile> profiles, double blocks);
   CollectiveDetector(const Sky& sky, std::vector<ProfileScores> scores, double blocks);
 
-  // The best cell of a lattice, refined. It needs no satellite to stand out by itself.
+  // The best cell of a lattice. It needs no satellite to stand out by itself.
   Detection within(const Lattice& lattice) const;
-  Detection nearby() const { return within(Lattice(sky_)); }
+  // Moved to the middle of the cells that score alike. `extra_step` frees the time or the height.
+  Detection refined(Detection detection, const Detection& extra_step = {}) const;
+  Detection nearby() const { return refined(within(Lattice(sky_))); }
   // That cell's sum, in units that serve only to compare detectors of one sky.
   int highest_sum(const Lattice& lattice) const;
   // The best cells of the numbered points.
@@ -104,10 +106,9 @@ class CollectiveDetector {
   double sigmas_of(double sum) const;
   std::vector<std::uint8_t> highest_by_clock(const Lattice& lattice) const;
   int best_point(const Lattice& lattice, int clock) const;
-  Detection refined(Detection detection, const Detection& extra_step) const;
   std::vector<Peak> likely_peaks(const FarLimits& limits) const;
   std::optional<Detection> fit_four(std::span<const Peak> peaks, double position_limit_m,
-                                    const Detection& extra_limit) const;
+                                    const Detection& extra_limit, double least_sigmas) const;
 
   const Sky& sky_;
   std::vector<ProfileScores> scores_;

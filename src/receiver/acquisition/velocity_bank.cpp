@@ -76,7 +76,8 @@ std::optional<Hit> VelocityBank::best(const Reference& centre, const Sky& sky, c
         std::tie(best_sum, bin, velocity_m_s) = std::tuple(sum, tried, tried_m_s);
     }
   }
-  const Detection detection = detector_for(bin, velocity_m_s).within(lattice);
+  const CollectiveDetector highest = detector_for(bin, velocity_m_s);
+  const Detection detection = highest.refined(highest.within(lattice));
   const double cells = lattice.cells() * static_cast<double>(scans_.size() * velocities_m_s.size());
   if (Hit::margin_of(detection, cells) < Hit::kLeastMargin) return std::nullopt;
 

@@ -10,6 +10,8 @@ constexpr double kLongestLossS = 900;
 // The place is summed as far as a fast metro goes. Satellites that stand out are found much further off.
 constexpr double kTrainMS = 35;
 constexpr double kMostRadiusM = 5000;
+// A peer with a fix is no further off than a link reaches.
+constexpr double kByPeersM = 500;
 // A train is no faster than this where a station's signal begins. Velocities this far apart lose 0.3 dB.
 constexpr double kPullingInMS = 12;
 constexpr double kVelocityStepMS = 6;
@@ -64,7 +66,10 @@ Vec2 choose_place(const LastFix& last, const Tracker& tracker, const Reference& 
   Vec3 travel_m = last.assisted.value_or(last.reference).offset_to(assisted);
   if (peers_place) {
     travel_m = last.reference.offset_to(*peers_place);
-    ride_m_s = peers_place->velocity_m_s - assisted.velocity_m_s;
+    radius_m = kByPeersM;
+    // Peers at rest may be on the platform.
+    const Vec2 peers_m_s = peers_place->velocity_m_s - assisted.velocity_m_s;
+    if (peers_m_s.norm() > kVelocityStepMS / 2) ride_m_s = peers_m_s;
   } else if (assistance.position_follows) {
     radius_m = std::clamp(assistance.position_limit_m, kNearbyM, last.assisted ? radius_m : kMostRadiusM);
     ride_m_s = tracker.assisted_ride_m_s();
@@ -123,9 +128,10 @@ std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker
   }
   centre.clock_ramp = 0;
 
-  const Vec2 ride_m_s = choose_place(last, tracker, assisted, peers_place, plan);
+  // Peers may be under a repeater.
+  const Vec2 ride_m_s = choose_place(last, tracker, assisted, epoch % 4 != 0 ? peers_place : std::nullopt, plan);
   // Half the ride puts both rest and that ride within the bank. A faster one takes turns with rest.
-  const bool is_shown = peers_place || tracker.assistance().position_follows;
+  const bool is_shown = tracker.assistance().position_follows;
   const bool spans_both = !is_shown && ride_m_s.norm() < kTrainMS;
   const Vec2 centre_m_s = ride_m_s * (spans_both ? 0.5 : is_shown || random() % 2 == 0 ? 1 : 0);
   centre.velocity_m_s = assisted.velocity_m_s + centre_m_s;

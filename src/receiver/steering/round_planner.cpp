@@ -20,7 +20,7 @@ constexpr double kFarthestS = 20;
 // Without clocks, peers give the time to within this.
 constexpr double kPeersTimeS = 0.5;
 
-// The work of a deep round, in scans of one block of every satellite. A thousand take about 40 ms. A device
+// The work of a deep round, in scans of one block of every satellite. A thousand take about 50 ms. A device
 // that no peer can help works harder at first, and one that has long had no signal rests.
 constexpr double kUsualBlocks = 16 * kWholeWindow;
 constexpr double kEagerBlocks = 40 * kWholeWindow;
@@ -108,13 +108,15 @@ RoundPlan RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const S
   return plan;
 }
 
-double RoundPlanner::budget_blocks(const SearchHints& hints, double searchers) const {
+double RoundPlanner::budget_blocks(const SearchHints& hints) const {
   // Until peers had the signal, it may not have been there.
   const int rounds = rounds_ - first_round_at_place_.value_or(0);
   // After a loss, the round around the last fix is the likelier one to find the signal.
   const bool has_fixed = last_ && last_->assisted;
   if ((has_fixed && !hints.place) || rounds >= kUsualRounds) return kIdleBlocks;
-  return searchers == 1 && rounds < kEagerRounds && !has_fixed ? kEagerBlocks : kUsualBlocks;
+  // Neighbours take a second or two to be heard.
+  const bool is_alone = hints.is_unaided || (hints.helpers == 0 && rounds_ >= kFirstWideRound);
+  return is_alone && rounds < kEagerRounds && !has_fixed ? kEagerBlocks : kUsualBlocks;
 }
 
 void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
@@ -123,7 +125,7 @@ void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep,
   const double searchers = is_alone ? 1 : 1 + static_cast<double>(hints.helpers);
   const double all = SearchPlanner::guesses_within(limit_hz);
   const double budget =
-      budget_blocks(hints, 1 + static_cast<double>(hints.helpers)) + 3.0 * kWholeWindow * (effort_ - 1);
+      budget_blocks(hints) + 3.0 * kWholeWindow * (effort_ - 1);
   const auto affordable = [&](std::size_t depth) {
     return budget / SearchRound::cost_of_guess(kDepths[depth], plan.limits.radius_m);
   };

@@ -59,7 +59,7 @@ class RoundPlanner {
   std::optional<RoundPlan> deep_round(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                                       bool has_long_search);
   void deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan);
-  double budget_blocks(const SearchHints& hints, double searchers) const;
+  double budget_blocks(const SearchHints& hints) const;
   FarLimits draw_limits(const hal::Assistance& assistance);
   bool is_in_doubt();
 
