@@ -29,6 +29,8 @@ class LikelyCarrier {
   void note_proven(const Reference& reference) { proven_ = reference; }
   // Timestamps that lie off the samples give no clock, but they still tie the rates of two oscillators.
   void note_exchanges(std::span<const hal::RangingResult> results, LocalNs now);
+  // Whether the last exchange had no timestamps at all.
+  bool has_bare_distances() const { return has_bare_distances_; }
   // By the last fixes, or else by the confirmed senders of `grids`. Nothing that the assistance rules out.
   std::optional<CarrierBand> band(Epoch epoch, const hal::Assistance& assistance,
                                   std::span<const NamedGrid* const> grids) const;
@@ -55,6 +57,7 @@ class LikelyCarrier {
 
   std::optional<Reference> proven_;
   std::map<DeviceId, Pair> pairs_;
+  bool has_bare_distances_ = false;
 };
 
 }  // namespace canopy::device

@@ -17,12 +17,12 @@ constexpr double kPullingInMS = 12;
 constexpr double kVelocityStepMS = 6;
 // The bank allows for this much Doppler shift from a velocity, beside the last ride's.
 constexpr double kSpareHz = 50;
-// Fourteen scans, which cost about what a fix among forty does.
+// Fourteen scans, which cost about two fixes among forty.
 constexpr double kWidestBankHz = 7 * kGuessStepHz;
 // An oscillator's ramp follows its temperature, and keeps its trend for about a minute. In most tunnels the
 // rate then ends within this share of the worst drift from where that trend leads.
 constexpr double kRampLastsS = 60;
-constexpr double kUsualDriftShare = 0.75;
+constexpr double kUsualDriftShare = 0.6;
 // The error of the code's rate, behind a tuner whose offset has only just been measured.
 constexpr double kCodeRateErrorMS = 15;
 
@@ -136,13 +136,14 @@ std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker
   const Vec2 centre_m_s = ride_m_s * (spans_both ? 0.5 : is_shown || random() % 2 == 0 ? 1 : 0);
   centre.velocity_m_s = assisted.velocity_m_s + centre_m_s;
 
-  const double limit_hz = predict_carrier_hz(last, tracker.assistance(), assisted, plan) + kSpareHz +
+  const double limit_hz = (peers_place ? 2 : 1) * predict_carrier_hz(last, tracker.assistance(), assisted, plan) + kSpareHz +
                           (spans_both ? centre_m_s.norm() / gnss::kWavelengthM : 0);
-  // A band that is too wide is covered by turns.
-  if (const double beyond_hz = limit_hz - kWidestBankHz; beyond_hz > 0)
+  // A band that is too wide is covered by turns. Peers with a signal show that a wider one is worth its cost.
+  const double widest_hz = (peers_place ? 2 : 1) * kWidestBankHz;
+  if (const double beyond_hz = limit_hz - widest_hz; beyond_hz > 0)
     centre.clock_rate += std::uniform_real_distribution<>(-beyond_hz, beyond_hz)(random) / gnss::kCarrierHz;
   centre = rounded(centre);
-  plan.guesses = SearchPlanner::bank(std::min(limit_hz, kWidestBankHz));
+  plan.guesses = SearchPlanner::bank(std::min(limit_hz, widest_hz));
 
   const double sums =
       SearchRound::sums_of_guess(plan.limits) * static_cast<double>(plan.guesses.guesses.size());

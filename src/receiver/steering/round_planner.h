@@ -44,6 +44,8 @@ class RoundPlanner {
   void note_proven(const Reference& reference, const Tracker& tracker);
   // This fix is from before a restart. It counts only until the next.
   void recall(const Reference& reference);
+  // Whether the last fix was in a vehicle.
+  bool was_riding() const { return last_ && last_->reference.velocity_m_s.norm() > kLeastCarriedMS; }
   // Whether peers' place has had few rounds or none.
   bool is_place_new() const;
 

@@ -1,0 +1,186 @@
+#include "steering/signal_finder.h"
+
+#include "steering/tuner.h"
+
+namespace canopy::device {
+namespace {
+
+// At ordinary signal levels a few searchers are enough for a whole cluster. Their number doubles each second.
+constexpr double kFirstSearchers = 6;
+// The first rounds find a signal of ordinary strength, and cost less than the long search.
+constexpr int kEpochsBeforeLongSearch = 2;
+// Ranging has given the peers' clocks by then, if it ever will.
+constexpr int kEpochsForClocks = 4;
+// A loss that outlasts this is most likely a tunnel, which leaves the clock and the carrier as they were. The
+// rounds that allow for a fault of those then run in one epoch of as many.
+constexpr int kFaultEpochs = 8;
+// Rounds around two places that are further apart than this cover different ground.
+constexpr double kApartM = 600;
+
+// Whether a round may go to where peers are that no range has reached. If that is not where the assistance
+// is, either the assistance is wrong or the link reaches further than the ranging.
+bool is_turn_of(const Reference& peers, const Reference& assisted, int rounds) {
+  constexpr double kMostAssistanceErrorM = integrity::kEnvelope.assistance_m + kApartM;
+  constexpr int kRoundsInTurn = 4;  // one of each kind
+  constexpr int kTurns = 8;
+  const double apart_m = (peers.ecef - assisted.ecef).norm();
+  return apart_m <= kApartM || (apart_m <= kMostAssistanceErrorM && rounds / kRoundsInTurn % kTurns == 2);
+}
+
+}  // namespace
+
+// A search costs twice what a fix does, so a device that has long had no signal searches in one epoch of so
+// many. A rider first gets the time that a train takes to its next stop.
+unsigned SignalFinder::rest_period(int lost_epochs) const {
+  const int eager_epochs = planner_.was_riding() ? 180 : 60;
+  return lost_epochs < eager_epochs ? 1 : lost_epochs < 300 ? 2 : 4;
+}
+
+void SignalFinder::begin(const Situation& now) {
+  const auto& [context, tracker, navigation, need, lost_epochs, has_solution] = now;
+  has_neighbours_ = context.neighbours > 0;
+  hints_.has_find = code_.has_new_find();
+  hints_.helpers = hints_.is_unaided ? 0 : context.neighbours;
+  if (const auto last_fix = likely_carrier_.last_fix()) planner_.recall(*last_fix);
+  code_.open();
+  runs_long_ = runs_pilots_ = false;
+  if (!context.may_search || context.to_s == 0 || context.systems == gnss::SystemSet{}) return;
+
+  const bool has_gps = context.systems.contains(gnss::System::kGps);
+  if (has_gps) {
+    code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
+    if (lacks_clocks_ && has_neighbours_ && lost_epochs >= kEpochsBeforeLongSearch) begin_long_search(now);
+    if (need == Need::kOtherClock)
+      code_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation, context.epoch, context.to_s);
+  }
+  if (need == Need::kNone || need == Need::kOtherClock || need == Need::kAwaitsPeers) return;
+  // Peers that have just found the signal end the rest.
+  const bool is_news = hints_.place && planner_.is_place_new();
+  if (!is_news && random_() % rest_period(lost_epochs) != 0) return;
+  if (has_gps) {
+    begin_rounds(now);
+  } else {
+    begin_without_gps(now);
+  }
+}
+
+void SignalFinder::begin_rounds(const Situation& now) {
+  const Tracker& tracker = now.tracker;
+  const Epoch epoch = now.context.epoch;
+  const auto run = [&](const RoundPlan& plan) { code_.begin_round(plan, tracker, now.navigation, epoch, now.context.to_s); };
+  const auto is_among = [&](double searchers) {
+    return std::uniform_real_distribution<>(0, static_cast<double>(hints_.helpers))(random_) <= searchers;
+  };
+  const std::optional<RoundPlan> resume = now.has_solution ? std::nullopt : planner_.resume(epoch, tracker, hints_);
+  // More finders than may be wrong give their followers a fix at once.
+  if (resume && is_among(kFirstSearchers + static_cast<double>(hints_.helpers) / 4)) run(*resume);
+
+  const bool is_tunnel = resume && now.lost_epochs > kFaultEpochs && tracker.knows_time() && !hints_.place;
+  if (now.need == Need::kBusy || (is_tunnel && !hints_.had_deep_find && now.lost_epochs % kFaultEpochs != 0)) return;
+  const bool is_vague = tracker.assistance().position_limit_m > kNearbyM;
+  if (is_vague || is_among(std::ldexp(kFirstSearchers, std::min(now.lost_epochs, 10))))
+    std::ranges::for_each(planner_.next(epoch, tracker, hints_, runs_long_), run);
+}
+
+// Peers may be under a repeater, so their place stands in only for an assistance that is too vague.
+void SignalFinder::begin_long_search(const Situation& now) {
+  const SearchContext& context = now.context;
+  const Tracker& tracker = now.tracker;
+  Reference centre = tracker.assisted(context.epoch);
+  centre.velocity_m_s += tracker.assisted_ride_m_s();
+  const double assisted_hz = assisted_limit_hz(tracker.assistance());
+  const bool needs_place = tracker.assistance().position_limit_m > LongSearch::kReachM;
+  const bool needs_carrier = assisted_hz > LongSearch::kReachHz;
+  // A band that has grown wider than this is left to the rounds.
+  const bool has_carrier = hints_.carrier && hints_.carrier->limit_hz <= 2 * LongSearch::kReachHz;
+  runs_long_ = (!needs_place || hints_.place) && (!needs_carrier || has_carrier);
+  if (!runs_long_) return;
+  if (needs_place && hints_.place) move_to(*hints_.place, centre);
+  double limit_hz = assisted_hz;
+  if (needs_carrier && hints_.carrier) {
+    hints_.carrier->tune(centre);
+    limit_hz = std::min(hints_.carrier->limit_hz, LongSearch::kReachHz);
+  }
+  std::optional<unsigned> turns;
+  if (needs_place || needs_carrier) turns = rest_period(now.lost_epochs);
+  runs_long_ = long_search_.begin({now.navigation, centre, limit_hz, turns, tracker.stepped_at(),
+                                       tracker.clock(context.epoch).middle, context.to_s});
+}
+
+void SignalFinder::begin_without_gps(const Situation& now) {
+  const SearchContext& context = now.context;
+  const Tracker& tracker = now.tracker;
+  runs_pilots_ = true;
+  if (!without_gps_) without_gps_.emplace(random_(), context.neighbours > 0);
+  const hal::Assistance& assistance = tracker.assistance();
+  const Reference centre = tracker.assisted(context.epoch);
+  const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
+  without_gps_->begin({now.navigation, context.systems, assistance, planner_.next_limits(assistance), centre,
+                       from_s, from_s + context.to_s});
+}
+
+void SignalFinder::advance(hal::Correlator& correlator) {
+  code_.advance(correlator);
+  if (runs_long_) long_search_.advance(correlator);
+  if (without_gps_ && runs_pilots_) without_gps_->advance(correlator);
+}
+
+Bytes SignalFinder::finish() {
+  pilot_find_ = without_gps_ && runs_pilots_ ? without_gps_->finish() : std::nullopt;
+  long_find_ = runs_long_ ? long_search_.finish() : std::nullopt;
+  code_.finish();
+  const std::optional<Shortlist>& shortlist = code_.shortlist();
+  return shortlist ? encode_shortlist(*shortlist) : Bytes{};
+}
+
+void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epochs, const FusionInput& input, const Inbox& inbox) {
+  using relative_nav::RangingState;
+  const RangingState ranging = input.neighbourhood.ranging_state();
+  const bool has_ranged = lost_epochs > kEpochsForClocks || likely_carrier_.has_bare_distances();
+  hints_.is_unaided = has_ranged && ranging == RangingState::kDistances;
+  lacks_clocks_ = hints_.is_unaided || ranging == RangingState::kNone;
+  hints_.place = find_place(input, inbox.all_grids(), epoch, true);
+  if (hints_.place && !is_turn_of(*hints_.place, tracker.assisted(epoch), planner_.rounds()))
+    hints_.place = find_place(input, inbox.all_grids(), epoch, false);
+  hints_.carrier =
+      likely_carrier_.band(tracker.assisted(epoch).epoch, tracker.assistance(), inbox.all_grids());
+  // The search is flat. At a height that the barometer has since replaced, it lines up only some satellites.
+  if (code_.clear_hit() &&
+      std::abs(tracker.assistance().position.height_m - code_.assisted_height_m()) > kApartM) {
+    code_.forget();
+    planner_.restart();
+  }
+  cooperative_.begin(tracker.assisted(epoch));
+  if (const auto& own = code_.shortlist()) cooperative_.add(*own, {}, input.instant);
+  for (const auto& [sender, shortlist] : inbox.shortlists()) {
+    if (const auto relative = relative_to(input, sender); relative && relative->clock_known)
+      cooperative_.add(shortlist, *relative, input.instant);
+  }
+  hints_.had_deep_find = code_.may_be_sidelobe();
+}
+
+std::optional<Reference> SignalFinder::suggestion(const Tracker& tracker) {
+  const std::optional<Reference>& tried = tracker.reference();
+  if (long_find_) return tried && distance_m(*long_find_, *tried) < kNearbyM ? std::nullopt : long_find_;
+  if (pilot_find_) return pilot_find_;
+  // A trial under way is not broken off for a weaker hint. Peers that have shown nothing twice may be too far
+  // away to place this device, and it would follow them for as long as they have a signal.
+  const bool is_on_trial = tried && !tracker.proven() && !(tracker.is_following() && tracker.quiet_epochs() > 1);
+  const std::optional<Reference> winner = is_on_trial ? std::nullopt : cooperative_.winner();
+  return winner ? std::optional(split_by_limit(*winner, tracker.assistance())) : std::nullopt;
+}
+
+void SignalFinder::rest(const Tracker& tracker, const Reference& steered) {
+  planner_.restart();
+  without_gps_.reset();
+  cooperative_.clear();
+  code_.yield();
+  if (!tracker.proven()) return;
+  long_search_ = {};
+  // Only the right clock rate gives the time.
+  if (!tracker.knows_time()) return;
+  planner_.note_proven(steered, tracker);
+  likely_carrier_.note_proven(steered);
+}
+
+}  // namespace canopy::device
