@@ -25,7 +25,7 @@ SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& pla
       limits_(std::move(limits)),
       nearby_(sky_),
       quick_(plan.quick),
-      makes_shortlist_(plan.blocks == kWholeWindow && limits_.velocities_m_s.empty()),
+      makes_shortlist_(plan.blocks == kWholeWindow && limits_.velocities_m_s.empty() && std::isinf(limits_.clock_m)),
       result_{{}, {centre, {}}} {
   if (limits_.radius_m > kNearbyM || !limits_.velocities_m_s.empty())
     wide_.emplace(sky_, limits_.radius_m, lattice_step_m(plan.blocks), limits_.clock_m);
@@ -48,7 +48,7 @@ double SearchRound::cost_of_guess(int blocks, double radius_m) {
 
 double SearchRound::sums_of_guess(const SearchLimits& limits) {
   return Lattice::points_within(limits.radius_m, lattice_step_m(kWholeWindow)) *
-         Lattice::clocks_within(limits.clock_m);
+         whole_vectors(Lattice::clocks_within(limits.clock_m));
 }
 
 void SearchRound::advance(hal::Correlator& correlator) {
@@ -69,13 +69,15 @@ std::optional<Hit> SearchRound::detect(const CollectiveDetector& detector, const
     if (const double other_margin = Hit::margin_of(other, other_cells); other_margin > margin)
       std::tie(detection, margin, cells) = std::tuple(other, other_margin, other_cells);
   };
-  consider(detector.within(nearby_), nearby_.cells() * guesses);
+  const bool is_held = limits_.far.position_m == 0;
+  if (!is_held) consider(detector.within(nearby_), nearby_.cells() * guesses);
   if (wide_ && limits_.velocities_m_s.empty()) consider(detector.within(*wide_), wide_->cells() * guesses);
-  if (const auto far = detector.faraway(limits_.far, margin - Hit::margin_of({}, kFarCells * guesses)))
+  if (const auto far = is_held ? std::nullopt : detector.faraway(limits_.far, margin - Hit::margin_of({}, kFarCells * guesses)))
     consider(*far, kFarCells * guesses);
   if (cells == 0) return std::nullopt;
   if (detection.time_s == 0 && detection.up_m == 0) detection = detector.refined(detection);
   Hit hit(result_.shortlist.centre, guess, detector, detection, cells);
+  hit.knows_edge = is_held;
   for (std::size_t s = 0; s < sky_.size(); ++s) {
     const double advance_m = detector.advance_m(s, detection);
     const long lag = std::lround(advance_m / kLagM);

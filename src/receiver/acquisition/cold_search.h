@@ -20,7 +20,7 @@ struct Shortlist {
 };
 
 struct SearchLimits {
-  FarLimits far;
+  FarLimits far;  // none holds the round to the next two limits, and to the edges of its centre
   // All satellites are summed at every place within this, and at every clock within the next.
   double radius_m = 0;
   double clock_m = INFINITY;

@@ -46,13 +46,14 @@ double gaussian_sigmas(double sigmas, double looks) {
 }
 
 bool has_witness(std::vector<double> scores, int unknowns) {
-  constexpr double kLeastSigmas = 2.5;
+  // Each unknown lets the fit choose among more of their noise.
+  const double least_sigmas = unknowns - 0.5;
   if (std::ssize(scores) <= unknowns) return false;
   std::ranges::sort(scores, std::greater{});
   const std::span others = std::span(scores).subspan(unknowns);
   // Walls may hide most satellites, so one clear one is enough.
   return others.front() > kCompressAbove || std::reduce(others.begin(), others.end()) >
-                                                kLeastSigmas * std::sqrt(static_cast<double>(others.size()));
+                                                least_sigmas * std::sqrt(static_cast<double>(others.size()));
 }
 
 ProfileScores::ProfileScores(const hal::LagProfile& profile, std::size_t satellites)
@@ -150,8 +151,9 @@ Detection CollectiveDetector::centred(const Detection& detection, Time time) con
 std::vector<std::uint8_t> CollectiveDetector::highest_by_clock(const Lattice& lattice) const {
   std::vector<const std::uint8_t*> rows(scores_.size());
   std::ranges::transform(scores_, rows.begin(), [](const auto& each) { return each.bytes().cells.data(); });
-  std::vector<std::uint8_t> highest(lattice.clocks());
+  std::vector<std::uint8_t> highest(whole_vectors(lattice.clocks()));
   highest_sums(rows, lattice.offsets(), highest);
+  highest.resize(lattice.clocks());
   return highest;
 }
 

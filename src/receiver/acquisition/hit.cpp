@@ -6,6 +6,7 @@ Reference corrected(const Reference& centre, const Guess& guess, const Detection
   Correction correction = Correction::Zero();
   correction.head<term::kRunMS>() << detection.position_m, detection.up_m, detection.clock_m,
       detection.time_s, -guess.oscillator_hz;
+  if (guess.is_tuners) correction[term::kRunMS] = guess.oscillator_hz * gnss::kWavelengthM;
   Reference result = with_correction(centre, correction, 0);
   result.advance_clock(guess.edge_ms * 1e-3);
   return result;

@@ -45,8 +45,7 @@ double Lattice::points_within(double radius_m, double step_m) {
 }
 
 int Lattice::clocks_within(double limit_m) {
-  const double vectors = std::ceil(2 * limit_m / kTapM / kCellsPerVector);
-  return static_cast<int>(std::clamp<double>(vectors * kCellsPerVector, kCellsPerVector, kClockCells));
+  return static_cast<int>(std::min<double>(2 * std::ceil(limit_m / kTapM) + 1, kClockCells));
 }
 
 void Lattice::add(const Sky& sky, const Vec2& point_m) {

@@ -10,6 +10,7 @@ namespace canopy::device {
 struct Guess {
   int oscillator_hz = 0;  // the clock rate, times the carrier
   int edge_ms = 0;
+  bool is_tuners = false;  // the tuner moves the carrier as much, and the clock's rate is right
 };
 
 // A 20 ms sum loses 0.6 dB on average between guesses this far apart.

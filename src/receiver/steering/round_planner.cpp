@@ -95,7 +95,7 @@ RoundPlan RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const S
   }
   if (hints.place && !is_in_doubt()) {
     move_to(*hints.place, centre);
-    plan.limits.radius_m = 0;
+    plan.limits = {{kNearbyM, kPeersTimeS}};
   } else if (tracker.proven() && (is_own_turn || !assistance.position_follows)) {
     centre.ecef = tracker.clock(epoch).ecef;
     if (is_own_turn) centre.velocity_m_s = tracker.clock(epoch).velocity_m_s;
@@ -178,6 +178,11 @@ std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, c
     first_round_at_place_ = rounds_;
     likely_ = whole_ = {};
   }
+  // Those whom the device follows may be wrong, so one round in a few is its own.
+  if (tracker.has_peers_clock() && !tracker.proven() && rounds_ % kQuickEvery != kFirstWideRound) {
+    ++rounds_;
+    return hints.has_find ? std::vector<RoundPlan>{} : std::vector{near_peers(epoch, tracker)};
+  }
   std::vector<RoundPlan> plans;
   if (is_quick(tracker, hints)) {
     const double more_hz = std::max(tuner_hz(tracker), rounds_ > 0 ? kRideHz : 0);
@@ -190,9 +195,24 @@ std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, c
   const FarLimits far = next_limits(tracker.assistance());
   for (RoundPlan& plan : plans) {
     plan.centre = rounded(plan.centre);
-    plan.limits.far = far;
+    if (plan.limits.far.position_m == 0) plan.limits.far = far;
   }
   return plans;
+}
+
+// Timestamps give the clock, its rate and the edges of the bits. But until several peers have the signal, ranging
+// may leave open on which side of them the device is.
+RoundPlan RoundPlanner::near_peers(Epoch epoch, const Tracker& tracker) {
+  constexpr double kRadiusM = 500;
+  constexpr double kClockM = 140;
+  constexpr std::size_t kGuesses = 16;
+  RoundPlan plan{rounded(tracker.clock(epoch)), {}, {{}, kRadiusM, kClockM}, true, 3};
+  const std::vector<Guess> offsets = SearchPlanner::bank(tuner_hz(tracker) + kGuessStepHz).guesses;
+  for (std::size_t count = std::min(kGuesses, offsets.size()); count > 0; --count) {
+    const int hz = offsets[offsets_tried_++ % offsets.size()].oscillator_hz;
+    plan.guesses.guesses.push_back({static_cast<int>(plan.centre.carrier_offset_hz) - hz, 0, true});
+  }
+  return plan;
 }
 
 RoundPlan RoundPlanner::other_clocks(Epoch epoch, const Tracker& tracker) {

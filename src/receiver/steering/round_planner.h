@@ -57,6 +57,7 @@ class RoundPlanner {
   };
 
   RoundPlan choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints);
+  RoundPlan near_peers(Epoch epoch, const Tracker& tracker);
   bool is_quick(const Tracker& tracker, const SearchHints& hints);
   std::optional<RoundPlan> deep_round(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                                       bool has_long_search);
@@ -74,6 +75,7 @@ class RoundPlanner {
   int rounds_ = 0;
   std::optional<int> first_round_at_place_;
   int rounds_in_ride_ = 0;
+  std::size_t offsets_tried_ = 0;
 };
 
 }  // namespace canopy::device

@@ -11,6 +11,7 @@ namespace {
 // each come within the shorter wait. Searching meanwhile would overload a machine whose devices all restart.
 constexpr int kPatienceEpochs = 5;
 constexpr int kWaitEpochs = 3;
+constexpr int kEpochsForCarrier = 2;
 
 // A find as clear as this may replace a reference that gives solutions.
 constexpr double kStrongSigmas = 9;
@@ -64,6 +65,7 @@ constexpr int patience_epochs(Aid aid) {
 void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
                             const gnss::NavigationData& navigation, Aid aid) {
   aid_ = aid;
+  followed_epochs_ = is_resting() ? 0 : std::min(followed_epochs_ + (tracker.is_following() ? 1 : 0), 1000);
   doppler_search_.reset();
   carrier_search_.clear();
   pilot_search_.reset();
@@ -81,7 +83,8 @@ Need SearchScheduler::choose_need(const Tracker& tracker) const {
   }
   // After a slip, the peers give the very clock that has lost the signal.
   const int patience = carrier_.is_tuned() && may_have_slipped(tracker) ? 0 : patience_epochs(aid_);
-  if (lost_epochs_ < patience) return Need::kAwaitsPeers;
+  // A finder's reference is usually right, and the search for the own carrier there soon shows that.
+  if (lost_epochs_ < patience || (tracker.is_following() && followed_epochs_ <= kEpochsForCarrier)) return Need::kAwaitsPeers;
   const bool is_busy = searches_velocity_ || (carrier_search_.is_due() && !carrier_search_.follows_peers());
   return is_busy ? Need::kBusy : Need::kSignal;
 }

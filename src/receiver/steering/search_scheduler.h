@@ -72,6 +72,7 @@ class SearchScheduler {
   Hold hold_ = Hold::kLost;
   int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
+  int followed_epochs_ = 0;  // of those, at peers' references
   int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
   int unproven_epochs_ = 0;   // solved with satellites missing, and without a fix so far
   bool may_be_sidelobe_ = false;
