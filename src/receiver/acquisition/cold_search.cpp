@@ -25,7 +25,8 @@ SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& pla
       limits_(std::move(limits)),
       nearby_(sky_),
       quick_(plan.quick),
-      makes_shortlist_(plan.blocks == kWholeWindow && limits_.velocities_m_s.empty() && std::isinf(limits_.clock_m)),
+      makes_shortlist_(plan.blocks == kWholeWindow && limits_.velocities_m_s.empty() &&
+                       std::isinf(limits_.clock_m)),
       result_{{}, {centre, {}}} {
   if (limits_.radius_m > kNearbyM || !limits_.velocities_m_s.empty())
     wide_.emplace(sky_, limits_.radius_m, lattice_step_m(plan.blocks), limits_.clock_m);
@@ -72,7 +73,9 @@ std::optional<Hit> SearchRound::detect(const CollectiveDetector& detector, const
   const bool is_held = limits_.far.position_m == 0;
   if (!is_held) consider(detector.within(nearby_), nearby_.cells() * guesses);
   if (wide_ && limits_.velocities_m_s.empty()) consider(detector.within(*wide_), wide_->cells() * guesses);
-  if (const auto far = is_held ? std::nullopt : detector.faraway(limits_.far, margin - Hit::margin_of({}, kFarCells * guesses)))
+  if (const auto far = is_held
+                           ? std::nullopt
+                           : detector.faraway(limits_.far, margin - Hit::margin_of({}, kFarCells * guesses)))
     consider(*far, kFarCells * guesses);
   if (cells == 0) return std::nullopt;
   if (detection.time_s == 0 && detection.up_m == 0) detection = detector.refined(detection);

@@ -261,7 +261,8 @@ std::vector<CollectiveDetector::Peak> CollectiveDetector::likely_peaks(const Far
 // Any four right peaks give the place, the clock and one more unknown, whose limit is `extra_limit`. The
 // other satellites then show which four those are.
 std::optional<Detection> CollectiveDetector::fit_four(std::span<const Peak> peaks, double position_limit_m,
-                                                      const Detection& extra_limit, double least_sigmas) const {
+                                                      const Detection& extra_limit,
+                                                      double least_sigmas) const {
   constexpr int kUnknowns = 4;
   constexpr double kPeakSigmaM = 40;
   std::optional<Detection> best;
@@ -312,7 +313,8 @@ std::optional<Detection> CollectiveDetector::faraway(const FarLimits& limits, do
   peaks.resize(std::min(peaks.size(), kMostPeaks));
   std::optional<Detection> best = fit_four(peaks, limits.position_m, {.time_s = limits.time_s}, least_sigmas);
   if (limits.height_m > kNearbyM) {
-    const std::optional<Detection> raised = fit_four(peaks, limits.position_m, {.up_m = limits.height_m}, least_sigmas);
+    const std::optional<Detection> raised =
+        fit_four(peaks, limits.position_m, {.up_m = limits.height_m}, least_sigmas);
     if (raised && (!best || raised->sigmas > best->sigmas + kHeightLead)) best = raised;
   }
   return best && best->sigmas >= least_sigmas ? best : std::nullopt;

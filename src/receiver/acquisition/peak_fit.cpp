@@ -103,6 +103,8 @@ double Patch::read(const Correction& correction, double more_m, double more_hz) 
   static const Axis<kBins> guesses(kGuessStepHz, block_shape);
   const auto& rows = (kind_ == Kind::kTaps ? taps : lags).at(code_.dot(correction) + more_m - middle_m_);
   if (kind_ == Kind::kOneScan) return rows.dot(power.col(0));
+  // Quarters would take a frequency that is further off for one that is near.
+  if (std::abs(carrier_.dot(correction) - middle_hz_) > kBins * kGuessStepHz / 2.0) return 0;
   const auto& columns =
       (kind_ == Kind::kTaps ? quarters : guesses).at(carrier_.dot(correction) + more_hz - middle_hz_);
   return rows.dot(power.lazyProduct(columns));

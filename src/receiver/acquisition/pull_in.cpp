@@ -56,6 +56,11 @@ double total_power(std::span<const Patch* const> patches, const Correction& corr
   return sum;
 }
 
+// How much later `other` takes GPS time to be.
+SplitTime ahead_of(const Reference& own, const Reference& other) {
+  return split_time(static_cast<double>(other.epoch - own.epoch) - own.since_middle_s(other.middle));
+}
+
 }  // namespace
 
 PullIn::PullIn(Hit hit) : hit_(std::move(hit)), fit_{hit_.belief}, power_(hit_.power) {}
@@ -211,8 +216,7 @@ Reference PullIn::reference() const {
 
 Reference PullIn::reference_on(const Reference& clock) const {
   const auto behind_s = [&](const Reference& own) {
-    const double seconds = static_cast<double>(clock.epoch - own.epoch) - own.since_middle_s(clock.middle);
-    return static_cast<double>(split_time(seconds).whole_ms) * 1e-3;
+    return static_cast<double>(ahead_of(own, clock).whole_ms) * 1e-3;
   };
   Belief prior = hit_.belief;
   prior.mean[term::kTimeS] = behind_s(hit_.base);
@@ -220,6 +224,21 @@ Reference PullIn::reference_on(const Reference& clock) const {
   Reference result = reference_of(fit_peaks(all_patches(), prior, fit_.mean));
   result.advance_clock(behind_s(result));
   return result;
+}
+
+double PullIn::share_at(const Reference& other) const {
+  Correction there = fit_.mean;
+  there[term::kTimeS] = 0;
+  const Reference own = with_correction(hit_.base, there, passed_);
+  const SplitTime ahead = ahead_of(own, other);
+  there.head<3>() += own.offset_to(other);
+  there[term::kClockM] += ahead.rest_m;
+  there[term::kTimeS] = static_cast<double>(ahead.whole_ms) * 1e-3;
+  there[term::kCarrierHz] += other.carrier_offset_hz - own.carrier_offset_hz -
+                             (other.clock_rate - own.clock_rate) * gnss::kCarrierHz;
+  there.tail<2>() += other.velocity_m_s - own.velocity_m_s;
+  const std::vector<const Patch*> patches = fresh_patches(edge_);
+  return total_power(patches, there) / total_power(patches, fit_.mean);
 }
 
 }  // namespace canopy::device

@@ -29,6 +29,8 @@ class PullIn {
   Reference reference() const;
   // The same, fitted at the whole milliseconds of another clock.
   Reference reference_on(const Reference& clock) const;
+  // The share of the signal's power that another reference would hold.
+  double share_at(const Reference& other) const;
   // The doubt in its carrier offset.
   double tuner_sigma_hz() const { return fit_.sigma[term::kRunMS] / gnss::kWavelengthM; }
 

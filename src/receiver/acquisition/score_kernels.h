@@ -13,7 +13,9 @@ namespace canopy::device {
 inline constexpr int kClockCells = 2 * hal::kSamplesPerMs;
 // The kernels work on whole multiples of so many cells.
 inline constexpr int kCellsPerVector = 64;
-constexpr int whole_vectors(int cells) { return (cells + kCellsPerVector - 1) / kCellsPerVector * kCellsPerVector; }
+constexpr int whole_vectors(int cells) {
+  return (cells + kCellsPerVector - 1) / kCellsPerVector * kCellsPerVector;
+}
 inline constexpr int kCellsPerStretch = 32;
 inline constexpr int kStretches = kClockCells / kCellsPerStretch;
 

@@ -33,11 +33,13 @@ void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
     neighbours_ = readings.neighbours->size();
     monitor_.list(*readings.neighbours, readings.neighbours_are_exact);
   }
+  // The first reading comes just after the first assistance, and the first search needs its height.
+  const bool is_first_height = !barometer_ && !readings.barometer.empty();
   if (!readings.barometer.empty()) barometer_ = readings.barometer.back();
   accelerometer_.add(readings.acceleration);
-  if (readings.assistance) {
-    monitor_.assist(*readings.assistance);
-    hal::Assistance assistance = *readings.assistance;
+  if (readings.assistance) monitor_.assist(*readings.assistance);
+  if (readings.assistance || (assisted_ && is_first_height)) {
+    hal::Assistance assistance = readings.assistance.value_or(tracker().assistance());
     // The barometer is usually the better guess, but may be wrong by any amount.
     if (barometer_ && std::abs(assistance.at - barometer_->at) <= hal::BarometerSample::kLifeNs &&
         std::abs(barometer_->height_m - assistance.position.height_m) <=

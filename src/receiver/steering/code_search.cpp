@@ -1,15 +1,19 @@
 #include "steering/code_search.h"
 
+#include <utility>
+
 namespace canopy::device {
 namespace {
 
 constexpr std::size_t kMostPullIns = 10;
 // A faint crowd needs about this long to find its carriers at one device's find.
-constexpr int kMostHeldEpochs = 15;
+constexpr int kMostHeldEpochs = 30;
 // Two epochs give a tuner's offset well enough for the tracker to do the rest.
 constexpr int kEpochsForTuner = 2;
 // A hit with so much more power is not the signal that is being pulled in, or shows that to be a sidelobe.
 constexpr double kStronger = 2;
+// A fit takes in some noise, so the truth itself has about four fifths of a faint one's power.
+constexpr double kHeldShare = 0.65;
 // About 28 dB-Hz, at which a device needs no peers for a fix.
 constexpr double kStrongPower = 8;
 
@@ -39,18 +43,36 @@ void CodeSearch::begin_pull_ins(const Tracker& tracker, const gnss::NavigationDa
 
 void CodeSearch::begin_round(const RoundPlan& plan, const Tracker& tracker,
                              const gnss::NavigationData& navigation, Epoch epoch, double to_s) {
+  follow_height(tracker.assistance().position.height_m);
   assistance_ = tracker.assistance();
   knows_time_ = tracker.knows_time();
   const double from_s = plan.centre.since_middle_s(tracker.clock(epoch).middle);
-  rounds_.push_back(
-      {{plan.centre, sky_at(navigation, plan.centre), plan.guesses, plan.limits, from_s, from_s + to_s},
-       plan.knows_tuner,
-       plan.most_hits});
+  rounds_.push_back({plan, sky_at(navigation, plan.centre), from_s, from_s + to_s});
 }
 
-void CodeSearch::advance(hal::Correlator& correlator) {
+// The lattice is flat, and at a wrong height it lines up only some satellites. So when the barometer replaces
+// the height, rounds that have yet to begin move with it, and whatever was found at the old one is dropped.
+void CodeSearch::follow_height(double height_m) {
+  const double up_m = height_m - std::exchange(assistance_.position.height_m, height_m);
+  if (std::abs(up_m) > 2 * kNearbyM) {
+    pull_ins_.clear();
+    std::erase_if(rounds_, [](const Round& round) { return round.search.has_value(); });
+  }
+  for (Round& round : rounds_) {
+    if (round.search || !round.plan.has_assisted_height) continue;
+    round.plan.centre = round.plan.centre.moved({0, 0, std::round(up_m)});
+    for (Satellite& satellite : round.sky)
+      satellite.pseudorange_m -= satellite.direction.z() * std::round(up_m);
+  }
+}
+
+void CodeSearch::advance(const Tracker& tracker, hal::Correlator& correlator) {
+  follow_height(tracker.assistance().position.height_m);
   for (PullIn& each : pull_ins_) each.advance(correlator);
-  for (Round& round : rounds_) round.search.advance(correlator);
+  for (auto& [plan, sky, from_s, to_s, search] : rounds_) {
+    if (!search) search.emplace(plan.centre, sky, plan.guesses, plan.limits, from_s, to_s);
+    search->advance(correlator);
+  }
 }
 
 // A hit's carrier is the sum of the oscillator's error and the tuner's offset, each within its limit.
@@ -84,10 +106,11 @@ void CodeSearch::finish() {
   }
   std::vector<Hit> hits;
   for (Round& round : rounds_) {
-    SearchResult result = round.search.finish();
+    if (!round.search) continue;
+    SearchResult result = round.search->finish();
     std::ranges::stable_sort(result.hits, is_better);
-    for (Hit& hit : std::span(result.hits).first(std::min(result.hits.size(), round.most_hits)))
-      add_doubts(round.knows_tuner, hits.emplace_back(std::move(hit)));
+    for (Hit& hit : std::span(result.hits).first(std::min(result.hits.size(), round.plan.most_hits)))
+      add_doubts(round.plan.knows_tuner, hits.emplace_back(std::move(hit)));
     if (!result.shortlist.lists.empty()) shortlist_ = std::move(result.shortlist);
   }
   rounds_.clear();
@@ -118,15 +141,21 @@ const PullIn* CodeSearch::confirmed() const {
 std::optional<Find> CodeSearch::find(const Tracker& tracker, bool has_followers) const {
   if (clear_hit_) {
     const bool may_run = clear_hit_->belief.sigma[term::kRunMS] > 0 && clear_hit_->power < kStrongPower;
-    return may_run && has_followers ? std::nullopt
-                                    : std::optional(Find{clear_hit_->reference(), clear_hit_->sigmas});
+    // A round's cell is coarser than a reference from peers.
+    const bool is_known =
+        tracker.has_peers_clock() && is_same_signal(clear_hit_->base, tracker.clock(clear_hit_->base.epoch));
+    return is_known || (may_run && has_followers)
+               ? std::nullopt
+               : std::optional(Find{clear_hit_->reference(), clear_hit_->sigmas});
   }
   const PullIn* const held = pulls_in_ ? confirmed() : nullptr;
   if (held == nullptr) return std::nullopt;
-  Find find{held->reference(), held->sigmas(), held->tuner_sigma_hz()};
+  Find find{held->reference(), held->sigmas(), true, held->tuner_sigma_hz()};
   const std::optional<Reference>& tried = tracker.reference();
   if (!tried || !is_same_signal(find.reference, *tried)) return find;
   find.is_on_trial = true;
+  find.is_held = held->share_at(*tried) > kHeldShare &&
+                 (tracker.has_peers_clock() || tracker.is_steered() || held->epochs() > 1);
   // In its first epoch, the trial of a hit has only the round's guess of the time.
   if (tracker.has_peers_clock() || tracker.knows_time() || held->epochs() > 1)
     find.reference = held->reference_on(*tried);
@@ -142,15 +171,11 @@ bool CodeSearch::has_new_find() const {
   return clear_hit_ || (held != nullptr && held->epochs() < kNewEpochs);
 }
 
-void CodeSearch::yield() {
-  std::erase_if(pull_ins_, [](const PullIn& each) {
-    return !each.is_confirmed() || each.tuner_sigma_hz() == 0 || each.epochs() >= kEpochsForTuner;
+void CodeSearch::yield(bool has_fixed) {
+  std::erase_if(pull_ins_, [&](const PullIn& each) {
+    return !each.is_confirmed() ||
+           (has_fixed && (each.tuner_sigma_hz() == 0 || each.epochs() >= kEpochsForTuner));
   });
-}
-
-void CodeSearch::forget() {
-  open();
-  pull_ins_.clear();
 }
 
 }  // namespace canopy::device

@@ -9,8 +9,10 @@ namespace canopy::device {
 struct Find {
   Reference reference;
   double sigmas = 0;
+  bool is_confirmed = false;  // by a pull-in
   double tuner_sigma_hz = 0;  // zero unless a pull-in has measured the offset
-  bool is_on_trial = false;   // a pull-in has refined the very signal that the tracker's reference looks at
+  bool is_on_trial = false;   // the tracker's reference looks at the same signal
+  bool is_held = false;       // and has most of its power
 };
 
 class CodeSearch {
@@ -23,7 +25,7 @@ class CodeSearch {
   void begin_round(const RoundPlan& plan, const Tracker& tracker, const gnss::NavigationData& navigation,
                    Epoch epoch, double to_s);
   bool is_running() const { return !rounds_.empty() || pulls_in_; }
-  void advance(hal::Correlator& correlator);
+  void advance(const Tracker& tracker, hal::Correlator& correlator);
   void finish();
 
   // What this epoch has found. A signal that the tracker already has on trial keeps the tracker's time.
@@ -36,20 +38,21 @@ class CodeSearch {
   // Whether a round that tried few frequencies gave that, so that it may be a Doppler sidelobe.
   bool may_be_sidelobe() const { return clear_hit_ && !clear_hit_->saw_sidelobes; }
   const std::optional<Shortlist>& shortlist() const { return shortlist_; }
-  // The assistance's height when the last round began.
-  double assisted_height_m() const { return assistance_.position.height_m; }
 
-  // Solutions steer the reference, so only a tuner's offset that is not yet sharp is still worth pulling in.
-  void yield();
-  void forget();
+  // Solutions steer the reference. A pull-in goes on only to measure the tuner's offset, or until there is a
+  // fix.
+  void yield(bool has_fixed);
 
  private:
   struct Round {
-    SearchRound search;
-    bool knows_tuner;
-    std::size_t most_hits;
+    RoundPlan plan;
+    Sky sky;
+    double from_s;
+    double to_s;
+    std::optional<SearchRound> search{};  // from its first scan on
   };
 
+  void follow_height(double height_m);
   void add_doubts(bool knows_tuner, Hit& hit) const;
   void take(std::vector<Hit> hits);
   const PullIn* confirmed() const;

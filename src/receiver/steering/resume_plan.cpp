@@ -129,15 +129,17 @@ std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker
   centre.clock_ramp = 0;
 
   // Peers may be under a repeater.
-  const Vec2 ride_m_s = choose_place(last, tracker, assisted, epoch % 4 != 0 ? peers_place : std::nullopt, plan);
+  const Vec2 ride_m_s =
+      choose_place(last, tracker, assisted, epoch % 4 != 0 ? peers_place : std::nullopt, plan);
   // Half the ride puts both rest and that ride within the bank. A faster one takes turns with rest.
   const bool is_shown = tracker.assistance().position_follows;
   const bool spans_both = !is_shown && ride_m_s.norm() < kTrainMS;
   const Vec2 centre_m_s = ride_m_s * (spans_both ? 0.5 : is_shown || random() % 2 == 0 ? 1 : 0);
   centre.velocity_m_s = assisted.velocity_m_s + centre_m_s;
 
-  const double limit_hz = (peers_place ? 2 : 1) * predict_carrier_hz(last, tracker.assistance(), assisted, plan) + kSpareHz +
-                          (spans_both ? centre_m_s.norm() / gnss::kWavelengthM : 0);
+  const double limit_hz =
+      (peers_place ? 2 : 1) * predict_carrier_hz(last, tracker.assistance(), assisted, plan) + kSpareHz +
+      (spans_both ? centre_m_s.norm() / gnss::kWavelengthM : 0);
   // A band that is too wide is covered by turns. Peers with a signal show that a wider one is worth its cost.
   const double widest_hz = (peers_place ? 2 : 1) * kWidestBankHz;
   if (const double beyond_hz = limit_hz - widest_hz; beyond_hz > 0)

@@ -18,6 +18,7 @@ struct RoundPlan {
   SearchLimits limits;
   bool knows_tuner = false;   // the centre has its offset
   std::size_t most_hits = 1;  // that are pulled in
+  bool has_assisted_height = false;
 };
 
 struct LastFix {

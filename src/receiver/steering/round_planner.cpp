@@ -105,6 +105,7 @@ RoundPlan RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const S
   } else if (!is_in_doubt()) {
     centre.velocity_m_s += tracker.assisted_ride_m_s();
   }
+  plan.has_assisted_height = centre.ecef == assisted.ecef;
   return plan;
 }
 
@@ -124,8 +125,7 @@ void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep,
   const bool is_alone = rounds_ > kQuickEvery && rounds_ % kQuickEvery == 1;
   const double searchers = is_alone ? 1 : 1 + static_cast<double>(hints.helpers);
   const double all = SearchPlanner::guesses_within(limit_hz);
-  const double budget =
-      budget_blocks(hints) + 3.0 * kWholeWindow * (effort_ - 1);
+  const double budget = budget_blocks(hints) + 3.0 * kWholeWindow * (effort_ - 1);
   const auto affordable = [&](std::size_t depth) {
     return budget / SearchRound::cost_of_guess(kDepths[depth], plan.limits.radius_m);
   };
@@ -200,13 +200,14 @@ std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, c
   return plans;
 }
 
-// Timestamps give the clock, its rate and the edges of the bits. But until several peers have the signal, ranging
-// may leave open on which side of them the device is.
+// Timestamps give the clock, its rate and the edges of the bits. But until several peers have the signal,
+// ranging may leave open on which side of them the device is.
 RoundPlan RoundPlanner::near_peers(Epoch epoch, const Tracker& tracker) {
   constexpr double kRadiusM = 500;
   constexpr double kClockM = 140;
   constexpr std::size_t kGuesses = 16;
   RoundPlan plan{rounded(tracker.clock(epoch)), {}, {{}, kRadiusM, kClockM}, true, 3};
+  plan.guesses.guesses.emplace_back();
   const std::vector<Guess> offsets = SearchPlanner::bank(tuner_hz(tracker) + kGuessStepHz).guesses;
   for (std::size_t count = std::min(kGuesses, offsets.size()); count > 0; --count) {
     const int hz = offsets[offsets_tried_++ % offsets.size()].oscillator_hz;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-
-
 namespace canopy::device {
 namespace {
 
@@ -26,6 +24,8 @@ constexpr int kUnprovenEpochs = 2;
 constexpr int kEagerEpochs = 4;
 constexpr unsigned kVelocityOneIn = 4;
 constexpr int kFaultEpochs = 8;
+// A grid with less than this, about 15 dB-Hz, gives no solution by itself.
+constexpr double kSolvesAloneSigmas = 15;
 // Longer than a crowd waits for a subframe.
 constexpr int kMostUnseenEpochs = 8;
 // A find this far from a solution that few satellites support replaces it.
@@ -84,7 +84,8 @@ Need SearchScheduler::choose_need(const Tracker& tracker) const {
   // After a slip, the peers give the very clock that has lost the signal.
   const int patience = carrier_.is_tuned() && may_have_slipped(tracker) ? 0 : patience_epochs(aid_);
   // A finder's reference is usually right, and the search for the own carrier there soon shows that.
-  if (lost_epochs_ < patience || (tracker.is_following() && followed_epochs_ <= kEpochsForCarrier)) return Need::kAwaitsPeers;
+  if (lost_epochs_ < patience || (tracker.is_following() && followed_epochs_ <= kEpochsForCarrier))
+    return Need::kAwaitsPeers;
   const bool is_busy = searches_velocity_ || (carrier_search_.is_due() && !carrier_search_.follows_peers());
   return is_busy ? Need::kBusy : Need::kSignal;
 }
@@ -129,11 +130,11 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
   }
 }
 
-void SearchScheduler::advance(hal::Correlator& correlator) {
+void SearchScheduler::advance(const Tracker& tracker, hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
   carrier_search_.advance(correlator);
-  finder_.advance(correlator);
+  finder_.advance(tracker, correlator);
 }
 
 Bytes SearchScheduler::finish() {
@@ -159,6 +160,10 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   }
   const std::optional<Find> find = finder_.find(tracker);
   if (!find) return finder_.suggestion(tracker);
+  // A new trial goes without pilots until a solution has steered it, so one that holds the signal is renewed
+  // only before it would lapse.
+  if (find->is_held && tracker.is_steered() && tracker.quiet_epochs() < kWaitEpochs) return std::nullopt;
+  if (find->is_held && tracker.has_peers_clock()) return tracker.reference();
   if (finder_.may_be_sidelobe()) {
     may_be_sidelobe_ = find->sigmas > kSidelobeSigmas;
     if (epochs_to_prove_ == 0) epochs_to_prove_ = kUnprovenEpochs;
@@ -186,7 +191,7 @@ void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGri
 
 // A code that runs from its carrier can still give a solution or two.
 bool SearchScheduler::follow_run(Tracker& tracker, const Reference& steered, const Find& find) {
-  constexpr double kClearSigmas = 3;
+  constexpr double kClearSigmas = 2.5;
   const double hz = find.reference.carrier_offset_hz - steered.carrier_offset_hz;
   if (!find.is_on_trial || tracker.has_peers_clock() || find.tuner_sigma_hz == 0 ||
       std::abs(hz) < kClearSigmas * find.tuner_sigma_hz)
@@ -203,6 +208,13 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   const Reference steered = *tracker.reference();
   const std::optional<Find> find = finder_.find(tracker);
   if (find && follow_run(tracker, steered, *find)) return;
+  // A faint pool's solution that gives no fix can be hundreds of metres off. A pull-in has summed all the own
+  // satellites over seconds, and needs no geometry.
+  const bool lacks_fix = tracker.lock_state() != LockState::kConfirmed;
+  if (lacks_fix && find && find->is_on_trial && !find->is_held) {
+    hold_ = Hold::kUnconfirmed;
+    return tracker.try_found(find->reference);
+  }
   const auto found_hz = carrier_search_.found_hz(steered);
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
@@ -222,14 +234,19 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   // A few satellites can stay in view through a change of velocity, or line up at a false place. A strong
   // signal keeps most of them in view, on Doppler sidelobes.
   const std::size_t used = solution.used.size();
-  const bool is_partial = 2 * used <= usual_satellites_ || (!tracker.proven() && 2 * used < gps_satellites_) ||
-                     (tracker.proven() && (carrier_.has_dropped() || solution.is_off_carriers()));
+  const bool is_partial = 2 * used <= usual_satellites_ ||
+                          (!tracker.proven() && 2 * used < gps_satellites_) ||
+                          (tracker.proven() && (carrier_.has_dropped() || solution.is_off_carriers()));
   usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
   // Peers give a device the time along with their clock. If they do not, and its own signal has never shown,
   // it is looking in the wrong place or at the wrong carrier.
   unseen_epochs_ = tracker.knows_time() || carrier_.is_tuned() ? 0 : unseen_epochs_ + 1;
   const bool is_misled = unseen_epochs_ > kMostUnseenEpochs;
-  hold_ = is_partial ? Hold::kPartial : used < kLeastSatellites || is_misled ? Hold::kMisled : Hold::kWhole;
+  const bool is_vague = !tracker.proven() && tracker.has_peers_clock() &&
+                        (own == nullptr || prompt_sigmas(*own) < kSolvesAloneSigmas);
+  hold_ = is_partial                                         ? Hold::kPartial
+          : used < kLeastSatellites || is_misled || is_vague ? Hold::kMisled
+                                                             : Hold::kWhole;
   lost_epochs_ = is_resting() ? 0 : std::min(lost_epochs_ + 1, 1000);
   unproven_epochs_ = tracker.proven() || used >= gps_satellites_ ? 0 : unproven_epochs_ + 1;
   const bool is_found_elsewhere = find && find->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
@@ -243,14 +260,14 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   if (need_ == Need::kOtherClock && unchecked_epochs_ > 0 && is_at_other_clock) {
     tracker.leave_peers_clock(find->reference, has_gone);
   } else if (need_ == Need::kOtherPlace && is_found_elsewhere && !tracker.proven()) {
- finder_.restart();
+    finder_.restart();
     tracker.try_found(find->reference);
   } else if (is_resting()) {
     finder_.rest(tracker, steered);
   } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
     tracker.try_found(*moved);
   } else if (const auto& pilots = finder_.pilot_find(); pilots && !tracker.proven()) {
- tracker.try_found(*pilots);
+    tracker.try_found(*pilots);
   } else if (is_found_elsewhere) {
     tracker.try_found(find->reference);
   }

@@ -30,7 +30,7 @@ class SearchScheduler {
   }
   // Whether the last solution had the usual satellites, so that there is nothing to search for.
   bool is_resting() const { return hold_ == Hold::kWhole; }
-  void advance(hal::Correlator& correlator);
+  void advance(const Tracker& tracker, hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
@@ -54,7 +54,7 @@ class SearchScheduler {
   enum class Hold : std::uint8_t {
     kLost,
     kUnconfirmed,  // its solution rested on too few peers to steer by
-    kMisled,       // that had too few satellites for a fix, or has long lacked both the time and the own signal
+    kMisled,       // that was too thin for a fix, or has long lacked both the time and the own signal
     kPartial,      // that has lost many of its satellites
     kWhole,
   };
@@ -72,12 +72,12 @@ class SearchScheduler {
   Hold hold_ = Hold::kLost;
   int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
-  int followed_epochs_ = 0;  // of those, at peers' references
+  int followed_epochs_ = 0;   // of those, at peers' references
   int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
   int unproven_epochs_ = 0;   // solved with satellites missing, and without a fix so far
   bool may_be_sidelobe_ = false;
-  int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
-  bool lacks_clocks_ = false;    // ranging gives none, for whatever reason
+  int epochs_to_prove_ = 0;    // until a deep find that has given no fix is searched for its carrier
+  bool lacks_clocks_ = false;  // ranging gives none, for whatever reason
   std::size_t usual_satellites_ = 0;
   std::size_t gps_satellites_ = 0;  // in the sky
 

@@ -39,6 +39,7 @@ unsigned SignalFinder::rest_period(int lost_epochs) const {
 void SignalFinder::begin(const Situation& now) {
   const auto& [context, tracker, navigation, need, lost_epochs, has_solution] = now;
   has_neighbours_ = context.neighbours > 0;
+  hints_.had_deep_find = code_.may_be_sidelobe();
   hints_.has_find = code_.has_new_find();
   hints_.helpers = hints_.is_unaided ? 0 : context.neighbours;
   if (const auto last_fix = likely_carrier_.last_fix()) planner_.recall(*last_fix);
@@ -51,7 +52,8 @@ void SignalFinder::begin(const Situation& now) {
     code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
     if (lacks_clocks_ && has_neighbours_ && lost_epochs >= kEpochsBeforeLongSearch) begin_long_search(now);
     if (need == Need::kOtherClock)
-      code_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation, context.epoch, context.to_s);
+      code_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation, context.epoch,
+                        context.to_s);
   }
   if (need == Need::kNone || need == Need::kOtherClock || need == Need::kAwaitsPeers) return;
   // Peers that have just found the signal end the rest.
@@ -67,16 +69,20 @@ void SignalFinder::begin(const Situation& now) {
 void SignalFinder::begin_rounds(const Situation& now) {
   const Tracker& tracker = now.tracker;
   const Epoch epoch = now.context.epoch;
-  const auto run = [&](const RoundPlan& plan) { code_.begin_round(plan, tracker, now.navigation, epoch, now.context.to_s); };
+  const auto run = [&](const RoundPlan& plan) {
+    code_.begin_round(plan, tracker, now.navigation, epoch, now.context.to_s);
+  };
   const auto is_among = [&](double searchers) {
     return std::uniform_real_distribution<>(0, static_cast<double>(hints_.helpers))(random_) <= searchers;
   };
-  const std::optional<RoundPlan> resume = now.has_solution ? std::nullopt : planner_.resume(epoch, tracker, hints_);
+  const std::optional<RoundPlan> resume =
+      now.has_solution ? std::nullopt : planner_.resume(epoch, tracker, hints_);
   // More finders than may be wrong give their followers a fix at once.
   if (resume && is_among(kFirstSearchers + static_cast<double>(hints_.helpers) / 4)) run(*resume);
 
   const bool is_tunnel = resume && now.lost_epochs > kFaultEpochs && tracker.knows_time() && !hints_.place;
-  if (now.need == Need::kBusy || (is_tunnel && !hints_.had_deep_find && now.lost_epochs % kFaultEpochs != 0)) return;
+  if (now.need == Need::kBusy || (is_tunnel && !hints_.had_deep_find && now.lost_epochs % kFaultEpochs != 0))
+    return;
   const bool is_vague = tracker.assistance().position_limit_m > kNearbyM;
   if (is_vague || is_among(std::ldexp(kFirstSearchers, std::min(now.lost_epochs, 10))))
     std::ranges::for_each(planner_.next(epoch, tracker, hints_, runs_long_), run);
@@ -104,7 +110,7 @@ void SignalFinder::begin_long_search(const Situation& now) {
   std::optional<unsigned> turns;
   if (needs_place || needs_carrier) turns = rest_period(now.lost_epochs);
   runs_long_ = long_search_.begin({now.navigation, centre, limit_hz, turns, tracker.stepped_at(),
-                                       tracker.clock(context.epoch).middle, context.to_s});
+                                   tracker.clock(context.epoch).middle, context.to_s});
 }
 
 void SignalFinder::begin_without_gps(const Situation& now) {
@@ -119,8 +125,8 @@ void SignalFinder::begin_without_gps(const Situation& now) {
                        from_s, from_s + context.to_s});
 }
 
-void SignalFinder::advance(hal::Correlator& correlator) {
-  code_.advance(correlator);
+void SignalFinder::advance(const Tracker& tracker, hal::Correlator& correlator) {
+  code_.advance(tracker, correlator);
   if (runs_long_) long_search_.advance(correlator);
   if (without_gps_ && runs_pilots_) without_gps_->advance(correlator);
 }
@@ -133,7 +139,8 @@ Bytes SignalFinder::finish() {
   return shortlist ? encode_shortlist(*shortlist) : Bytes{};
 }
 
-void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epochs, const FusionInput& input, const Inbox& inbox) {
+void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epochs, const FusionInput& input,
+                              const Inbox& inbox) {
   using relative_nav::RangingState;
   const RangingState ranging = input.neighbourhood.ranging_state();
   const bool has_ranged = lost_epochs > kEpochsForClocks || likely_carrier_.has_bare_distances();
@@ -144,19 +151,12 @@ void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epoc
     hints_.place = find_place(input, inbox.all_grids(), epoch, false);
   hints_.carrier =
       likely_carrier_.band(tracker.assisted(epoch).epoch, tracker.assistance(), inbox.all_grids());
-  // The search is flat. At a height that the barometer has since replaced, it lines up only some satellites.
-  if (code_.clear_hit() &&
-      std::abs(tracker.assistance().position.height_m - code_.assisted_height_m()) > kApartM) {
-    code_.forget();
-    planner_.restart();
-  }
   cooperative_.begin(tracker.assisted(epoch));
   if (const auto& own = code_.shortlist()) cooperative_.add(*own, {}, input.instant);
   for (const auto& [sender, shortlist] : inbox.shortlists()) {
     if (const auto relative = relative_to(input, sender); relative && relative->clock_known)
       cooperative_.add(shortlist, *relative, input.instant);
   }
-  hints_.had_deep_find = code_.may_be_sidelobe();
 }
 
 std::optional<Reference> SignalFinder::suggestion(const Tracker& tracker) {
@@ -165,7 +165,8 @@ std::optional<Reference> SignalFinder::suggestion(const Tracker& tracker) {
   if (pilot_find_) return pilot_find_;
   // A trial under way is not broken off for a weaker hint. Peers that have shown nothing twice may be too far
   // away to place this device, and it would follow them for as long as they have a signal.
-  const bool is_on_trial = tried && !tracker.proven() && !(tracker.is_following() && tracker.quiet_epochs() > 1);
+  const bool is_on_trial =
+      tried && !tracker.proven() && !(tracker.is_following() && tracker.quiet_epochs() > 1);
   const std::optional<Reference> winner = is_on_trial ? std::nullopt : cooperative_.winner();
   return winner ? std::optional(split_by_limit(*winner, tracker.assistance())) : std::nullopt;
 }
@@ -174,7 +175,7 @@ void SignalFinder::rest(const Tracker& tracker, const Reference& steered) {
   planner_.restart();
   without_gps_.reset();
   cooperative_.clear();
-  code_.yield();
+  code_.yield(tracker.proven());
   if (!tracker.proven()) return;
   long_search_ = {};
   // Only the right clock rate gives the time.

@@ -1,5 +1,5 @@
-// Looks for a signal whose code phase is unknown. It decides which rounds this device runs as its share of the
-// crowd's work, and which of the searches' finds is worth a trial.
+// Looks for a signal whose code phase is unknown. It decides which rounds this device runs as its share of
+// the crowd's work, and which of the searches' finds is worth a trial.
 #pragma once
 
 #include "acquisition/cooperative_search.h"
@@ -23,8 +23,8 @@ struct SearchContext {
 // Why a device looks for its signal in an epoch.
 enum class Need : std::uint8_t {
   kNone,
-  kOtherClock,  // peers give solutions, and the own signal may lie at another clock than theirs
-  kOtherPlace,  // the solutions may rest on a false lock
+  kOtherClock,   // peers give solutions, and the own signal may lie at another clock than theirs
+  kOtherPlace,   // the solutions may rest on a false lock
   kAwaitsPeers,  // there is no solution, but peers should soon give one
   kBusy,         // there is no solution, and a search around the reference has this epoch's CPU
   kSignal,
@@ -44,7 +44,7 @@ class SignalFinder {
   };
   void begin(const Situation& now);
   bool is_running() const { return code_.is_running() || runs_long_ || runs_pilots_; }
-  void advance(hal::Correlator& correlator);
+  void advance(const Tracker& tracker, hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
 
@@ -52,7 +52,8 @@ class SignalFinder {
   const LikelyCarrier& likely_carrier() const { return likely_carrier_; }
 
   // After an epoch without a solution, takes in what peers say of where to search.
-  void hear_peers(const Tracker& tracker, Epoch epoch, int lost_epochs, const FusionInput& input, const Inbox& inbox);
+  void hear_peers(const Tracker& tracker, Epoch epoch, int lost_epochs, const FusionInput& input,
+                  const Inbox& inbox);
   bool has_peers_place() const { return hints_.place.has_value(); }
   // What the rounds have found. A Doppler sidelobe may pass for that.
   std::optional<Find> find(const Tracker& tracker) const { return code_.find(tracker, has_neighbours_); }

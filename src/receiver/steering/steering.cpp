@@ -84,7 +84,7 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
 }
 
 void Steering::advance(hal::Correlator& correlator) {
-  if (!has_finished_) searches_.advance(correlator);
+  if (!has_finished_) searches_.advance(tracker_, correlator);
   if (count_) count_->advance(correlator);
 }
 
