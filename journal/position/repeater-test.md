@@ -104,6 +104,46 @@ Three cases that had no good fixes lose their bounds under 250 m:
 
 In `skylight` the groups near an antenna count up to 12 more peers as wrong, and in `corridor` half of the peers are loosely ranged. Pooling a few vague places gained nothing in `abyss`, which had 43 and 51% after it and after that day's other changes.
 
+## Winning some of it back
+
+These are single runs of 32 to 64 s, on sky 8201 unless another is named. Each figure is the share of the fixes, from a device's twentieth epoch on, whose bounds are within 75 m. Runs of one design differ by about 3 points.
+
+Switching the test off gives the most that any change to it can gain:
+
+| | With the test | Without |
+|---|---|---|
+| `life/mall` | 86% | 85% |
+| A train of 25 that stops at a platform of 30, on sky 2 | 85% | 88% |
+| `abyss` | 30% | 38% |
+| `radios/corridor` | 28% | 40% |
+
+`concrete` had 96%, with 0.3 peers counted near an antenna. Its fall from 70 to 59% came from [the storm's evidence](steep-storms.md#the-cost), and not from this test.
+`life/weak-start` had 75% good fixes from 30 s on, once its search had found the signal.
+
+The train lost most in single epochs just after its signal returned: once 3 good fixes of 54, against 40. A dump of the places showed why. One rider that had just found its signal, with a deviation of 34 m among others of 8 m, drowned what its carriage showed.
+Step 4 now weighs such places down.
+
+| Odds of step 4 | A group of 27 riders | Verdict |
+|---|---|---|
+| Equal weights | 5.7, where 6 are needed | |
+| Weights by the stated variances | 15.6 | A forger states its own variance, and a few such could speak for a group |
+| Those, with the rest of the crowd's variance in place of a free one | 21.3 | It also assumes that an antenna's places scatter no more than sound ones |
+| Weights by the variances, but none over the median's (chosen) | Not printed | One antenna still passes in under one epoch of 200, with echoes of up to 48 m and beside a sharp, sound fifth |
+
+| | Peers counted near an antenna | Bounds within 75 m |
+|---|---|---|
+| The train's worst second | 11 to 4 | 41 to 51 of 53 |
+| `abyss` | 1.2 to 0.7 | 32 to 34% |
+| `corridor`, skies 8201 and 8202 | 2.6 to 1.9; 3.9 to 3.7 | 26 to 29%; 22 to 22% |
+
+So the gain is small, and only the train's is beyond the noise. In a quarter of `corridor`'s seconds a device has too few places to test, but it then also has no more peers than may be wrong.
+
+**Not won back: the fifteen faint devices.** Their places have deviations of 43 m in a hall of 120 m. Over 41 sampled epochs, all their places together gave odds of 4 to 21 with equal weights, 5 to 28 by their variances, and 7 to 46 with those variances taken as known, where about 22 are needed.
+So the best of those tests would pass in about half of the seconds, with bounds of 165 m and so no good fix. A sum of their grids holds little more than their weighted places. And a place that vague is its aim plus noise, unless its power shows that the signal is there, which one such grid cannot.
+The aim comes from the layout, so the test would need a new guard, and a long hunt. It was not built. `skylight` would gain more from it: its odds go from 5-28 to 27-41.
+
+**Not won back: the passer-by.** By beacons, ten witnesses of 4 s all go unheard with a chance of up to 1e-2. Nine that go unheard beside one that is heard are no rarer, so nothing that the passer-by sends can exclude them.
+
 ## What was searched
 
 | Search | Scenarios | Covered fixes | Violations and false claims |

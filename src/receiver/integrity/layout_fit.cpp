@@ -15,10 +15,12 @@ constexpr int kTrimmingSteps = 3;
 
 LayoutFit fit_layout(std::span<const PlacePair> pairs) {
   const auto count = static_cast<double>(pairs.size());
+  double weights = 0;
+  for (const PlacePair& pair : pairs) weights += pair.weight;
   PlacePair mean;
   for (const PlacePair& pair : pairs) {
-    mean.signal_m += pair.signal_m / count;
-    mean.layout_m += pair.layout_m / count;
+    mean.signal_m += pair.weight * pair.signal_m / weights;
+    mean.layout_m += pair.weight * pair.layout_m / weights;
   }
   Mat2 cross = Mat2::Zero();
   double signals_m2 = 0;
@@ -26,9 +28,9 @@ LayoutFit fit_layout(std::span<const PlacePair> pairs) {
   for (const PlacePair& pair : pairs) {
     const Vec2 signal_m = pair.signal_m - mean.signal_m;
     const Vec2 layout_m = pair.layout_m - mean.layout_m;
-    cross += signal_m * layout_m.transpose();
-    signals_m2 += signal_m.squaredNorm();
-    layout_m2 += layout_m.squaredNorm();
+    cross += pair.weight * signal_m * layout_m.transpose();
+    signals_m2 += pair.weight * signal_m.squaredNorm();
+    layout_m2 += pair.weight * layout_m.squaredNorm();
   }
 
   // Each is the cosine and sine of the best rotation, times how well that rotation matches.

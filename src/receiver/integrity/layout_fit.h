@@ -10,6 +10,7 @@ namespace canopy::integrity {
 struct PlacePair {
   Vec2 signal_m = Vec2::Zero();
   Vec2 layout_m = Vec2::Zero();
+  double weight = 1;  // from 0 to 1
 };
 
 struct LayoutFit {

@@ -1,5 +1,6 @@
 #include "integrity/on_layout.h"
 
+#include "base/statistics.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
@@ -48,6 +49,18 @@ bool are_drawn_together(const LayoutFit& fit, const Group& devices) {
 }  // namespace
 
 double log_odds_of_sound(const Group& devices) { return fit_layout(pairs_of(devices)).log_odds; }
+
+double weighted_log_odds(const Group& devices) {
+  const auto sigma_of = [](const Observed* device) { return sigma_m(*device, *device->signal); };
+  std::vector<double> sigmas_m(devices.size());
+  std::ranges::transform(devices, sigmas_m.begin(), sigma_of);
+  const double median_m = ranked(sigmas_m, sigmas_m.size() / 2);
+  std::vector<PlacePair> pairs = pairs_of(devices);
+  for (std::size_t i = 0; i < pairs.size(); ++i) {
+    if (sigma_of(devices[i]) > median_m) pairs[i].weight = square(median_m / sigma_of(devices[i]));
+  }
+  return fit_layout(pairs).log_odds;
+}
 
 Group those_on(const LayoutFit& fit, const Group& devices) {
   return those_of(devices, [&](const Observed& device) {

@@ -71,7 +71,7 @@ bool may_be_from(const SignalPlace& antenna, const Observed& device) {
 // A minority is wrong by no more than its tolerance. Its faint members weigh little and share the fifth, but
 // its strong ones can outweigh the rest of the pool.
 std::size_t count_unproven(const Group& near, std::size_t on_layout, const Observed& self) {
-  if (near.size() < 2 || log_odds_of_sound(near) >= kLikelyOdds) return 0;
+  if (near.size() < 2 || weighted_log_odds(near) >= kLikelyOdds) return 0;
   const Group peers = without(near, {&self});
   const std::size_t faint = those_of(peers, [](const Observed& peer) { return !peer.is_strong; }).size();
   return peers.size() - (2 * near.size() > on_layout ? 0 : std::min(faint, fifth_of(on_layout)));
