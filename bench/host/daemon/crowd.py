@@ -118,7 +118,8 @@ def run(arguments: argparse.Namespace) -> bool:
             daemon.stdin.flush()
         time.sleep(max(start_at - time.time(), 0))
         least_heard = min(0.9 * (len(ids) - 1), arguments.least_heard)
-        return watch([daemon.pid for daemon in daemons], arguments.seconds, least_heard)
+        is_found = watch([daemon.pid for daemon in daemons], arguments.seconds, least_heard)
+    return is_found
 
 
 def main() -> None:

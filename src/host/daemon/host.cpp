@@ -181,8 +181,9 @@ void Host::review() {
     throw InputError("the data folder " + options_.data.string() +
                      " has been deleted or moved. Start the daemon again");
   has_locked_ = has_locked_ || device_.health().state == "locked";
-  if (standalone_ && !has_locked_) inputs_.check_time();
   const Status present = status();
+  // The last samples of a silent radio say nothing of the present time, and their search is dear.
+  if (standalone_ && !has_locked_ && !is_front_end_silent(present)) inputs_.check_time();
   diagnosis_.record(present, static_cast<double>(reviewed_ns_ - started_ns_) / kNsPerSecond);
   std::string summary = status_summary(present);
   if (summary != reported_ && !options_.quiet) note(summary);
