@@ -25,6 +25,8 @@ constexpr int kMostPatienceEpochs = 3600;
 
 }  // namespace
 
+bool OwnLock::shows(const Grid& grid) { return prompt_sigmas(grid) > kClearSigmas; }
+
 void OwnLock::restart() {
   is_on_carrier_ = false;
   evidence_ = 0;

@@ -9,6 +9,9 @@ namespace canopy::device {
 
 class OwnLock {
  public:
+  // Whether a grid has more power at its reference than noise explains.
+  static bool shows(const Grid& grid);
+
   // The reference has been replaced.
   void restart();
 

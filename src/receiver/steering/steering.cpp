@@ -18,10 +18,12 @@ std::optional<double> rate_if_off_frequency(const Window& window) {
 }
 
 // Whether the own slices show the peers' solution so clearly that the own search would only find it again.
-bool is_shown_by_own_signal(const Fusion& fusion) {
+// With timestamps, every follower in a cold crowd would otherwise wait for the others to confirm the solution.
+bool is_shown_by_own_signal(const Fusion& fusion, const Tracker& tracker) {
   constexpr double kClearSigmas = 8;
-  return fusion.reason == hal::Reason::kUnconfirmed && fusion.solution &&
-         fusion.solution->own_signal_sigmas.value_or(0) > kClearSigmas;
+  if (fusion.reason != hal::Reason::kUnconfirmed || !fusion.solution) return false;
+  const std::optional<double>& sigmas = fusion.solution->own_signal_sigmas;
+  return sigmas ? *sigmas > kClearSigmas : !tracker.proven() && tracker.own_lock().is_on_carrier();
 }
 
 // Whether most of the own satellites show clearly. A few can stay in view through a change of velocity.
@@ -94,7 +96,8 @@ Bytes Steering::finish_searches() {
 }
 
 void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last) {
-  grid.lock_state = tracker_.lock_state();
+  // Peers take no place from a grid that only follows, so one that shows the signal says so at once.
+  grid.lock_state = std::max(tracker_.lock_state(), OwnLock::shows(grid) ? LockState::kFound : LockState::kFollowing);
   const Window* const count = count_ && count_->reference().epoch < context_.epoch ? &*count_ : nullptr;
   grid.time = is_last ? tracker_.observe_time(tracks, grid, searches_.time_evidence(), count)
                       : TimeSolver(tracker_.time()).observe(tracks, grid, {});
@@ -222,7 +225,7 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
     fusion.solution->velocity_m_s.setZero();
   }
   // A signal that only possible liars show must not end the search for the true one.
-  if (fusion.solution && (fusion.supported || is_shown_by_own_signal(fusion)) &&
+  if (fusion.solution && (fusion.supported || is_shown_by_own_signal(fusion, tracker_)) &&
       tracker_.holds_own_clock(*fusion.solution)) {
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
     tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock),

@@ -54,6 +54,7 @@ class Tracker {
   double slept_s() const { return slept_s_; }
   // The epoch that the clock is in at a local time.
   Epoch epoch_at(LocalNs local) const;
+  const OwnLock& own_lock() const { return own_lock_; }
   const TimeSolver& time() const { return time_; }
   bool knows_time() const { return time_.is_known(); }
   // Where GPS time lies from the clock.
