@@ -22,6 +22,10 @@ constexpr double kDroppedShare = 0.1;
 constexpr double kScatterHz = 3;
 constexpr double kErrorSigmas = 4;
 constexpr double kTrackingGain = 0.2;
+// Pilots need the carrier within 4 Hz. A search leaves it this far off, and so does each epoch in which a crowd still
+// differs on its rate. Even a vague measurement then helps.
+constexpr double kNewOffsetHz = 7;
+constexpr double kVagueSigmas = 2;
 
 double mean_gps_power(const Grid& grid) {
   double sum = 0;
@@ -57,12 +61,12 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
 }
 
 double CarrierMonitor::observe(const Grid* own, const Reference& steered,
-                               std::span<const NamedGrid* const> grids) {
+                               std::span<const NamedGrid* const> grids, bool is_new) {
   const bool faint = compare(own, grids);
-  return own != nullptr && !faint ? track(*own, steered) : 0;
+  return own != nullptr && !faint ? track(*own, steered, is_new && steered.carrier_offset_hz != 0) : 0;
 }
 
-double CarrierMonitor::track(const Grid& own, const Reference& steered) {
+double CarrierMonitor::track(const Grid& own, const Reference& steered, bool is_new) {
   std::complex<double> turn;
   double variance = 0;
   for (const Slice& slice : own.slices) {
@@ -70,13 +74,14 @@ double CarrierMonitor::track(const Grid& own, const Reference& steered) {
     turn += std::complex<double>(slice.turn) * double{slice.level};
     variance += square(slice.level) * slice.turn_variance;
   }
-  if (!(std::norm(turn) > square(kErrorSigmas) * variance)) return 0;
+  if (!(std::norm(turn) > square(is_new ? kVagueSigmas : kErrorSigmas) * variance)) return 0;
   const auto carrier_hz = [](const Reference& r) {
     return r.carrier_offset_hz - r.clock_rate * gnss::kCarrierHz;
   };
   const double hz_per_rad = 1 / (2 * kPi * kHalfBlockS);
   const double error_hz = carrier_hz(own.reference) + std::arg(turn) * hz_per_rad - carrier_hz(steered);
   const double variance_hz2 = square(hz_per_rad) * variance / std::norm(turn) + square(kScatterHz);
+  if (is_new) return square(kNewOffsetHz) / (square(kNewOffsetHz) + variance_hz2) * error_hz;
   // Once is a step of the oscillator that ranging has yet to show.
   const bool stands_out = square(error_hz) > square(kErrorSigmas) * variance_hz2;
   const bool repeats = stands_out && error_hz * last_error_hz_ > 0;

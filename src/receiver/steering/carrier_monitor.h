@@ -9,8 +9,8 @@ namespace canopy::device {
 class CarrierMonitor {
  public:
   // `own` is null if it had no slices. `steered` is the reference after the epoch's solution, and `grids` are
-  // those behind it. Returns the hertz to add to the reference's carrier offset.
-  double observe(const Grid* own, const Reference& steered, std::span<const NamedGrid* const> grids);
+  // those behind it. `is_new` while the offset has only lately been found. Returns the hertz to add to the reference's carrier offset.
+  double observe(const Grid* own, const Reference& steered, std::span<const NamedGrid* const> grids, bool is_new);
   // The part of observe() that needs no steered reference. True if the own signal is far fainter than the
   // pool's.
   bool compare(const Grid* own, std::span<const NamedGrid* const> grids);
@@ -23,7 +23,7 @@ class CarrierMonitor {
   bool has_dropped() const { return has_dropped_; }
 
  private:
-  double track(const Grid& own, const Reference& steered);
+  double track(const Grid& own, const Reference& steered, bool is_new);
 
   double own_power_ = 0;
   double pooled_power_ = 0;

@@ -8,9 +8,11 @@ namespace {
 constexpr int kMostShownSearches = 20;
 // A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
 // rate.
-constexpr double kPeersRateHz = 250;
+constexpr double kPeersRateHz = 300;
 // A sum belongs to one reference. Steering moves that by less than this in an epoch.
-constexpr double kSameReferenceM = 120;
+constexpr double kSameReferenceM = 160;
+// An oscillator's rate changes by less in an epoch. A larger change corrects an error, and leaves the own carrier.
+constexpr double kMostDriftHz = 8;
 
 }  // namespace
 
@@ -36,14 +38,30 @@ void CarrierSearch::begin(const Tracker& tracker, const Reference& reference, co
   if (state_ == State::kChecking) {
     const double hz = reference.carrier_offset_hz;
     const OffsetRange range{hz - hal::kMostCarrierOffsetHz, hz + hal::kMostCarrierOffsetHz};
-    scan_.emplace(reference, sky, range, to_s / 4, 3 * to_s / 4);
+    sum_.reset();
+    scanned_ = reference;
+    scan_.emplace(scanned_, sky, range, to_s / 4, 3 * to_s / 4);
   } else if (state_ == State::kSumming) {
-    if (sum_ && distance_m(scanned_, reference) > kSameReferenceM) sum_.reset();
+    carry_sum_to(reference);
     const double reach_hz =
         std::min(tracker.assistance().tuner_limit_hz, hal::kMostCarrierOffsetHz) + kPeersRateHz;
-    scan_.emplace(reference, sky, OffsetRange{-reach_hz, reach_hz}, 0, to_s);
+    scan_.emplace(scanned_, sky, OffsetRange{-reach_hz, reach_hz}, 0, to_s);
   }
-  if (scan_) scanned_ = reference;
+}
+
+void CarrierSearch::carry_sum_to(const Reference& reference) {
+  Reference next = reference;
+  next.clock_rate -= corrected_hz_ / gnss::kCarrierHz;
+  if (const double hz = (next.clock_rate - scanned_.clock_rate) * gnss::kCarrierHz; std::abs(hz) > kMostDriftHz) {
+    corrected_hz_ += hz;
+    next.clock_rate = scanned_.clock_rate;
+  }
+  if (!sum_ || std::abs(corrected_hz_) > kPeersRateHz || distance_m(scanned_, next) > kSameReferenceM) {
+    sum_.reset();
+    corrected_hz_ = 0;
+    next = reference;
+  }
+  scanned_ = next;
 }
 
 void CarrierSearch::advance(hal::Correlator& correlator) {
@@ -66,6 +84,13 @@ void CarrierSearch::finish() {
 std::optional<double> CarrierSearch::found_hz(const Reference& reference) const {
   if (!found_hz_) return std::nullopt;
   return *found_hz_ + (reference.clock_rate - scanned_.clock_rate) * gnss::kCarrierHz;
+}
+
+bool CarrierSearch::corrects(const Reference& reference) const {
+  // Steering pulls in an oscillator's carrier from 35 Hz, but nothing pulls in a faint follower's tuner.
+  const double least_hz = state_ == State::kSumming ? 10 : 35;
+  const std::optional<double> hz = found_hz(reference);
+  return hz && std::abs(*hz - reference.carrier_offset_hz) > least_hz;
 }
 
 }  // namespace canopy::device

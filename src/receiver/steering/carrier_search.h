@@ -34,6 +34,8 @@ class CarrierSearch {
   // The offset that puts a reference on the carrier that this epoch's search has found. Its clock's rate may
   // have changed since the search began.
   std::optional<double> found_hz(const Reference& reference) const;
+  // Whether that is so far from the reference's own offset that it should be taken.
+  bool corrects(const Reference& reference) const;
 
  private:
   enum class State : std::uint8_t {
@@ -42,10 +44,13 @@ class CarrierSearch {
     kSumming,   // whole windows over the tuner's range, added up until the own signal shows
   };
 
+  void carry_sum_to(const Reference& reference);
+
   State state_ = State::kIdle;
   int shown_searches_ = 0;  // summed while peers showed the signal
   std::optional<CarrierSpectrum> sum_;
-  Reference scanned_;  // last
+  double corrected_hz_ = 0;  // the corrections of the rate since that began
+  Reference scanned_;  // last, without those corrections
   std::optional<CarrierScan> scan_;
   std::optional<double> found_hz_;
 };

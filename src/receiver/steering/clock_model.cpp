@@ -4,6 +4,7 @@
 
 #include "base/statistics.h"
 #include "gnss/signal.h"
+#include "hal/hardware.h"
 
 namespace canopy::device {
 namespace {
@@ -21,6 +22,12 @@ constexpr double kDivergenceSigmaMS = 8;
 constexpr double kDivergenceSigmas = 4;
 constexpr std::size_t kLeastDivergences = 3;
 constexpr std::size_t kMostDivergences = 20;
+
+// A grid whose sender's rate differs by over 32 Hz cannot be summed. So a crowd moves its rate in steps that keep a
+// device which lags by one in the pool. Only a drift that would take the code off the pilots' peaks goes at once.
+constexpr double kSharedStepHz = 24;
+constexpr double kBearableMS = 25;
+constexpr int kYoungUpdates = 14;
 
 double sigma_of_mean_m_s(std::span<const double> divergences_m_s, double mean_m_s) {
   const auto count = static_cast<double>(divergences_m_s.size());
@@ -41,6 +48,12 @@ void ClockModel::restart() {
   divergences_m_s_.clear();
 }
 
+bool ClockModel::is_young() const { return updates_ < kYoungUpdates; }
+
+void ClockModel::note_shift(double hz) {
+  for (double& m_s : divergences_m_s_) m_s += hz * gnss::kWavelengthM;
+}
+
 void ClockModel::correct(const ClockError& error, bool has_tuner, Reference& reference) {
   const bool follows = updates_ > 0 && reference.epoch == last_epoch_ + 1;
   const double rate_gain = std::sqrt(error.gain);
@@ -50,17 +63,35 @@ void ClockModel::correct(const ClockError& error, bool has_tuner, Reference& ref
     const double surprise = error.rate - left_.rate;
     const double surprise_hz = std::abs(surprise) * gnss::kCarrierHz;
     if (surprise_hz < kFrequencyStepHz) {
-      const double gain = updates_ == 1 || surprise_hz > kRampChangeHz ? kQuickRampGain : kRampGain;
+      const double gain = !error.is_shared && (updates_ == 1 || surprise_hz > kRampChangeHz) ? kQuickRampGain : kRampGain;
       reference.clock_ramp =
           std::clamp(reference.clock_ramp + gain * error.gain * surprise, -kMostClockRamp, kMostClockRamp);
     }
     // An oscillator that is faster than assumed makes GPS time fall behind.
     divergences_m_s_.push_back(error.bias_m - left_.bias_m + kLightSpeed * (error.rate + left_.rate) / 2);
-    follow_divergence(std::max(error.sigma_m, left_.sigma_m), has_tuner, reference);
+    if (error.is_shared) {
+      follow_together(reference);
+    } else {
+      follow_divergence(std::max(error.sigma_m, left_.sigma_m), has_tuner, reference);
+    }
   }
   ++updates_;
   last_epoch_ = reference.epoch;
   left_ = {(1 - error.gain) * error.bias_m, (1 - rate_gain) * error.rate, error.gain, error.sigma_m};
+}
+
+void ClockModel::follow_together(Reference& reference) {
+  const std::size_t count = divergences_m_s_.size();
+  if (count < 2) return;
+  // Of two middle values the one nearer to zero counts, so that one step of the oscillator moves nothing.
+  std::vector<double> m_s = divergences_m_s_;
+  const double lower_m_s = ranked(m_s, (count - 1) / 2);
+  const double middle_m_s = std::clamp(0.0, lower_m_s, ranked(m_s, count / 2));
+  if (std::abs(middle_m_s) < kDivergenceSigmaMS / std::sqrt(static_cast<double>(count))) return;
+  const double most_hz = std::abs(middle_m_s) > kBearableMS ? hal::kMostCarrierOffsetHz : kSharedStepHz;
+  const double hz = std::clamp(-middle_m_s / gnss::kWavelengthM, -most_hz, most_hz);
+  separate_carrier(hz, reference);
+  note_shift(hz);
 }
 
 void ClockModel::follow_divergence(double bias_sigma_m, bool has_tuner, Reference& reference) {

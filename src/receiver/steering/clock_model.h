@@ -13,6 +13,7 @@ struct ClockError {
   double rate = 0;    // by the carrier
   double gain = 1;
   double sigma_m = 0;  // of the bias
+  bool is_shared = false;  // peers steer by the same error, and their grids add up only while their rates agree
 };
 
 class ClockModel {
@@ -20,11 +21,16 @@ class ClockModel {
   // The reference has been replaced, so its next error says nothing of the ramp or the carrier.
   void restart();
   bool has_update() const { return updates_ > 0; }
+  // Whether the code has yet to show how much of the carrier's error is the tuner's.
+  bool is_young() const;
+  // The reference's rate has been moved by this much for another cause.
+  void note_shift(double hz);
   // `has_tuner` if the assistance allows the tuner an offset.
   void correct(const ClockError& error, bool has_tuner, Reference& reference);
 
  private:
   void follow_divergence(double bias_sigma_m, bool has_tuner, Reference& reference);
+  void follow_together(Reference& reference);
 
   int updates_ = 0;
   Epoch last_epoch_ = 0;

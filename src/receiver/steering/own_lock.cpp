@@ -6,6 +6,7 @@
 namespace canopy::device {
 namespace {
 
+constexpr double kLikelySigmas = 2.5;
 constexpr double kClearSigmas = 6;
 // A Doppler sidelobe has a twentieth of the main lobe's power.
 constexpr double kLeastShare = 0.3;
@@ -28,7 +29,7 @@ constexpr int kMostPatienceEpochs = 3600;
 bool OwnLock::shows(const Grid& grid) { return prompt_sigmas(grid) > kClearSigmas; }
 
 void OwnLock::restart() {
-  is_on_carrier_ = false;
+  carrier_ = Carrier::kUnseen;
   evidence_ = 0;
   timeless_epochs_ = 0;
 }
@@ -36,8 +37,9 @@ void OwnLock::restart() {
 void OwnLock::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   const double sigmas = prompt_sigmas(grid);
   recent_sigmas_ = std::max(sigmas, kFading * recent_sigmas_);
-  is_on_carrier_ = sigmas > std::max(kClearSigmas, kLeastShare * recent_sigmas_) &&
+  const bool is_seen = sigmas > std::max(kLikelySigmas, kLeastShare * recent_sigmas_) &&
                    std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMainLobeHz;
+  carrier_ = !is_seen ? Carrier::kUnseen : sigmas > kClearSigmas ? Carrier::kClear : Carrier::kLikely;
 }
 
 bool OwnLock::holds_clock(const Solution& solution) {

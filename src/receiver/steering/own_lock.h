@@ -17,8 +17,9 @@ class OwnLock {
 
   // Takes in the own signal of one epoch.
   void observe(std::span<const BlockSeries> tracks, const Grid& grid);
-  // Whether that showed clearly, and on the main lobe of its Doppler shift.
-  bool is_on_carrier() const { return is_on_carrier_; }
+  // How surely that showed on the main lobe of its Doppler shift.
+  enum class Carrier : std::uint8_t { kUnseen, kLikely, kClear };
+  Carrier carrier() const { return carrier_; }
 
   // Whether a solution may steer the reference. Unless ranging ties the clocks, the own signal must show at
   // it.
@@ -32,7 +33,7 @@ class OwnLock {
   static constexpr int kFirstPatienceEpochs = 40;
 
   double recent_sigmas_ = 0;  // the highest of the prompt power, fading
-  bool is_on_carrier_ = false;
+  Carrier carrier_ = Carrier::kUnseen;
   double evidence_ = 0;  // a log-likelihood ratio, for the own signal being at the clock
   int timeless_epochs_ = 0;
   int patience_epochs_ = kFirstPatienceEpochs;

@@ -1,6 +1,7 @@
 #include "steering/peer_aiding.h"
 
 #include "base/statistics.h"
+#include "steering/own_lock.h"
 #include "timing/timestamp_check.h"
 
 namespace canopy::device {
@@ -8,7 +9,6 @@ namespace {
 
 constexpr std::size_t kMostAsked = 15;
 constexpr double kFarM = 300;
-constexpr double kClearSigmas = 6;
 // Twice the worst oscillator that the search covers. Ranging can take a run of lost samples for a far higher
 // rate, and a clock that ran at it would leave its range of the time unseen.
 constexpr double kMostOscillatorRate = 200e-6;
@@ -90,7 +90,7 @@ std::optional<Vec2> find_carried_m_s(const FusionInput& input,
 }
 
 bool has_clear_find(const Grid& grid) {
-  return grid.lock_state != LockState::kFollowing && prompt_sigmas(grid) > kClearSigmas;
+  return grid.lock_state != LockState::kFollowing && OwnLock::shows(grid);
 }
 
 double distance_m(const Reference& a, const Reference& b) {
@@ -122,6 +122,17 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
     if (distance_m(aid.reference, other.reference) < kFarM) aid.sources.push_back(other.sources.front());
   }
   return aid;
+}
+
+std::optional<double> find_common_rate(const FusionInput& input, std::span<const NamedGrid* const> grids) {
+  constexpr std::size_t kLeastRates = 3;
+  std::vector<double> rates;
+  for (const NamedGrid* named : grids) {
+    const auto relative = relative_to(input, named->id.device);
+    if (relative && relative->clock_known && relative->clock_sigma_m < kFarM && OwnLock::shows(named->grid))
+      rates.push_back((1 + named->grid.reference.clock_rate) / (1 + relative->clock_rate) - 1);
+  }
+  return rates.size() < kLeastRates ? std::nullopt : std::optional(median(rates));
 }
 
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,

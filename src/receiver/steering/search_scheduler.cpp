@@ -153,7 +153,7 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = carrier_search_.found_hz(tracker.clock(epoch));
       hz && tracker.reference() &&
-      (tracker.is_following() || std::abs(*hz - tracker.reference()->carrier_offset_hz) > kGuessStepHz)) {
+      (tracker.is_following() || carrier_search_.corrects(*tracker.reference()))) {
     Reference retuned = *tracker.reference();
     retuned.carrier_offset_hz = *hz;
     return retuned;
@@ -216,8 +216,8 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     return tracker.try_found(find->reference);
   }
   const auto found_hz = carrier_search_.found_hz(steered);
-  const double tracked_hz = carrier_.observe(own, steered, grids);
-  if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
+  const double tracked_hz = carrier_.observe(own, steered, grids, !solution.own_signal_sigmas && grids.size() > 1 && tracker.seeks_common_rate());
+  if (found_hz && carrier_search_.corrects(steered)) {
     // It is the oscillator's if the assistance allows that, and no peers have given the clock.
     const double rate = steered.clock_rate - (*found_hz - steered.carrier_offset_hz) / gnss::kCarrierHz;
     const hal::Assistance& assistance = tracker.assistance();

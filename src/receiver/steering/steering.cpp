@@ -23,7 +23,7 @@ bool is_shown_by_own_signal(const Fusion& fusion, const Tracker& tracker) {
   constexpr double kClearSigmas = 8;
   if (fusion.reason != hal::Reason::kUnconfirmed || !fusion.solution) return false;
   const std::optional<double>& sigmas = fusion.solution->own_signal_sigmas;
-  return sigmas ? *sigmas > kClearSigmas : !tracker.proven() && tracker.own_lock().is_on_carrier();
+  return sigmas ? *sigmas > kClearSigmas : !tracker.proven() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
 }
 
 // Whether most of the own satellites show clearly. A few can stay in view through a change of velocity.
@@ -223,6 +223,11 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
   if (own_rate && fusion.solution && !tracker_.proven() && tracker_.lock_state() == LockState::kFound) {
     fusion.solution->clock_rate = *own_rate - clock.clock_rate;
     fusion.solution->velocity_m_s.setZero();
+  }
+  if (tracker_.seeks_common_rate()) {
+    std::vector<const NamedGrid*> all = inbox.grids_of(context_.epoch, true);
+    if (own.grid != nullptr) all.push_back(own.grid);
+    if (const std::optional<double> rate = find_common_rate(input, all)) tracker_.expect_common_rate(*rate);
   }
   // A signal that only possible liars show must not end the search for the true one.
   if (fusion.solution && (fusion.supported || is_shown_by_own_signal(fusion, tracker_)) &&

@@ -19,6 +19,9 @@ constexpr double kDriftMS = 15;
 constexpr double kDriftMS2 = 2e-9 * kLightSpeed;
 // References that are nearer than this, but for their clocks' rates, look at the same signal.
 constexpr double kSameSignalM = 300;
+// A finder's first epochs leave its rate within the first of these. Ranging ties two rates within the second.
+constexpr double kMostFindersErrorHz = 500;
+constexpr double kSameRateHz = 10;
 
 // Evidence of the time can be this much older than its epoch: peers' clocks are fitted to the exchanges of
 // 5.5 s, and a test of weak pilots takes some epochs to turn.
@@ -212,12 +215,30 @@ void Tracker::leave_peers_clock(const Reference& found, bool had_shown) {
 // The peers' rate may be wrong: a finder may have taken its tuner's offset for it, and ranging may be faulty.
 // So a carrier on which the own signal shows stays where it is, and the offset takes up the change of the
 // rate.
+bool Tracker::keeps_carrier() const {
+  using enum OwnLock::Carrier;
+  return own_lock_.carrier() >= (assistance().tuner_limit_hz > 0 && !proven_ ? kLikely : kClear);
+}
+
+void Tracker::expect_common_rate(double clock_rate) {
+  const double hz = (clock_rate - present_clock().clock_rate) * gnss::kCarrierHz;
+  if (std::abs(hz) < kMostFindersErrorHz) to_common_hz_ = std::abs(hz) > kSameRateHz ? hz : 0;
+}
+
+void Tracker::join_common_rate() {
+  const double hz = std::exchange(to_common_hz_, std::nullopt).value_or(0);
+  if (!reference_) return;
+  reference_->clock_rate += hz / gnss::kCarrierHz;
+  if (keeps_carrier()) reference_->carrier_offset_hz += hz;
+  clock_model_.note_shift(hz);
+}
+
 double Tracker::followed_offset_hz(const Reference& peers) const {
   const double known_hz = std::abs(tuner_hz_) <= 2 * assistance().tuner_limit_hz ? tuner_hz_ : 0;
   if (!reference_) return known_hz;
   Reference own = *reference_;
   separate_carrier((peers.clock_rate - own.clock_rate) * gnss::kCarrierHz, own);
-  if (own_lock_.is_on_carrier() && (own.velocity_m_s - peers.velocity_m_s).norm() < kLeastCarriedMS)
+  if (keeps_carrier() && (own.velocity_m_s - peers.velocity_m_s).norm() < kLeastCarriedMS)
     return own.carrier_offset_hz;
   return distance_m(own, peers) < kSameSignalM ? reference_->carrier_offset_hz : known_hz;
 }
@@ -232,8 +253,6 @@ void Tracker::follow(const PeerAid& aid) {
   ride_.restart(aid.carried_m_s);
   sources_ = aid.sources;
   has_peers_clock_ = true;
-  if (aid.lock_state == LockState::kConfirmed && is_oscillators_rate(reference.clock_rate, assistance()))
-    peers_clock_ = reference;
 }
 
 void Tracker::assume_fitted_to(const Sky& sky) {
@@ -283,9 +302,11 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   const Vec3 taken_m = time_coupling_m_s_ * solution.time_s;
   const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
   reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
-  clock_model_.correct(
-      {solution.clock_m - taken_m.z(), solution.clock_rate, gain, std::sqrt(solution.expected_m2.trace())},
+  // While this device's rate is not its peers', the solution takes the difference for an error of the carrier.
+  clock_model_.correct({solution.clock_m - taken_m.z(), to_common_hz_.value_or(0) == 0 ? solution.clock_rate : 0, gain,
+                        std::sqrt(solution.expected_m2.trace()), to_common_hz_ && reference_->carrier_offset_hz != 0},
       assistance().tuner_limit_hz > 0, *reference_);
+  join_common_rate();
   const Epoch shown_in = time_.shown_in();
   retime(time_.observe_motion(coarse_time(solution, proves_lock, !knows_time()), reference_->epoch));
   date_time_evidence(shown_in);
@@ -341,6 +362,7 @@ void Tracker::hold_clock() {
 void Tracker::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
+  join_common_rate();
   ride_.coast();
   if (!held_ && time_.range()) hold_clock();
   if (proven_ || quiet_epochs_ > 1) lock_state_ = LockState::kFollowing;
@@ -368,9 +390,9 @@ void Tracker::set_carrier_offset(double hz) {
 void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (epoch >= forgive_at_ || epoch < forgive_at_ - kDistrustEpochs) distrusted_.clear();
   const bool gives_up = stamp_offset_.close(time_, assisted_for_stamps(), reference_ && has_peers_clock_);
-  dropped_clock_ = gives_up ? peers_clock_ : std::nullopt;
   if (gives_up) start_again();
   assisted_.walk(velocity_m_s);
+  to_common_hz_.reset();
   if (knows_time()) slept_s_ = 0;
   // In epochs that no solution steered, the clock has drifted by the error of its rate.
   const Epoch passed = std::max<Epoch>(epoch - std::exchange(rolled_to_, epoch).value_or(epoch), 1);

@@ -78,8 +78,6 @@ class Tracker {
   }
   // As in StampOffset.
   bool is_clock_unchecked() const { return stamp_offset_.is_unchecked(time_); }
-  // The peers' clock, in the epoch in which it is given up for its time. An offset leaves its rate right.
-  const std::optional<Reference>& dropped_clock() const { return dropped_clock_; }
   // Whether the clock came from peers, at a rate that the oscillator cannot have.
   bool is_clock_suspect() const;
   const TimestampCheck& timestamps() const { return timestamps_; }
@@ -109,6 +107,10 @@ class Tracker {
 
   // As in OwnLock.
   bool holds_own_clock(const Solution& solution) { return own_lock_.holds_clock(solution); }
+  // Whether the rate may still hold part of some finder's tuner's offset, so that peers may differ on it.
+  bool seeks_common_rate() const { return reference_ && assistance().tuner_limit_hz > 0 && clock_model_.is_young(); }
+  // The end of this epoch moves the rate to this one, as find_common_rate() gives it.
+  void expect_common_rate(double clock_rate);
   // Each epoch ends with one of these two. `sky` is that of the solution.
   void steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock);
   void coast();
@@ -131,6 +133,8 @@ class Tracker {
   }
   // The own pilots would show a loss.
   double unseen_loss_s() const { return time_.own().is_pinned() ? 0 : overdue_s_; }
+  bool keeps_carrier() const;
+  void join_common_rate();
   double followed_offset_hz(const Reference& peers) const;
   void follow_oscillator(const Renewal& renewal);
   void add_up_hidden_steps(const hal::Readings& readings, LocalNs now);
@@ -152,6 +156,7 @@ class Tracker {
   int quiet_epochs_ = 0;
   OwnLock own_lock_;
   double tuner_hz_ = 0;  // in the last fix
+  std::optional<double> to_common_hz_;  // of this epoch
   RideModel ride_;
   ClockModel clock_model_;
   TimeSolver time_;
@@ -163,9 +168,6 @@ class Tracker {
   TimestampCheck timestamps_;
   StampOffset stamp_offset_;
   bool has_peers_clock_ = false;  // the reference began as theirs
-  std::optional<Reference>
-      peers_clock_;  // the last from confirmed ones, at a rate that the oscillator can have
-  std::optional<Reference> dropped_clock_;
   // The change of east, north and clock that best makes up for each second of time, in metres.
   Vec3 time_coupling_m_s_ = Vec3::Zero();
   std::vector<DeviceId> sources_;

@@ -10,6 +10,8 @@ namespace {
 // A move to the pilots' likeliest time is only a trial. Noise alone gives the best of all times about 4.
 constexpr double kPilotNoiseWeight = 4;
 constexpr double kPilotLead = 4;
+// A device without peers' votes gains little by the move, and a wrong one costs it epochs.
+constexpr double kLonePilotLead = 7;
 constexpr double kMostSearchOffsetHz = 12;
 
 // A reference that is further off than the cold search reaches does not lead to the true one.
@@ -48,7 +50,7 @@ double TimeSolver::limit_s() const {
   // Without pilots, a step that the assistance hides lasts unseen until the next subframe, so it is not rare
   // beside a reflection. A solution allows for over twice its limit, so the larger of the two covers their
   // sum.
-  return is_exact() ? shown_s : std::max(shown_s, hidden_step_s_);
+  return is_exact() && !outage_ ? shown_s : std::max(shown_s, hidden_step_s_);
 }
 
 int TimeSolver::pilot_search_reach_ms() const {
@@ -282,18 +284,20 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
 // A step of whole milliseconds takes the pilots away and leaves GPS. If GPS has gone too, as in a tunnel, the
 // device holds its time as one with GPS alone would, until the pilots have had their chance to return.
 void TimeSolver::miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch) {
-  const bool has_signal =
-      !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
-  if (event == PilotLock::Event::kLost) {
-    pilots_due_in_ = has_signal ? 0 : kRelockEpochs;
-  } else if (event != PilotLock::Event::kNone || pilots_.is_pinned()) {
-    pilots_due_in_.reset();
-  } else if (pilots_due_in_ && has_signal) {
-    --*pilots_due_in_;
+  const bool has_signal = !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
+  const bool is_lost = event == PilotLock::Event::kLost;
+  // An assistance that could hide a period of Galileo's code would let its pilots return at a wrong time.
+  if (!has_signal && (is_lost || pilots_.is_locked()) && hidden_step_s_ < seconds(kGalileoPeriodMs) / 2)
+    outage_ = Outage{kRelockEpochs, outage_ && outage_->has_lost_pilots};
+  if (!outage_) {
+    if (is_lost) doubt(epoch);
+    return;
   }
-  if (pilots_due_in_ != 0) return;
-  pilots_due_in_.reset();
-  doubt(epoch);
+  outage_->has_lost_pilots = outage_->has_lost_pilots || is_lost;
+  const bool are_back = !is_lost && event != PilotLock::Event::kNone;
+  if (!are_back && (!has_signal || --outage_->epochs_left > 0)) return;
+  if (!are_back && outage_->has_lost_pilots) doubt(epoch);
+  outage_.reset();
 }
 
 std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoch) {
@@ -447,7 +451,7 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
   TimeScores tally;
   add_proposals(own_.vote, peers, false, 0, tally);
   const TimeScores::Best best = tally.best(1);
-  const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) + kPilotLead;
+  const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) + (peers.votes.empty() ? kLonePilotLead : kPilotLead);
   // Off their frequency, strong pilots propose wrong times. A solution has first set that.
   if (leads && seen_.motion && !(is_known() && is_exact())) return move(best.error_ms);
   if (is_exact() || pilots_.is_promising()) return 0;

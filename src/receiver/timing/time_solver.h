@@ -96,6 +96,11 @@ class TimeSolver {
     WordSync words{};
     CountReading count{};
   };
+  // GPS has gone while pilots were locked, and they have not shown since.
+  struct Outage {
+    int epochs_left = 0;  // with signal, in which they must return
+    bool has_lost_pilots = false;
+  };
   // The arguments of establish().
   struct Evidence {
     double within_s = 0;
@@ -162,8 +167,7 @@ class TimeSolver {
   Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
-  // Set if the pilots went together with GPS: the epochs of signal in which they must come back.
-  std::optional<int> pilots_due_in_;
+  std::optional<Outage> outage_;
   Observation own_;
   OwnTime own_time_;
   int unheard_epochs_ = kPeersLastEpochs;  // since a peer's vote came
