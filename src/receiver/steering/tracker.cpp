@@ -195,6 +195,10 @@ void Tracker::try_found(const Reference& reference) {
     quiet_epochs_ = 0;
     return;
   }
+  // Four satellites line up at many times, so a find does not overrule the time that a present signal has given.
+  if (knows_time() && quiet_epochs_ == 0 && own_lock_.carrier() == OwnLock::Carrier::kClear &&
+      std::abs(seconds_ahead(reference, present_clock())) > kTimeReachMs * 1e-3)
+    return;
   replace(reference);
   time_.renew_search();
   lock_state_ = LockState::kFound;

@@ -23,5 +23,17 @@ TEST(ClockModel, ASteadyDriftShowsTheTunerThoughEachSolutionIsVague) {
   EXPECT_EQ(offset_hz_after({-33, -34, -36, 20, -37}), 0);
 }
 
+TEST(ClockModel, ACrowdTakesUpADriftInStepsThatKeepItsGridsTogether) {
+  constexpr double kTunerHz = 110;
+  ClockModel model;
+  Reference reference;
+  for (; reference.epoch < 8; ++reference.epoch) {
+    const double before_hz = reference.carrier_offset_hz;
+    model.correct({(before_hz - kTunerHz) * gnss::kWavelengthM, 0, 1, 3, true}, true, reference);
+    EXPECT_LT(std::abs(reference.carrier_offset_hz - before_hz), 25);
+  }
+  EXPECT_NEAR(reference.carrier_offset_hz, kTunerHz, 20);
+}
+
 }  // namespace
 }  // namespace canopy::device
