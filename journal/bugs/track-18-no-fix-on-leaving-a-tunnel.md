@@ -10,6 +10,6 @@ An oscillator whose rate ramps mostly costs a second window.
 
 **Fix:** None. A fix in the first second would need that window's pilots to be correlated again at the solved carrier, before the deadline, which is no small change.
 
-**Test:** `Open.RidersHaveFixesAsSoonAsTheyLeaveATunnel`, an expected failure.
+**Test:** `Tunnel.RidersHaveFixesAsSoonAsTheyLeaveIt`. It was an expected failure until devices [held their time through a tunnel](../signal/time-through-a-tunnel.md).
 
 **What failed,** on paper: Keeping the time through the tunnel. A step that the assistance cannot show would then go unseen until after the fix, and could name a wrong epoch or miss the deadline.

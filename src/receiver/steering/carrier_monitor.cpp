@@ -22,8 +22,8 @@ constexpr double kDroppedShare = 0.1;
 constexpr double kScatterHz = 3;
 constexpr double kErrorSigmas = 4;
 constexpr double kTrackingGain = 0.2;
-// Pilots need the carrier within 4 Hz. A search leaves it this far off, and so does each epoch in which a crowd still
-// differs on its rate. Even a vague measurement then helps.
+// Pilots need the carrier within 4 Hz. A search leaves it this far off, and so does each epoch in which a
+// crowd still differs on its rate. Even a vague measurement then helps.
 constexpr double kNewOffsetHz = 7;
 constexpr double kVagueSigmas = 2;
 

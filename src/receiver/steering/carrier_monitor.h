@@ -9,8 +9,10 @@ namespace canopy::device {
 class CarrierMonitor {
  public:
   // `own` is null if it had no slices. `steered` is the reference after the epoch's solution, and `grids` are
-  // those behind it. `is_new` while the offset has only lately been found. Returns the hertz to add to the reference's carrier offset.
-  double observe(const Grid* own, const Reference& steered, std::span<const NamedGrid* const> grids, bool is_new);
+  // those behind it. `is_new` while the offset has only lately been found. Returns the hertz to add to the
+  // reference's carrier offset.
+  double observe(const Grid* own, const Reference& steered, std::span<const NamedGrid* const> grids,
+                 bool is_new);
   // The part of observe() that needs no steered reference. True if the own signal is far fainter than the
   // pool's.
   bool compare(const Grid* own, std::span<const NamedGrid* const> grids);

@@ -11,7 +11,8 @@ constexpr int kMostShownSearches = 20;
 constexpr double kPeersRateHz = 300;
 // A sum belongs to one reference. Steering moves that by less than this in an epoch.
 constexpr double kSameReferenceM = 160;
-// An oscillator's rate changes by less in an epoch. A larger change corrects an error, and leaves the own carrier.
+// An oscillator's rate changes by less in an epoch. A larger change corrects an error, and leaves the own
+// carrier.
 constexpr double kMostDriftHz = 8;
 
 }  // namespace
@@ -52,7 +53,8 @@ void CarrierSearch::begin(const Tracker& tracker, const Reference& reference, co
 void CarrierSearch::carry_sum_to(const Reference& reference) {
   Reference next = reference;
   next.clock_rate -= corrected_hz_ / gnss::kCarrierHz;
-  if (const double hz = (next.clock_rate - scanned_.clock_rate) * gnss::kCarrierHz; std::abs(hz) > kMostDriftHz) {
+  if (const double hz = (next.clock_rate - scanned_.clock_rate) * gnss::kCarrierHz;
+      std::abs(hz) > kMostDriftHz) {
     corrected_hz_ += hz;
     next.clock_rate = scanned_.clock_rate;
   }

@@ -50,7 +50,7 @@ class CarrierSearch {
   int shown_searches_ = 0;  // summed while peers showed the signal
   std::optional<CarrierSpectrum> sum_;
   double corrected_hz_ = 0;  // the corrections of the rate since that began
-  Reference scanned_;  // last, without those corrections
+  Reference scanned_;        // last, without those corrections
   std::optional<CarrierScan> scan_;
   std::optional<double> found_hz_;
 };

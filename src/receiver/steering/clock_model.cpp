@@ -23,8 +23,9 @@ constexpr double kDivergenceSigmas = 4;
 constexpr std::size_t kLeastDivergences = 3;
 constexpr std::size_t kMostDivergences = 20;
 
-// A grid whose sender's rate differs by over 32 Hz cannot be summed. So a crowd moves its rate in steps that keep a
-// device which lags by one in the pool. Only a drift that would take the code off the pilots' peaks goes at once.
+// A grid whose sender's rate differs by over 32 Hz cannot be summed. So a crowd moves its rate in steps that
+// keep a device which lags by one in the pool. Only a drift that would take the code off the pilots' peaks
+// goes at once.
 constexpr double kSharedStepHz = 24;
 constexpr double kBearableMS = 25;
 constexpr int kYoungUpdates = 14;
@@ -63,7 +64,8 @@ void ClockModel::correct(const ClockError& error, bool has_tuner, Reference& ref
     const double surprise = error.rate - left_.rate;
     const double surprise_hz = std::abs(surprise) * gnss::kCarrierHz;
     if (surprise_hz < kFrequencyStepHz) {
-      const double gain = !error.is_shared && (updates_ == 1 || surprise_hz > kRampChangeHz) ? kQuickRampGain : kRampGain;
+      const double gain =
+          !error.is_shared && (updates_ == 1 || surprise_hz > kRampChangeHz) ? kQuickRampGain : kRampGain;
       reference.clock_ramp =
           std::clamp(reference.clock_ramp + gain * error.gain * surprise, -kMostClockRamp, kMostClockRamp);
     }

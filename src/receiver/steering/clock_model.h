@@ -13,7 +13,8 @@ struct ClockError {
   double rate = 0;    // by the carrier
   double gain = 1;
   double sigma_m = 0;  // of the bias
-  bool is_shared = false;  // peers steer by the same error, and their grids add up only while their rates agree
+  bool is_shared =
+      false;  // peers steer by the same error, and their grids add up only while their rates agree
 };
 
 class ClockModel {

@@ -38,7 +38,7 @@ void OwnLock::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   const double sigmas = prompt_sigmas(grid);
   recent_sigmas_ = std::max(sigmas, kFading * recent_sigmas_);
   const bool is_seen = sigmas > std::max(kLikelySigmas, kLeastShare * recent_sigmas_) &&
-                   std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMainLobeHz;
+                       std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMainLobeHz;
   carrier_ = !is_seen ? Carrier::kUnseen : sigmas > kClearSigmas ? Carrier::kClear : Carrier::kLikely;
 }
 

@@ -216,7 +216,8 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     return tracker.try_found(find->reference);
   }
   const auto found_hz = carrier_search_.found_hz(steered);
-  const double tracked_hz = carrier_.observe(own, steered, grids, !solution.own_signal_sigmas && grids.size() > 1 && tracker.seeks_common_rate());
+  const double tracked_hz = carrier_.observe(
+      own, steered, grids, !solution.own_signal_sigmas && grids.size() > 1 && tracker.seeks_common_rate());
   if (found_hz && carrier_search_.corrects(steered)) {
     // It is the oscillator's if the assistance allows that, and no peers have given the clock.
     const double rate = steered.clock_rate - (*found_hz - steered.carrier_offset_hz) / gnss::kCarrierHz;

@@ -18,12 +18,14 @@ std::optional<double> rate_if_off_frequency(const Window& window) {
 }
 
 // Whether the own slices show the peers' solution so clearly that the own search would only find it again.
-// With timestamps, every follower in a cold crowd would otherwise wait for the others to confirm the solution.
+// With timestamps, every follower in a cold crowd would otherwise wait for the others to confirm the
+// solution.
 bool is_shown_by_own_signal(const Fusion& fusion, const Tracker& tracker) {
   constexpr double kClearSigmas = 8;
   if (fusion.reason != hal::Reason::kUnconfirmed || !fusion.solution) return false;
   const std::optional<double>& sigmas = fusion.solution->own_signal_sigmas;
-  return sigmas ? *sigmas > kClearSigmas : !tracker.proven() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
+  return sigmas ? *sigmas > kClearSigmas
+                : !tracker.proven() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
 }
 
 // Whether most of the own satellites show clearly. A few can stay in view through a change of velocity.
@@ -97,7 +99,8 @@ Bytes Steering::finish_searches() {
 
 void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last) {
   // Peers take no place from a grid that only follows, so one that shows the signal says so at once.
-  grid.lock_state = std::max(tracker_.lock_state(), OwnLock::shows(grid) ? LockState::kFound : LockState::kFollowing);
+  grid.lock_state =
+      std::max(tracker_.lock_state(), OwnLock::shows(grid) ? LockState::kFound : LockState::kFollowing);
   const Window* const count = count_ && count_->reference().epoch < context_.epoch ? &*count_ : nullptr;
   grid.time = is_last ? tracker_.observe_time(tracks, grid, searches_.time_evidence(), count)
                       : TimeSolver(tracker_.time()).observe(tracks, grid, {});

@@ -195,7 +195,8 @@ void Tracker::try_found(const Reference& reference) {
     quiet_epochs_ = 0;
     return;
   }
-  // Four satellites line up at many times, so a find does not overrule the time that a present signal has given.
+  // Four satellites line up at many times, so a find does not overrule the time that a present signal has
+  // given.
   if (knows_time() && quiet_epochs_ == 0 && own_lock_.carrier() == OwnLock::Carrier::kClear &&
       std::abs(seconds_ahead(reference, present_clock())) > kTimeReachMs * 1e-3)
     return;
@@ -306,9 +307,11 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   const Vec3 taken_m = time_coupling_m_s_ * solution.time_s;
   const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
   reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
-  // While this device's rate is not its peers', the solution takes the difference for an error of the carrier.
-  clock_model_.correct({solution.clock_m - taken_m.z(), to_common_hz_.value_or(0) == 0 ? solution.clock_rate : 0, gain,
-                        std::sqrt(solution.expected_m2.trace()), to_common_hz_ && reference_->carrier_offset_hz != 0},
+  // While this device's rate is not its peers', the solution takes the difference for an error of the
+  // carrier.
+  clock_model_.correct(
+      {solution.clock_m - taken_m.z(), to_common_hz_.value_or(0) == 0 ? solution.clock_rate : 0, gain,
+       std::sqrt(solution.expected_m2.trace()), to_common_hz_ && reference_->carrier_offset_hz != 0},
       assistance().tuner_limit_hz > 0, *reference_);
   join_common_rate();
   const Epoch shown_in = time_.shown_in();

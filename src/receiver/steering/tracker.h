@@ -108,7 +108,9 @@ class Tracker {
   // As in OwnLock.
   bool holds_own_clock(const Solution& solution) { return own_lock_.holds_clock(solution); }
   // Whether the rate may still hold part of some finder's tuner's offset, so that peers may differ on it.
-  bool seeks_common_rate() const { return reference_ && assistance().tuner_limit_hz > 0 && clock_model_.is_young(); }
+  bool seeks_common_rate() const {
+    return reference_ && assistance().tuner_limit_hz > 0 && clock_model_.is_young();
+  }
   // The end of this epoch moves the rate to this one, as find_common_rate() gives it.
   void expect_common_rate(double clock_rate);
   // Each epoch ends with one of these two. `sky` is that of the solution.
@@ -155,7 +157,7 @@ class Tracker {
   bool proven_ = false;
   int quiet_epochs_ = 0;
   OwnLock own_lock_;
-  double tuner_hz_ = 0;  // in the last fix
+  double tuner_hz_ = 0;                 // in the last fix
   std::optional<double> to_common_hz_;  // of this epoch
   RideModel ride_;
   ClockModel clock_model_;

@@ -284,22 +284,25 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
 // A step of whole milliseconds takes the pilots away and leaves GPS. If GPS has gone too, as in a tunnel, the
 // device holds its time as one with GPS alone would, until the pilots have had their chance to return.
 void TimeSolver::miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch) {
-  const bool has_signal = !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
+  const bool has_signal =
+      !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
   const bool is_lost = event == PilotLock::Event::kLost;
   // An assistance that could hide a period of Galileo's code would let its pilots return at a wrong time.
   if (!has_signal && (is_lost || pilots_.is_locked()) && hidden_step_s_ < seconds(kGalileoPeriodMs) / 2) {
     outage_ = Outage{kRelockEpochs, outage_ && outage_->has_lost_pilots};
- belief_.include(hidden_step_s_);
-}
+    belief_.include(hidden_step_s_);
+  }
   if (!outage_) {
     if (is_lost) doubt(epoch);
     return;
   }
   outage_->has_lost_pilots = outage_->has_lost_pilots || is_lost;
-  const bool are_back = !is_lost && (event != PilotLock::Event::kNone || (outage_->has_lost_pilots && pilots_.is_pinned()));
+  const bool are_back =
+      !is_lost && (event != PilotLock::Event::kNone || (outage_->has_lost_pilots && pilots_.is_pinned()));
   // A braking train keeps pilots off their carriers and out of lock, while their search still finds them.
   const auto& proposal = own_.vote.proposal;
-  const bool are_near = !own_.vote.from_subframe && proposal.error_ms == 0 && proposal.weight > kPilotNoiseWeight + kPilotLead;
+  const bool are_near =
+      !own_.vote.from_subframe && proposal.error_ms == 0 && proposal.weight > kPilotNoiseWeight + kPilotLead;
   if (!are_back && (!has_signal || are_near || --outage_->epochs_left > 0)) return;
   if (!are_back && outage_->has_lost_pilots) doubt(epoch);
   outage_.reset();
@@ -456,7 +459,8 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
   TimeScores tally;
   add_proposals(own_.vote, peers, false, 0, tally);
   const TimeScores::Best best = tally.best(1);
-  const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) + (peers.votes.empty() ? kLonePilotLead : kPilotLead);
+  const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) +
+                                      (peers.votes.empty() ? kLonePilotLead : kPilotLead);
   // Off their frequency, strong pilots propose wrong times. A solution has first set that.
   if (leads && seen_.motion && !(is_known() && is_exact())) return move(best.error_ms);
   // In an outage the edges of the bits are noise, and the clock is still where the pilots put it.
@@ -466,10 +470,11 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
   // Peers whom their pilots pin give no bit edge.
   if (!tallies_.edge.is_read()) return is_known() ? move(confirmed_peers_ahead_ms(peers).value_or(0)) : 0;
   if (tallies_.edge.move_ms() == 0) return 0;
-  // Noise moves the edge to and fro by a millisecond. Only a subframe's range has room for that, so any narrower one
-  // stays with the time that it was measured at.
+  // Noise moves the edge to and fro by a millisecond. Only a subframe's range has room for that, so any
+  // narrower one stays with the time that it was measured at.
   const TimeRange held = range().value_or(TimeRange{});
-  const bool has_room = is_known() && held.holds(kSubframeDoubtS / 2, 0) && held.holds(-kSubframeDoubtS / 2, 0);
+  const bool has_room =
+      is_known() && held.holds(kSubframeDoubtS / 2, 0) && held.holds(-kSubframeDoubtS / 2, 0);
   const std::int64_t ms = move(tallies_.edge.move_ms());
   if (std::abs(ms) == 1 && has_room) belief_.shift(-seconds(ms));
   return ms;

@@ -16,7 +16,8 @@ CarrierSpectrum window(double cn0_dbhz, double offset_hz, std::mt19937& random) 
   std::normal_distribution<double> noise(0, std::sqrt(0.5));
   for (std::size_t k = 0; k < spectrum.frequencies(); ++k) {
     const double rad = 2 * kPi * (offset_hz - spectrum.frequency_hz(k)) * kQuarterS + 1e-9;
-    const double amplitude = std::sqrt(std::pow(10, cn0_dbhz / 10) * kQuarterS) * std::sin(rad / 2) / (rad / 2);
+    const double amplitude =
+        std::sqrt(std::pow(10, cn0_dbhz / 10) * kQuarterS) * std::sin(rad / 2) / (rad / 2);
     for (std::size_t b = 0; b < 43 * sky.size(); ++b) {
       hal::BlockGrid block;
       block.fill.fill(1);

@@ -38,8 +38,8 @@ TEST(OwnLock, ALockThatGivesNoTimeIsDroppedAndTheNextGetsTwiceAsLong) {
   EXPECT_EQ(epochs_until_dropped(false), 40);
 }
 
-// How far the carrier moves when the device follows peers whose rate is 120 Hz from its own, after epochs in which its
-// own signal had these deviations.
+// How far the carrier moves when the device follows peers whose rate is 120 Hz from its own, after epochs in
+// which its own signal had these deviations.
 double carrier_moves_hz(std::initializer_list<float> own_sigmas, double tuner_limit_hz) {
   constexpr Epoch kEpoch = 1'393'315'200;
   hal::Assistance assistance{100 * kNsPerSecond, {kEpoch, 0.4}, 0.02, {47.6, -122.3, 20}, 300, 0, 2, 300};

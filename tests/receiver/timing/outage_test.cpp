@@ -19,7 +19,8 @@ class Outage : public ::testing::Test {
   }
 
   // Returns the milliseconds by which the clock has moved.
-  std::int64_t run(int epochs, double signal_sigmas, double pilot_sigmas, std::complex<double> bit_edge = {}) {
+  std::int64_t run(int epochs, double signal_sigmas, double pilot_sigmas,
+                   std::complex<double> bit_edge = {}) {
     TimeVote vote{.bit_edge = bit_edge};
     vote.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = pilot_sigmas;
     const std::vector<PeerTime> peers(20, {vote, 0, true, signal_sigmas});
