@@ -38,7 +38,17 @@ bool proves_lock(const Sum& sum) {
   if (solution.used.size() < kLeastSatellites) return false;
 
   const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
-  if (solution.excluded.empty() && std::ranges::all_of(solution.used, clear)) return true;
+  // A strong satellite's cross-correlation is clear too, and fits more easily where a peak is left out. It
+  // has under a hundredth of that satellite's power.
+  constexpr double kLeastShare = 0.05;
+  const double strongest = std::ranges::max(joint.images, {}, &JointImage::power).power;
+  const auto is_true = [&](std::size_t s) { return joint.images[s].power > kLeastShare * strongest; };
+  // Any five of six satellites fit a free time, or a height that is far off.
+  constexpr double kKnownTimeS = 0.1;
+  const bool is_reflection = solution.excluded.size() == 1 && solution.time_limit_s < kKnownTimeS &&
+                             std::abs(solution.position_m.z()) < kTapM &&
+                             std::ranges::all_of(solution.used, is_true);
+  if ((solution.excluded.empty() || is_reflection) && std::ranges::all_of(solution.used, clear)) return true;
   // A search can line up any three true peaks at a false place, and a fourth if that is a reflection, so the
   // others must show the signal without them.
   constexpr std::size_t kFitted = 4;
