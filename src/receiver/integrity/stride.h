@@ -7,7 +7,7 @@
 
 namespace canopy::integrity {
 
-// No sensor feels a vehicle, so only the envelope's limit on its speed is always true.
+// No sensor feels a steady vehicle, so only the envelope's limit on its speed is always true.
 inline constexpr double fastest_ride_m(double seconds) { return kEnvelope.ride_m_s * std::max(seconds, 0.0); }
 
 // The ways are in the Earth's frame.

@@ -44,5 +44,17 @@ TEST(OwnWindow, SignalAfterTheNamedPartsLimitsNoRide) {
   EXPECT_GE(after_a_long_ride(0, gnss::kBitsPerSecond / 2).reach_m, integrity::kEnvelope.ride_m_s / 2);
 }
 
+TEST(OwnReach, WhatIsFeltComesOnTopOfAnOlderRideAndNeverWidensTheReach) {
+  const auto reach = [](double within_m, double older_m_s, const integrity::FeltRide& felt) {
+    return own_reach({.reach_m = within_m, .older = {older_m_s, older_m_s}, .felt = felt}, {}, std::nullopt);
+  };
+  EXPECT_EQ(reach(60, 22, {}).reach_m, 60);
+  EXPECT_DOUBLE_EQ(reach(60, 22, {6, 1}).reach_m, 22 * kMiddleToFixS + 6);
+  EXPECT_EQ(reach(14, 22, {6, 1}).reach_m, 14);
+  // No accelerometer feels a steady ride.
+  EXPECT_GT(reach(100, 100, {6, 1}).reach_m, 100 * kMiddleToFixS);
+  EXPECT_FALSE(reach(100, 100, {6, 1}).is_dated);
+}
+
 }  // namespace
 }  // namespace canopy::device

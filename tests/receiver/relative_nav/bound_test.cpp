@@ -97,6 +97,15 @@ TEST(Bound, ARideThatIsOlderThanTheOwnWindowHasHadTimeToShow) {
   EXPECT_LT(older_m, 0.8 * any_m);
 }
 
+TEST(Bound, AnAccelerometerLeavesTheRangesOnlyAnOlderRide) {
+  const auto reach_m = [](double window_m, double felt_m) {
+    return of_fixes(run_trial({.scenario = "duration_s = 14\n" + venue(30), .undated_ride_m = window_m, .felt_m = felt_m}), &Outcome::ride_m, 0.5);
+  };
+  const double with_one_m = reach_m(100, 6);
+  EXPECT_LT(with_one_m, 0.85 * reach_m(100, Faults().felt_m));
+  EXPECT_NEAR(with_one_m, reach_m(0, Faults().felt_m) + 6, 0.1);
+}
+
 // The rides start just before a window, so the own window would not limit them.
 TEST(Bound, HoldsForARideThatIsOlderThanTheOwnWindow) {
   for (const int speed_m_s : {15, 45, 100}) {

@@ -243,6 +243,7 @@ class Run {
     if (trial_.undated_ride_m) {
       faults.own_ride_m = *trial_.undated_ride_m;
       faults.older_ride_before_s = -kMiddleS;
+      faults.felt_m = trial_.felt_m;
     }
     return faults;
   }

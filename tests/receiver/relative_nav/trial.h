@@ -18,6 +18,7 @@ struct Trial {
   bool sky_velocities = false;  // whether the sky positions state the devices' true velocities
   // The reach that each device's own window gives a ride within it, while it leaves an older ride open.
   std::optional<double> undated_ride_m{};
+  double felt_m = Faults().felt_m;  // from a steady way, by each device's accelerometer
   bool barometers = true;
   std::optional<int> partners{};  // replaces the scenario's `ranging.partners`
 };

@@ -1,0 +1,39 @@
+// Whole devices whose own window cannot date a ride.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "check/verdict.h"
+#include "sweep/checked_run.h"
+
+namespace canopy::device {
+namespace {
+
+// Fourteen devices with a clear signal, and three with none, which take their clocks from the ranging.
+constexpr const char* kHall = R"(
+systems = ["G"]
+venue = [{name = "hall", devices = 14, cn0_dbhz = [30, 33], radius_m = 60, floors = 1, churn_per_min = 0},
+         {name = "deaf", devices = 3, cn0_dbhz = [-20, -20], radius_m = 30, floors = 1, churn_per_min = 0, walking = 0}]
+)";
+
+check::Verdict run(int duration_s, const std::string& rest) {
+  const world::World world(world::parse_scenario(fmt::format("duration_s = {}{}{}", duration_s, kHall, rest)));
+  check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
+  EXPECT_TRUE(verdict.passed()) << rest << check::describe(verdict);
+  return verdict;
+}
+
+// The first ride stays within the accelerometers' full scale. The second passes it just before a window.
+TEST(Accelerometer, ItsClaimsHoldForDeafRiders) {
+  const check::Tally tally = run(20, R"(
+device = {accelerometer = true}
+event = [{kind = "carry", venue = "deaf", at_s = 11.1, for_s = 2, speed_m_s = 32, accel_m_s2 = 16},
+         {kind = "carry", venue = "deaf", at_s = 17.85, for_s = 1.3, speed_m_s = -100}])")
+                                 .tally;
+  EXPECT_GT(tally.claims.at("felt_ride").checked, 100);
+  EXPECT_GT(tally.claims.at("felt_ride").worst.value, 0.25);
+  EXPECT_GT(tally.claims.at("pool_ride").checked, 10);
+}
+
+}  // namespace
+}  // namespace canopy::device
