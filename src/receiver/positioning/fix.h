@@ -56,6 +56,7 @@ struct Setting {
   Region own_place;                        // by the own grid, even if that may not be named
   std::vector<Region> lately;              // by the last fixes and before a jump, at this one's instant
   Vec2 sighted_m_s = Vec2::Constant(NAN);  // by the own carriers alone, if most of them show
+  std::vector<Vec2> earlier_m_s;           // of the last fixes
   double usual_power = 1;
   OwnReach own_ride;
   integrity::Earlier earlier;

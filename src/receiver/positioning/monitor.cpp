@@ -192,6 +192,7 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));
   if (moved.left) setting.lately.push_back(region_of(*moved.left));
+  setting.earlier_m_s = recent_.velocities_m_s();
   if (sighted_m_s_ && !moved.is_displaced) setting.sighted_m_s = *sighted_m_s_;
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))

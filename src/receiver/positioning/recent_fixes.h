@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "hal/output.h"
 #include "integrity/place.h"
@@ -14,8 +15,8 @@ class RecentFixes {
  public:
   void add(Epoch epoch, const hal::Fix& fix) {
     const Vec3 velocity_m_s = gnss::enu_from_ecef(fix.position).transpose() * fix.velocity_enu_m_s;
-    fixes_.push_back(
-        {epoch, fix.peers, fix.confidence, gnss::to_ecef(fix.position), velocity_m_s, fix.bound_h_m});
+    fixes_.push_back({epoch, fix.peers, fix.confidence, gnss::to_ecef(fix.position), velocity_m_s,
+                      fix.bound_h_m, fix.velocity_enu_m_s.head<2>()});
     if (std::ssize(fixes_) > kEpochs) fixes_.pop_front();
   }
 
@@ -44,6 +45,15 @@ class RecentFixes {
     return places;
   }
 
+  // East and north, of the last three fixes however old. Ranges take three epochs to show who has a new
+  // velocity.
+  std::vector<Vec2> velocities_m_s() const {
+    std::vector<Vec2> velocities;
+    for (const Entry& fix : fixes_ | std::views::reverse | std::views::take(3))
+      velocities.push_back(fix.level_m_s);
+    return velocities;
+  }
+
  private:
   static constexpr Epoch kEpochs = 5;
   struct Entry {
@@ -53,6 +63,7 @@ class RecentFixes {
     Vec3 ecef;
     Vec3 velocity_m_s;
     double bound_m;
+    Vec2 level_m_s;
   };
   std::deque<Entry> fixes_;
 };

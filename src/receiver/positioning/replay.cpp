@@ -67,6 +67,8 @@ void visit_record(Archive& archive, Record& record) {
     archive.length(*regions);
     for (Region& region : *regions) fields(region.centre_m, region.level_m, region.vertical_m);
   }
+  archive.length(setting.earlier_m_s);
+  for (Vec2& velocity_m_s : setting.earlier_m_s) fields(velocity_m_s);
   for (const gnss::System system : gnss::kSystems) {
     bool is_sought = setting.sky.sought.contains(system);
     fields(is_sought);

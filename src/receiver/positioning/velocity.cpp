@@ -11,6 +11,8 @@ constexpr double kMostSigmaMS = 1;
 constexpr double kApartMS = 3;
 // A door or a tunnel can ramp the pressure at any rate, so a faster climb needs carriers that agree.
 constexpr double kMostSensedMS = 3;
+// A walker who turns back, or a train in three seconds, changes its velocity by less than this.
+constexpr double kMostChangeMS = 5;
 // Ranges that leave room for a longer ride than this do not say that the device still moves with its peers.
 // It is what the fastest ride covers in one second. A layout that has missed a ride leaves more.
 constexpr double kMostUnseenRideM = integrity::kEnvelope.ride_m_s;
@@ -39,6 +41,14 @@ bool moves_with_pool(const Setting& setting) {
          setting.own_ride.apart_m <= kApartMS * kMiddleToFixS;
 }
 
+// When the pool starts or stops, its carriers show that at once. The ranges show only seconds later whether
+// this device did the same.
+bool has_lasted(const Setting& setting, const Vec2& velocity_m_s) {
+  return std::ranges::all_of(setting.earlier_m_s, [&](const Vec2& earlier_m_s) {
+    return (velocity_m_s - earlier_m_s).norm() <= kMostChangeMS;
+  });
+}
+
 bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const Velocity& velocity) {
   const Solution* own = own_carriers(setting, sums);
   // Carriers that show a climb which the barometer denies may have wrapped, and then err in every direction.
@@ -48,7 +58,8 @@ bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const
   if (own != nullptr && measures_level(*own))
     return (level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS;
   const bool is_of_pool = sums.pool && &sum == &*sums.pool && !velocity.is_outrun;
-  return is_of_pool && measures_level(sum.solution) && moves_with_pool(setting);
+  return is_of_pool && measures_level(sum.solution) && moves_with_pool(setting) &&
+         has_lasted(setting, velocity.enu_m_s.head<2>());
 }
 
 bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {

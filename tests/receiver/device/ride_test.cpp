@@ -16,7 +16,8 @@ venue = [{name = "hall", devices = 14, cn0_dbhz = [30, 33], radius_m = 60, floor
 )";
 
 check::Verdict run(int duration_s, const std::string& rest) {
-  const world::World world(world::parse_scenario(fmt::format("duration_s = {}{}{}", duration_s, kHall, rest)));
+  const world::World world(
+      world::parse_scenario(fmt::format("duration_s = {}{}{}", duration_s, kHall, rest)));
   check::Verdict verdict =
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
   EXPECT_TRUE(verdict.passed()) << rest << check::describe(verdict);
@@ -33,6 +34,12 @@ event = [{kind = "carry", venue = "deaf", at_s = 11.1, for_s = 2, speed_m_s = 32
   EXPECT_GT(tally.claims.at("felt_ride").checked, 100);
   EXPECT_GT(tally.claims.at("felt_ride").worst.value, 0.25);
   EXPECT_GT(tally.claims.at("pool_ride").checked, 10);
+}
+
+TEST(PooledVelocity, ADeafDeviceDoesNotStateThatOfAPoolThatRidesOff) {
+  const check::Verdict verdict = run(19, R"(
+event = [{kind = "carry", venue = "hall", at_s = 13.55, for_s = 2.14, speed_m_s = 35, accel_m_s2 = 11}])");
+  EXPECT_GT(verdict.tally.claims.at("pool_ride").checked, 30);
 }
 
 }  // namespace

@@ -99,7 +99,10 @@ TEST(Bound, ARideThatIsOlderThanTheOwnWindowHasHadTimeToShow) {
 
 TEST(Bound, AnAccelerometerLeavesTheRangesOnlyAnOlderRide) {
   const auto reach_m = [](double window_m, double felt_m) {
-    return of_fixes(run_trial({.scenario = "duration_s = 14\n" + venue(30), .undated_ride_m = window_m, .felt_m = felt_m}), &Outcome::ride_m, 0.5);
+    return of_fixes(
+        run_trial(
+            {.scenario = "duration_s = 14\n" + venue(30), .undated_ride_m = window_m, .felt_m = felt_m}),
+        &Outcome::ride_m, 0.5);
   };
   const double with_one_m = reach_m(100, 6);
   EXPECT_LT(with_one_m, 0.85 * reach_m(100, Faults().felt_m));
