@@ -10,9 +10,10 @@ constexpr double kReachM = 150;
 constexpr int kSteps = 75;
 // A steered clock is usually within kSteeredClockM, but may have stepped or be newly found.
 constexpr double kAnywhereShare = 0.02;
-// The same for its rate, which must stand this far out of the noise to be read at all.
+// The same for its rate. Even a vague reading counts for its share, or a faint signal would drift off its
+// carrier.
 constexpr double kSteeredRateHz = 5;
-constexpr double kLeastTurnSigmas = 2.5;
+constexpr double kLeastTurnSigmas = 0.3;
 
 using Clocks = Eigen::Array<double, kSteps, 1>;
 

@@ -14,7 +14,8 @@ constexpr double kMostScore = 25;
 constexpr double kPromisingScore = 4;
 
 constexpr float kSearchMemory = 0.85F;  // for each epoch
-constexpr int kEagerSearches = 12;
+// A device at 10 to 13 dB-Hz can need this many by itself.
+constexpr int kEagerSearches = 36;
 constexpr int kSearchEvery = 8;
 // Assistance is usually within its limit.
 constexpr double kUnlikelyPenalty = 4;

@@ -146,6 +146,28 @@ TEST(StartWithoutClocks, AFaintDeviceThatRestartsLooksAtItsLastFrequency) {
   EXPECT_LE(longest_wait_s(20, faint_restart(42, 15)), 20);
 }
 
+// The oscillator is 1.5 ppm from where the log remembers it, as if the data folder had moved to other
+// hardware.
+TEST(StartWithoutClocks, ARememberedFrequencyThatIsWrongCostsOnlySeconds) {
+  EXPECT_LE(longest_wait_s(12, R"(duration_s = 34
+    clock = {carrier_offset_hz = [-1200, 1200]}
+    venue = [{name = "weak", devices = 3, cn0_dbhz = [30, 30], radius_m = 40, churn_per_min = 0},
+             {name = "clear", devices = 2, cn0_dbhz = [35, 35], radius_m = 40, churn_per_min = 0}]
+    event = [{kind = "kill", venue = "weak", at_s = 10, for_s = 2},
+             {kind = "clock_jump", venue = "weak", at_s = 11, jump_ppm = 1.5},
+             {kind = "fade", venue = "weak", at_s = 10, for_s = 99, db = 13}])"),
+            20);
+}
+
+// Each rested on a false find or a running code, which the peers' fix had seemed to prove.
+TEST(StartWithoutClocks, WeakDevicesWithOffsetTunersAllHaveFixesIn20Seconds) {
+  EXPECT_LE(longest_wait_s(0, R"(duration_s = 22
+    clock = {carrier_offset_hz = [-1200, 1200]}
+    venue = [{name = "weak", devices = 4, cn0_dbhz = [15, 18], radius_m = 30, churn_per_min = 0},
+             {name = "clear", devices = 2, cn0_dbhz = [35, 35], radius_m = 30, churn_per_min = 0}])"),
+            20);
+}
+
 // It finds its signal in a few seconds, but that is too faint to give it the time.
 TEST(StartWithoutClocks, OpenADeviceAt10DbHzHasAFix30SecondsAfterARestart) {
   const std::ptrdiff_t wait_s = longest_wait_s(20, faint_restart(52, 20));
