@@ -21,6 +21,8 @@ class PullIn {
 
   bool has_failed() const { return has_failed_; }
   bool is_confirmed() const { return is_confirmed_; }
+  // Whether three quarters of the satellites show it.
+  bool shows_most() const { return shows_most_; }
   // Of the signal since the round.
   double sigmas() const { return sigmas_; }
   double power() const { return power_; }
@@ -62,6 +64,7 @@ class PullIn {
   double power_ = 0;
   bool has_failed_ = false;
   bool is_confirmed_ = false;
+  bool shows_most_ = false;
 };
 
 }  // namespace canopy::device

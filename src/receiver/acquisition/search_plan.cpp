@@ -50,8 +50,9 @@ std::vector<Guess> SearchPlanner::every_guess(double limit_hz, int edge_ms) {
   const int steps = std::min(steps_within(limit_hz), kMostQuickSteps);
   std::vector<Guess> guesses;
   for (int step = 0; step < steps; ++step) {
-    guesses.push_back(guess_at(step, steps, edge_ms));
-    guesses.push_back(guess_at(step, steps, edge_ms - kBitMs / 2));
+    const int hz = guess_at(step, steps, 0).oscillator_hz;
+    guesses.push_back({hz - kGuessStepHz / 4, edge_ms});
+    guesses.push_back({hz + kGuessStepHz / 4, edge_ms - kBitMs / 2});
   }
   return guesses;
 }

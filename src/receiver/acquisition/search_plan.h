@@ -40,7 +40,7 @@ class SearchPlanner {
   SearchPlan deep(double limit_hz, std::size_t guesses, int blocks = kWholeWindow);
   // Each frequency once, at a bit edge that is known.
   static SearchPlan bank(double limit_hz);
-  // Each frequency at two bit edges, half a bit apart.
+  // Two bit edges, half a bit apart, whose frequencies lie between each other's.
   static std::vector<Guess> every_guess(double limit_hz, int edge_ms);
   static int guesses_within(double limit_hz);
   // Whether deep rounds would take minutes to try every guess.

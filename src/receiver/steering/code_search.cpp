@@ -8,9 +8,12 @@ namespace {
 constexpr std::size_t kMostPullIns = 10;
 // A faint crowd needs about this long to find its carriers at one device's find.
 constexpr int kMostHeldEpochs = 30;
+constexpr int kNewEpochs = 5;
 // Two epochs give a tuner's offset well enough for the tracker to do the rest.
 constexpr int kEpochsForTuner = 2;
-// A hit with so much more power is not the signal that is being pulled in, or shows that to be a sidelobe.
+// A hit with so much more power shows the signal that is being pulled in to be a Doppler sidelobe, or to lie at
+// a false place.
+constexpr double kStrongerElsewhere = 1.3;
 constexpr double kStronger = 2;
 // A fit takes in some noise, so the truth itself has about four fifths of a faint one's power.
 constexpr double kHeldShare = 0.65;
@@ -121,7 +124,7 @@ void CodeSearch::finish() {
 void CodeSearch::take(std::vector<Hit> hits) {
   if (hits.empty()) return;
   const PullIn* const held = confirmed();
-  if (hits.front().is_clear() && (held == nullptr || hits.front().power > kStronger * held->power())) {
+  if (hits.front().is_clear() && (held == nullptr || hits.front().power > (is_same_signal(hits.front().base, held->reference()) ? kStronger : kStrongerElsewhere) * held->power())) {
     clear_hit_ = hits.front();
     pull_ins_.clear();
     pull_ins_.emplace_back(std::move(hits.front()));
@@ -165,8 +168,13 @@ std::optional<Find> CodeSearch::find(const Tracker& tracker, bool has_followers)
   return find;
 }
 
+std::optional<Reference> CodeSearch::partial_find() const {
+  const PullIn* const held = confirmed();
+  const bool is_due = held != nullptr && !held->shows_most() && (held->epochs() < kNewEpochs || held->epochs() % kNewEpochs == 0);
+  return is_due ? std::optional(held->reference()) : std::nullopt;
+}
+
 bool CodeSearch::has_new_find() const {
-  constexpr int kNewEpochs = 5;
   const PullIn* const held = confirmed();
   return clear_hit_ || (held != nullptr && held->epochs() < kNewEpochs);
 }

@@ -35,6 +35,8 @@ class CodeSearch {
   const std::optional<Hit>& clear_hit() const { return clear_hit_; }
   // Whether a clear signal has shown in the last epochs, and deserves a few more before the search goes on.
   bool has_new_find() const;
+  // A signal that has just been confirmed, though many satellites do not show it.
+  std::optional<Reference> partial_find() const;
   // Whether a round that tried few frequencies gave that, so that it may be a Doppler sidelobe.
   bool may_be_sidelobe() const { return clear_hit_ && !clear_hit_->saw_sidelobes; }
   const std::optional<Shortlist>& shortlist() const { return shortlist_; }

@@ -109,11 +109,11 @@ RoundPlan RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const S
   return plan;
 }
 
-double RoundPlanner::budget_blocks(const SearchHints& hints) const {
+double RoundPlanner::budget_blocks(const SearchHints& hints, const Reference& now) const {
   // Until peers had the signal, it may not have been there.
   const int rounds = rounds_ - first_round_at_place_.value_or(0);
   // After a loss, the round around the last fix is the likelier one to find the signal.
-  const bool has_fixed = last_ && last_->assisted;
+  const bool has_fixed = last_ && last_->is_recent(now) && (last_->assisted || rounds > kNarrowRounds);
   if ((has_fixed && !hints.place) || rounds >= kUsualRounds) return kIdleBlocks;
   // Neighbours take a second or two to be heard.
   const bool is_alone = hints.is_unaided || (hints.helpers == 0 && rounds_ >= kFirstWideRound);
@@ -121,11 +121,15 @@ double RoundPlanner::budget_blocks(const SearchHints& hints) const {
 }
 
 void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
+  // A vague frequency wanders by a guess or two in each second, which would leave gaps in a pass.
+  if (!sweep.clock_rate || std::abs(*sweep.clock_rate - plan.centre.clock_rate) * gnss::kCarrierHz > limit_hz / 10)
+    sweep.clock_rate = plan.centre.clock_rate;
+  plan.centre.clock_rate = *sweep.clock_rate;
   // Neighbours may have no signal, so now and then a device searches as if it had none.
   const bool is_alone = rounds_ > kQuickEvery && rounds_ % kQuickEvery == 1;
   const double searchers = is_alone ? 1 : 1 + static_cast<double>(hints.helpers);
   const double all = SearchPlanner::guesses_within(limit_hz);
-  const double budget = budget_blocks(hints) + 3.0 * kWholeWindow * (effort_ - 1);
+  const double budget = budget_blocks(hints, plan.centre) + 3.0 * kWholeWindow * (effort_ - 1);
   const auto affordable = [&](std::size_t depth) {
     return budget / SearchRound::cost_of_guess(kDepths[depth], plan.limits.radius_m);
   };
@@ -213,6 +217,19 @@ RoundPlan RoundPlanner::near_peers(Epoch epoch, const Tracker& tracker) {
     const int hz = offsets[offsets_tried_++ % offsets.size()].oscillator_hz;
     plan.guesses.guesses.push_back({static_cast<int>(plan.centre.carrier_offset_hz) - hz, 0, true});
   }
+  return plan;
+}
+
+RoundPlan RoundPlanner::other_places(const Reference& found, Epoch epoch, const Tracker& tracker, const SearchHints& hints) {
+  RoundPlan plan = choose_area(epoch, tracker, hints);
+  Reference& centre = plan.centre;
+  centre.clock_rate = found.clock_rate;
+  centre.carrier_offset_hz = found.carrier_offset_hz;
+  centre.velocity_m_s = found.velocity_m_s;
+  centre.advance_clock(std::remainder(found.since_middle_s(centre.middle), gnss::kBitS));
+  centre = rounded(centre);
+  plan.guesses.guesses = {Guess{}};
+  plan.limits.far = draw_limits(tracker.assistance());
   return plan;
 }
 

@@ -31,6 +31,9 @@ class RoundPlanner {
                               bool has_long_search);
   // The round around the last fix, if that is recent enough.
   std::optional<RoundPlan> resume(Epoch epoch, const Tracker& tracker, const SearchHints& hints);
+  // A few true peaks can line up at a false place, but only at the true carrier and edge. So one guess at a
+  // find's shows whether another place has more.
+  RoundPlan other_places(const Reference& found, Epoch epoch, const Tracker& tracker, const SearchHints& hints);
   // A deep round at the tracker's place and frequency, for a clock that may be wrong by any fraction of a
   // bit.
   RoundPlan other_clocks(Epoch epoch, const Tracker& tracker);
@@ -54,6 +57,7 @@ class RoundPlanner {
   struct Sweep {
     double passes = 0;
     int rounds = 0;
+    std::optional<double> clock_rate;  // of its middle
   };
 
   RoundPlan choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints);
@@ -62,7 +66,7 @@ class RoundPlanner {
   std::optional<RoundPlan> deep_round(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                                       bool has_long_search);
   void deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan);
-  double budget_blocks(const SearchHints& hints) const;
+  double budget_blocks(const SearchHints& hints, const Reference& now) const;
   FarLimits draw_limits(const hal::Assistance& assistance);
   bool is_in_doubt();
 
