@@ -13,7 +13,7 @@ struct Options {
   int threads = 1;
   // Times the work of a live daemon's deep search. No deadline presses here, and at this a weak receiver
   // tries every frequency of a TCXO within a few seconds.
-  unsigned search_effort = 12;
+  unsigned search_effort = 3;
   std::string commit;  // of this build, for run.json
 };
 

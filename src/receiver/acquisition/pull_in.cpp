@@ -193,7 +193,8 @@ void PullIn::judge() {
   all.blocks = std::max(all.blocks, 1.0);
   power_ = all.power / all.blocks;
   sigmas_ = gaussian_sigmas(total / std::sqrt(static_cast<double>(scores.size())), all.blocks);
-  shows_most_ = 4 * std::ranges::count_if(scores, [](double score) { return score > 1.5; }) >= 3 * std::ssize(scores);
+  shows_most_ =
+      4 * std::ranges::count_if(scores, [](double score) { return score > 1.5; }) >= 3 * std::ssize(scores);
   is_confirmed_ = sigmas_ > kConfirmedSigmas && has_witness(std::move(scores), hit_.unknowns);
   has_failed_ = !is_confirmed_ &&
                 (sigmas_ < kLeastSigmas + kLeastSigmasPerEpoch * epochs_ || looks_.size() == kMostLooks);

@@ -11,8 +11,8 @@ constexpr int kMostHeldEpochs = 30;
 constexpr int kNewEpochs = 5;
 // Two epochs give a tuner's offset well enough for the tracker to do the rest.
 constexpr int kEpochsForTuner = 2;
-// A hit with so much more power shows the signal that is being pulled in to be a Doppler sidelobe, or to lie at
-// a false place.
+// A hit with so much more power shows the signal that is being pulled in to be a Doppler sidelobe, or to lie
+// at a false place.
 constexpr double kStrongerElsewhere = 1.3;
 constexpr double kStronger = 2;
 // A fit takes in some noise, so the truth itself has about four fifths of a faint one's power.
@@ -124,7 +124,11 @@ void CodeSearch::finish() {
 void CodeSearch::take(std::vector<Hit> hits) {
   if (hits.empty()) return;
   const PullIn* const held = confirmed();
-  if (hits.front().is_clear() && (held == nullptr || hits.front().power > (is_same_signal(hits.front().base, held->reference()) ? kStronger : kStrongerElsewhere) * held->power())) {
+  if (hits.front().is_clear() &&
+      (held == nullptr ||
+       hits.front().power >
+           (is_same_signal(hits.front().base, held->reference()) ? kStronger : kStrongerElsewhere) *
+               held->power())) {
     clear_hit_ = hits.front();
     pull_ins_.clear();
     pull_ins_.emplace_back(std::move(hits.front()));
@@ -170,7 +174,8 @@ std::optional<Find> CodeSearch::find(const Tracker& tracker, bool has_followers)
 
 std::optional<Reference> CodeSearch::partial_find() const {
   const PullIn* const held = confirmed();
-  const bool is_due = held != nullptr && !held->shows_most() && (held->epochs() < kNewEpochs || held->epochs() % kNewEpochs == 0);
+  const bool is_due = held != nullptr && !held->shows_most() &&
+                      (held->epochs() < kNewEpochs || held->epochs() % kNewEpochs == 0);
   return is_due ? std::optional(held->reference()) : std::nullopt;
 }
 

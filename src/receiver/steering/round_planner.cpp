@@ -122,14 +122,15 @@ double RoundPlanner::budget_blocks(const SearchHints& hints, const Reference& no
 
 void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
   // A vague frequency wanders by a guess or two in each second, which would leave gaps in a pass.
-  if (!sweep.clock_rate || std::abs(*sweep.clock_rate - plan.centre.clock_rate) * gnss::kCarrierHz > limit_hz / 10)
+  if (!sweep.clock_rate ||
+      std::abs(*sweep.clock_rate - plan.centre.clock_rate) * gnss::kCarrierHz > limit_hz / 10)
     sweep.clock_rate = plan.centre.clock_rate;
   plan.centre.clock_rate = *sweep.clock_rate;
   // Neighbours may have no signal, so now and then a device searches as if it had none.
   const bool is_alone = rounds_ > kQuickEvery && rounds_ % kQuickEvery == 1;
   const double searchers = is_alone ? 1 : 1 + static_cast<double>(hints.helpers);
   const double all = SearchPlanner::guesses_within(limit_hz);
-  const double budget = budget_blocks(hints, plan.centre) + 3.0 * kWholeWindow * (effort_ - 1);
+  const double budget = effort_ * budget_blocks(hints, plan.centre);
   const auto affordable = [&](std::size_t depth) {
     return budget / SearchRound::cost_of_guess(kDepths[depth], plan.limits.radius_m);
   };
@@ -220,7 +221,8 @@ RoundPlan RoundPlanner::near_peers(Epoch epoch, const Tracker& tracker) {
   return plan;
 }
 
-RoundPlan RoundPlanner::other_places(const Reference& found, Epoch epoch, const Tracker& tracker, const SearchHints& hints) {
+RoundPlan RoundPlanner::other_places(const Reference& found, Epoch epoch, const Tracker& tracker,
+                                     const SearchHints& hints) {
   RoundPlan plan = choose_area(epoch, tracker, hints);
   Reference& centre = plan.centre;
   centre.clock_rate = found.clock_rate;

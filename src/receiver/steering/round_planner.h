@@ -22,7 +22,7 @@ void move_to(const Reference& place, Reference& centre);
 
 class RoundPlanner {
  public:
-  // Each unit of `effort` past the first adds three whole guesses to a deep round.
+  // A deep round gets `effort` times the usual work.
   RoundPlanner(std::uint64_t entropy, unsigned effort)
       : planner_(entropy), random_(entropy + 1), effort_(effort) {}
 
@@ -33,7 +33,8 @@ class RoundPlanner {
   std::optional<RoundPlan> resume(Epoch epoch, const Tracker& tracker, const SearchHints& hints);
   // A few true peaks can line up at a false place, but only at the true carrier and edge. So one guess at a
   // find's shows whether another place has more.
-  RoundPlan other_places(const Reference& found, Epoch epoch, const Tracker& tracker, const SearchHints& hints);
+  RoundPlan other_places(const Reference& found, Epoch epoch, const Tracker& tracker,
+                         const SearchHints& hints);
   // A deep round at the tracker's place and frequency, for a clock that may be wrong by any fraction of a
   // bit.
   RoundPlan other_clocks(Epoch epoch, const Tracker& tracker);

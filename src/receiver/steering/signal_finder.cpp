@@ -52,8 +52,10 @@ void SignalFinder::begin(const Situation& now) {
     code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
     if (lacks_clocks_ && has_neighbours_ && lost_epochs >= kEpochsBeforeLongSearch) begin_long_search(now);
     if (const auto found = code_.partial_find(); found && !tracker.proven())
-      code_.begin_round(planner_.other_places(*found, context.epoch, tracker, hints_), tracker, navigation, context.epoch, context.to_s);
-    if (need == Need::kOtherClock) code_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation, context.epoch,
+      code_.begin_round(planner_.other_places(*found, context.epoch, tracker, hints_), tracker, navigation,
+                        context.epoch, context.to_s);
+    if (need == Need::kOtherClock)
+      code_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation, context.epoch,
                         context.to_s);
   }
   if (need == Need::kNone || need == Need::kOtherClock || need == Need::kAwaitsPeers) return;
