@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <ranges>
 
 #include "hal/output.h"
 #include "integrity/place.h"
@@ -49,8 +48,8 @@ class RecentFixes {
   // velocity.
   std::vector<Vec2> velocities_m_s() const {
     std::vector<Vec2> velocities;
-    for (const Entry& fix : fixes_ | std::views::reverse | std::views::take(3))
-      velocities.push_back(fix.level_m_s);
+    for (auto fix = fixes_.rbegin(); fix != fixes_.rend() && velocities.size() < 3; ++fix)
+      velocities.push_back(fix->level_m_s);
     return velocities;
   }
 
