@@ -131,6 +131,7 @@ struct GeometryError {
   // The part of that which the own signal cannot date: a ride of the peers, or one that has ended.
   double peers_ride_m = 0;
   GeometryCause cause = GeometryCause::kRanges;
+  bool proves_hand = false;  // the mirror image is ruled out so firmly that later epochs may rest on that
 };
 
 enum class RangingState : std::uint8_t {
@@ -183,7 +184,8 @@ class Neighbourhood {
   RangingState ranging_state() const;
   // As in Survey.
   std::uint64_t undated_rangings() const;
-  // One error for each of `ladder`, whose members differ only in their rising counts of peers.
+  // One error for each of `ladder`, whose members differ only in their rising counts of peers. If the last
+  // proves the hand, the next solve() takes that up.
   std::vector<GeometryError> geometry_errors(std::span<const Share> shares, std::span<const Faults> ladder,
                                              const Effort& effort = {}) const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {

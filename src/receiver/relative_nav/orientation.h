@@ -19,6 +19,8 @@ struct RotationEvidence {
   BySlot<SatelliteErrors> satellites;  // the means of those that went into each
   // The most that the frame can have turned since, by motion that no sensor noticed.
   double slip_rad = kPi;
+  // An earlier epoch's bound ruled the mirror image out, and the layout has kept its hand ever since.
+  bool has_proven_hand = false;
 
   // With more slip, devices have moved unexplained by a good part of the layout's width, and may have crossed
   // it.
@@ -30,6 +32,8 @@ class Orientation {
   // `latest_sky` has the places that were taken from `positions`.
   void solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
              std::span<const SkyPosition> positions, LocalNs instant);
+  // The bound of the last solve has ruled the mirror image out.
+  void note_proven_hand() { is_newly_proven_ = true; }
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }
 
@@ -55,11 +59,14 @@ class Orientation {
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();
+  void follow_hand(const LayoutTracker& tracker, bool was_mirrored);
 
   BySlot<Means> sky_means_;
   BySlot<Means> step_means_;
   BySlot<double> unseen_epochs_{};    // since each device last had a sky position
   double fresh_variance_rad2_ = 1e4;  // of the angle by one epoch's sky
+  bool is_newly_proven_ = false;
+  SlotSet hand_bearers_;  // the devices that have kept their places since the hand was last proven
   RotationEvidence evidence_;
   Rotation rotation_;
 };

@@ -15,6 +15,7 @@ class AveragedRotation {
   std::vector<Swing> swings(int wrong_peers) const { return turn_.swings(wrong_peers); }
   // It has no loss if the layout may have turned over since.
   Mirror mirror(const Problem& problem) const;
+  double lead() const { return hands_.lead(); }
 
  private:
   Handedness hands_;

@@ -126,7 +126,8 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .vertical_bias_m = vertical.offset_m,
         .ride_m = ride.by_fix_m,
         .peers_ride_m = ride.by_signal_m,
-        .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause};
+        .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause,
+ .proves_hand = bound.proves_hand};
   }
   return errors;
 }

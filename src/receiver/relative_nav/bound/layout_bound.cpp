@@ -12,6 +12,8 @@ constexpr double kAveragingM = 60;
 // A second solution is not worth its time unless it could be this much narrower before faults are allowed
 // for.
 constexpr double kLeastWidening = 1.3;
+// Any of many epochs may give a proof that later ones rest on, so each has a far smaller risk than a fix.
+constexpr double kLastingProofLoss = 1.5 * kDecisiveLoss;
 
 const std::array<Swing, 1> kNoSwing{};
 
@@ -83,10 +85,13 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
   const Mirror mirror = std::max(sky_.mirror(longest), remembered_.mirror(longest),
                                  [](const Mirror& a, const Mirror& b) { return a.loss < b.loss; });
   Ambiguity mirrored;
-  mirrored.include(mirror.apart_m, mirror.loss);
+  // The proof may be from a time outside the envelope, so the present evidence as a whole must bear it out.
+  if (!longest.evidence.has_proven_hand || std::max(sky_.lead(), remembered_.lead()) < kDecisiveLoss)
+    mirrored.include(mirror.apart_m, mirror.loss);
   assessment.mirror = Term::of(mirrored);
   const Term frame{0, linear_of(assessment, swings).frame_variance_m2};
   assessment.minima = Term::of(other_minima(longest, frame.level_m()));
+  assessment.proves_hand = mirror.loss > kLastingProofLoss && assessment.minima.level_m() < kSmallLevelM;
   return assessment;
 }
 
@@ -109,7 +114,7 @@ Bound LayoutBound::bound(const Problem& longest) {
        {contradiction_m, GeometryCause::kSkyDisagrees}}};
   return {linear.term + assessment_->mirror + assessment_->minima +
               Term{contradiction_m + unaveraged_m(longest, rotated), 0},
-          std::ranges::max(causes).second};
+          std::ranges::max(causes).second, assessment_->proves_hand && contradiction_m == 0};
 }
 
 }  // namespace canopy::relative_nav

@@ -9,6 +9,7 @@ namespace canopy::relative_nav {
 struct Bound {
   Term term;
   GeometryCause cause;
+  bool proves_hand = false;
 };
 
 // Holds what does not depend on how many peers are wrong.
@@ -30,6 +31,7 @@ class LayoutBound {
     double if_raised_m = 0;
     Term mirror;
     Term minima;
+    bool proves_hand = false;
   };
 
   // Of a lever in the layout's own minimum and handedness.

@@ -69,6 +69,8 @@ double Handedness::apart_m(const Problem& problem, const RotationFit& other) con
   return most_m;
 }
 
+double Handedness::lead() const { return (other_.loss - best_.loss) / std::max(1.0, best_.misfit); }
+
 Mirror Handedness::mirror(const Problem& problem) const {
   const bool mirrored = best_.matrix.determinant() < 0;
   Mirror mirror{safe_lead(leads_of(groups_, best_, other_), problem.faults.peers), 0};

@@ -23,6 +23,8 @@ class Handedness {
   // Of the handedness that is believed.
   const RotationFit& best() const { return best_; }
   Mirror mirror(const Problem& problem) const;
+  // What all devices together hold against the mirror image.
+  double lead() const;
 
  private:
   double apart_m(const Problem& problem, const RotationFit& other) const;
@@ -43,6 +45,7 @@ class SkyCheck {
   // so is this device's own if its signal is in question.
   const SkyPlaces& places() const { return places_; }
   Mirror mirror(const Problem& problem) const;
+  double lead() const { return hands_.lead(); }
   // If more contradict it than can be wrong, the layout is. This is how far they would then move the lever.
   double contradiction_m(const Problem& problem) const;
 

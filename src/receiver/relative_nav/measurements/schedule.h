@@ -2,7 +2,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "base/types.h"
 
@@ -21,7 +21,8 @@ class RangingSchedule {
   std::uint64_t unanswered() const { return unanswered_; }
 
  private:
-  std::set<DeviceId> misses_;  // the peers whose last request has had no answer
+  std::map<DeviceId, bool> has_answered_;  // each peer that has been asked, its last request
+  bool has_met_ = false;  // the last turn went to a new peer
   std::uint64_t turn_ = 0;
   std::uint64_t retries_ = 0;
   std::uint64_t unanswered_ = 0;
