@@ -172,7 +172,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
                       {renewed.devices, state.clocks, state.heights.heights_m(),
                        state.orientation.rotation().mean.transpose(), mean_sky},
                       instant);
-  state.orientation.solve(state.survey, state.tracker, latest_sky, sky, instant);
+  state.orientation.solve(state.survey, state.tracker, latest_sky, sky, renewed.devices, instant);
   state.proximity.update(state.survey, state.tracker);
 
   for (int slot = 0; slot < kSlots; ++slot) {

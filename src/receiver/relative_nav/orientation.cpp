@@ -58,7 +58,7 @@ void Orientation::Means::fade(double factor) {
 }
 
 void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
-                        std::span<const SkyPosition> positions, LocalNs instant) {
+                        std::span<const SkyPosition> positions, const SlotSet& renewed, LocalNs instant) {
   evidence_.latest_sky = latest_sky;
   // Memory is worth keeping only while the frame slips by less than one epoch's sky errs.
   const double fresh_rad = kWithoutSharpest * std::sqrt(fresh_variance_rad2_);
@@ -73,8 +73,8 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, cons
   forget_if_contradicted(fresh);
   take_satellites(positions, take_sky(fresh), survey);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
-  const bool was_mirrored = rotation_.best.determinant() < 0;
   decide();
+  evidence_.proven_shape = shape_.update(survey, tracker, rotation_.best, renewed, instant);
   for (int slot = 0; slot < kSlots; ++slot)
     unseen_epochs_[slot] = latest_sky[slot] ? 0 : unseen_epochs_[slot] + 1;
   // A mean that has not been renewed is older than the steps that limit the slip. And the limit on wrong
@@ -84,22 +84,6 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, cons
            unseen_epochs_[match.slot] > kMostUnseenShare * memory_s;
   });
   evidence_.slip_rad = slip_rad(tracker.layout(), evidence_.groups[RotationEvidence::kSteps], rotation_.best);
-  follow_hand(tracker, was_mirrored);
-}
-
-// The angle wanders, and so its evidence must fade. The hand does not: a layout can turn into its mirror image only
-// if its devices jump, or cross it unexplained. A proof therefore outlasts a tunnel and the crowd that gave it.
-void Orientation::follow_hand(const LayoutTracker& tracker, bool was_mirrored) {
-  // Fewer may come to stand in a line, and leave it on either side.
-  constexpr std::ptrdiff_t kLeastBearers = 8;
-  if (std::exchange(is_newly_proven_, false)) hand_bearers_.set();
-  for (int slot = 0; slot < kSlots; ++slot) {
-    if (!tracker.quality(slot).continuous) hand_bearers_.reset(slot);
-  }
-  const auto bearers = static_cast<std::ptrdiff_t>(hand_bearers_.count());
-  const bool is_kept = bearers >= kLeastBearers && evidence_.keeps_hand() && was_mirrored == (rotation_.best.determinant() < 0);
-  if (!is_kept) hand_bearers_.reset();
-  evidence_.has_proven_hand = is_kept && 2 * bearers > tracker.layout().count();
 }
 
 // Past evidence is wrong by any rotation or flip that the frame has made unseen, but this epoch's is not.

@@ -5,6 +5,7 @@
 #include "relative_nav/layout/tracker.h"
 #include "relative_nav/math/rotation_fit.h"
 #include "relative_nav/rotation.h"
+#include "relative_nav/shape_memory.h"
 
 namespace canopy::relative_nav {
 
@@ -13,14 +14,14 @@ struct RotationEvidence {
   static constexpr std::size_t kSky = 0;    // each device's mean place, and its mean sky position
   static constexpr std::size_t kSteps = 1;  // its way in the frame, and its dead-reckoned way
   std::array<MatchGroup, 2> groups;
+  // The shape in which the hand was last proven. It is evidence of the hand alone.
+  MatchGroup proven_shape;
   // This epoch's sky positions alone, east and north. The tracker has their means over a few epochs.
   SkyPlaces latest_sky;
   BySlot<double> venue_m{};            // of each mean sky position, as SkyError::venue_m
   BySlot<SatelliteErrors> satellites;  // the means of those that went into each
   // The most that the frame can have turned since, by motion that no sensor noticed.
   double slip_rad = kPi;
-  // An earlier epoch's bound ruled the mirror image out, and the layout has kept its hand ever since.
-  bool has_proven_hand = false;
 
   // With more slip, devices have moved unexplained by a good part of the layout's width, and may have crossed
   // it.
@@ -31,9 +32,9 @@ class Orientation {
  public:
   // `latest_sky` has the places that were taken from `positions`.
   void solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
-             std::span<const SkyPosition> positions, LocalNs instant);
-  // The bound of the last solve has ruled the mirror image out.
-  void note_proven_hand() { is_newly_proven_ = true; }
+             std::span<const SkyPosition> positions, const SlotSet& renewed, LocalNs instant);
+  // The bound of the last solve has ruled the mirror image out. This changes nothing until the next solve.
+  void note_proven_hand() { shape_.keep_latest(); }
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }
 
@@ -59,14 +60,12 @@ class Orientation {
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();
-  void follow_hand(const LayoutTracker& tracker, bool was_mirrored);
 
   BySlot<Means> sky_means_;
   BySlot<Means> step_means_;
   BySlot<double> unseen_epochs_{};    // since each device last had a sky position
   double fresh_variance_rad2_ = 1e4;  // of the angle by one epoch's sky
-  bool is_newly_proven_ = false;
-  SlotSet hand_bearers_;  // the devices that have kept their places since the hand was last proven
+  ShapeMemory shape_;
   RotationEvidence evidence_;
   Rotation rotation_;
 };

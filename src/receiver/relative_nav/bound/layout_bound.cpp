@@ -30,6 +30,18 @@ double unaveraged_m(const Problem& problem, const Term& rotated) {
   return sum_m;
 }
 
+// What the proven shape holds against the mirror image, if the layout still has that shape.
+double loss_by_proven_shape(const Problem& problem) {
+  // Fewer sound devices could move into their own mirror image.
+  constexpr int kLeastSound = 5;
+  // This is reached when a quarter of the devices have ridden away from the rest.
+  constexpr double kMostMisfit = 1.5;
+  const MatchGroup& shape = problem.evidence.proven_shape;
+  if (std::ssize(shape) < problem.faults.peers + kLeastSound) return 0;
+  const Handedness hands(problem, {shape});
+  return hands.best().misfit < kMostMisfit ? hands.mirror(problem).loss : 0;
+}
+
 // How many times wider wrong peers make the deviation of the remembered rotation. They do as much to this
 // epoch's.
 double widening_of(std::span<const Swing> swings) {
@@ -66,6 +78,15 @@ LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::sp
   return best;
 }
 
+// Each kind of evidence holds by itself.
+Mirror LayoutBound::best_evidence_of_hand(const Problem& longest) const {
+  Mirror best = std::ranges::max(sky_.mirror(longest), remembered_.mirror(longest), {}, &Mirror::loss);
+  // The shape may have been proven outside the envelope, so the present evidence as a whole must bear it out.
+  if (best.loss < kLastingProofLoss && std::max(sky_.lead(), remembered_.lead()) > kDecisiveLoss)
+    best.loss = std::max(best.loss, loss_by_proven_shape(longest));
+  return best;
+}
+
 LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<const Swing> swings) {
   using Turned = Separation::Turned;
   work::count_us(3, longest.layout().count());
@@ -82,12 +103,9 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
     assessment.if_level_m = std::max(separation_->move_if_level_m(longest), move_if_solid_m(longest));
   }
   assessment.if_raised_m = raised_.level_m();
-  const Mirror mirror = std::max(sky_.mirror(longest), remembered_.mirror(longest),
-                                 [](const Mirror& a, const Mirror& b) { return a.loss < b.loss; });
+  const Mirror mirror = best_evidence_of_hand(longest);
   Ambiguity mirrored;
-  // The proof may be from a time outside the envelope, so the present evidence as a whole must bear it out.
-  if (!longest.evidence.has_proven_hand || std::max(sky_.lead(), remembered_.lead()) < kDecisiveLoss)
-    mirrored.include(mirror.apart_m, mirror.loss);
+  mirrored.include(mirror.apart_m, mirror.loss);
   assessment.mirror = Term::of(mirrored);
   const Term frame{0, linear_of(assessment, swings).frame_variance_m2};
   assessment.minima = Term::of(other_minima(longest, frame.level_m()));

@@ -40,6 +40,7 @@ class LayoutBound {
     double frame_variance_m2 = 0;
   };
 
+  Mirror best_evidence_of_hand(const Problem& longest) const;
   Assessment assess(const Problem& longest, std::span<const Swing> swings);
   static Linear linear_of(std::span<const Separation::Estimate> estimates, std::span<const Swing> swings);
   static Linear linear_of(const Assessment& assessment, std::span<const Swing> swings);

@@ -23,33 +23,22 @@ DeviceId RangingSchedule::next(DeviceId self, std::span<const DeviceId> peers,
                                const std::function<bool(DeviceId)>& is_near) {
   // The rest are still tried, since only a range can show that the layout has a peer too far away.
   constexpr std::uint64_t kTurnsPerRetry = 6;
-  // A device with fewer partners than this needs new ones more than fresh ranges.
-  constexpr std::size_t kEnoughPartners = 8;
-  std::erase_if(has_answered_, [&](const auto& entry) { return !std::ranges::binary_search(peers, entry.first); });
-  std::vector<DeviceId> untried;
+  std::erase_if(misses_, [&](DeviceId peer) { return !std::ranges::binary_search(peers, peer); });
   std::vector<DeviceId> likely;
   std::vector<DeviceId> silent;
-  for (const DeviceId peer : peers) {
-    const auto found = has_answered_.find(peer);
-    if (found == has_answered_.end() ? is_near(peer) : found->second || is_near(peer)) {
-      likely.push_back(peer);
-    } else {
-      (found == has_answered_.end() ? untried : silent).push_back(peer);
-    }
-  }
-  has_met_ = !untried.empty() && (!has_met_ || likely.size() < kEnoughPartners);
+  for (const DeviceId peer : peers)
+    (misses_.contains(peer) && !is_near(peer) ? silent : likely).push_back(peer);
   const bool retry = !silent.empty() && (likely.empty() || (turn_ + retries_) % kTurnsPerRetry == 0);
-  const DeviceId target = has_met_ ? ranging_target(self, untried, turn_)
-                          : retry  ? silent[(self + retries_++) % silent.size()]
-                                   : ranging_target(self, likely, turn_++);
+  const DeviceId target =
+      retry ? silent[(self + retries_++) % silent.size()] : ranging_target(self, likely, turn_++);
   if (target == 0) return 0;
-  has_answered_[target] = false;
+  misses_.insert(target);
   ++unanswered_;
   return target;
 }
 
 void RangingSchedule::note_answer(DeviceId peer) {
-  if (const auto found = has_answered_.find(peer); found != has_answered_.end()) found->second = true;
+  misses_.erase(peer);
   unanswered_ = 0;
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <set>
 
 #include "base/types.h"
 
@@ -21,8 +21,7 @@ class RangingSchedule {
   std::uint64_t unanswered() const { return unanswered_; }
 
  private:
-  std::map<DeviceId, bool> has_answered_;  // each peer that has been asked, its last request
-  bool has_met_ = false;  // the last turn went to a new peer
+  std::set<DeviceId> misses_;  // the peers whose last request has had no answer
   std::uint64_t turn_ = 0;
   std::uint64_t retries_ = 0;
   std::uint64_t unanswered_ = 0;
