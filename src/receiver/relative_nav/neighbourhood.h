@@ -131,7 +131,9 @@ struct GeometryError {
   // The part of that which the own signal cannot date: a ride of the peers, or one that has ended.
   double peers_ride_m = 0;
   GeometryCause cause = GeometryCause::kRanges;
-  bool proves_hand = false;  // the mirror image is ruled out so firmly that later epochs may rest on that
+  // The level of the rotation's error, if the mirror image is ruled out so firmly that later epochs may rest on
+  // that. Only the last of a ladder has it.
+  std::optional<double> proven_angle_rad{};
 };
 
 enum class RangingState : std::uint8_t {

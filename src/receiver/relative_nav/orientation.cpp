@@ -25,6 +25,8 @@ double angle_between_rad(const Mat2& a, const Mat2& b) {
   return std::acos(std::clamp(a.col(0).dot(b.col(0)), -1.0, 1.0));
 }
 
+}  // namespace
+
 // A vehicle moves its riders without turning them. If two groups pass each other and the frame turns by an
 // angle to suit them, each group seems to turn back by it, which moves its members by that angle times their
 // distance from its middle. However the layout is divided, that distance is at least sqrt(2) times its
@@ -41,8 +43,6 @@ double slip_rad(const Layout& layout, const MatchGroup& steps, const Mat2& matri
   const double narrowest_m2 = std::max(minor_variance(extent_m2(layout, false)), 1e-6);
   return std::min(kPi, std::sqrt((unexplained + 1) / weights / (2 * narrowest_m2)));
 }
-
-}  // namespace
 
 void Orientation::Means::add(const Match& match, double match_weight) {
   weight += match_weight;
@@ -74,7 +74,7 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, cons
   take_satellites(positions, take_sky(fresh), survey);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
-  evidence_.proven_shape = shape_.update(survey, tracker, rotation_.best, renewed, instant);
+  evidence_.shape = shape_.update(survey, tracker, rotation_.best, renewed, instant);
   for (int slot = 0; slot < kSlots; ++slot)
     unseen_epochs_[slot] = latest_sky[slot] ? 0 : unseen_epochs_[slot] + 1;
   // A mean that has not been renewed is older than the steps that limit the slip. And the limit on wrong

@@ -14,8 +14,7 @@ struct RotationEvidence {
   static constexpr std::size_t kSky = 0;    // each device's mean place, and its mean sky position
   static constexpr std::size_t kSteps = 1;  // its way in the frame, and its dead-reckoned way
   std::array<MatchGroup, 2> groups;
-  // The shape in which the hand was last proven. It is evidence of the hand alone.
-  MatchGroup proven_shape;
+  ProvenShape shape;
   // This epoch's sky positions alone, east and north. The tracker has their means over a few epochs.
   SkyPlaces latest_sky;
   BySlot<double> venue_m{};            // of each mean sky position, as SkyError::venue_m
@@ -28,13 +27,16 @@ struct RotationEvidence {
   bool keeps_hand() const { return slip_rad < 0.5; }
 };
 
+// The most that the frame can have turned unseen, by the motion that `matrix` leaves unexplained in `steps`.
+double slip_rad(const Layout& layout, const MatchGroup& steps, const Mat2& matrix);
+
 class Orientation {
  public:
   // `latest_sky` has the places that were taken from `positions`.
   void solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
              std::span<const SkyPosition> positions, const SlotSet& renewed, LocalNs instant);
-  // The bound of the last solve has ruled the mirror image out. This changes nothing until the next solve.
-  void note_proven_hand() { shape_.keep_latest(); }
+  // The bound of the last solve has ruled the mirror image out, and limited the angle. This changes nothing until the next solve.
+  void note_proof(double angle_level_rad) { shape_.keep_latest(angle_level_rad); }
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }
 

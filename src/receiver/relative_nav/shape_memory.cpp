@@ -8,13 +8,12 @@ namespace {
 // After a longer walk, a remembered place is vaguer than a sky position.
 constexpr double kLongestPathM = 60;
 // A ride may have changed the shape, so an old one gives way to a vaguer new one in time.
-constexpr double kKeptEachEpoch = 0.98;
+constexpr double kKeptEachProof = 0.98;
 
 }  // namespace
 
-MatchGroup ShapeMemory::update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
+ProvenShape ShapeMemory::update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
                                const SlotSet& renewed, LocalNs instant) {
-  freshness_ *= kKeptEachEpoch;
   MatchGroup matches;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Vec2 walked_m = survey.node(slot).walked_m(instant);
@@ -36,18 +35,20 @@ MatchGroup ShapeMemory::update(const Survey& survey, const LayoutTracker& tracke
                          kRangeOverbound * variance_m2 + point->present_m2(), slot});
     }
   }
-  return matches;
+  return {std::move(matches), angle_level_rad_};
 }
 
 // A layout is at its vaguest while a train leaves, which is just when the last proofs come.
-void ShapeMemory::keep_latest() {
+void ShapeMemory::keep_latest(double angle_level_rad) {
   const auto sharpness = [](const BySlot<std::optional<Point>>& points) {
     double sum = 0;
     for (const std::optional<Point>& point : points) sum += point ? 1 / (point->present_m2() + 1e-3) : 0;
     return sum;
   };
-  if (sharpness(latest_) < freshness_ * sharpness(proven_)) return;
+  freshness_ *= kKeptEachProof;
+  if (!(sharpness(latest_) / angle_level_rad >= freshness_ * sharpness(proven_) / angle_level_rad_)) return;
   proven_ = latest_;
+  angle_level_rad_ = angle_level_rad;
   freshness_ = 1;
 }
 

@@ -2,8 +2,7 @@
 //
 // Ranges give a shape to about a metre, and sky positions to ten. Once the sky has settled which of the two
 // mirror images is true, that shape is therefore far better evidence of the hand than later sky positions are. It
-// outlasts a tunnel, a rebuilt layout and the crowd that helped to prove it. It says nothing of the angle, since
-// a vehicle may have turned.
+// outlasts a tunnel, a rebuilt layout and the crowd that helped to prove it.
 #pragma once
 
 #include "relative_nav/layout/tracker.h"
@@ -11,14 +10,19 @@
 
 namespace canopy::relative_nav {
 
+struct ProvenShape {
+  // Each remembered device's place in the layout, beside its remembered place moved on by its steps.
+  MatchGroup matches;
+  double angle_level_rad = kPi;  // by which the remembered places may be turned
+};
+
 class ShapeMemory {
  public:
-  // Each remembered device's place in the layout, beside its remembered place moved on by its steps. `to_ground`
-  // turns the layout to east and north, and `renewed` has the slots that have changed hands.
-  MatchGroup update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
+  // `to_ground` turns the layout to east and north, and `renewed` has the slots that have changed hands.
+  ProvenShape update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
                     const SlotSet& renewed, LocalNs instant);
   // The last update's layout has its hand proven. It replaces the remembered shape if it is sharper.
-  void keep_latest();
+  void keep_latest(double angle_level_rad);
 
  private:
   struct Point {
@@ -32,7 +36,8 @@ class ShapeMemory {
 
   BySlot<std::optional<Point>> latest_;
   BySlot<std::optional<Point>> proven_;
-  double freshness_ = 1;  // of that
+  double angle_level_rad_ = kPi;
+  double freshness_ = 1;
 };
 
 }  // namespace canopy::relative_nav

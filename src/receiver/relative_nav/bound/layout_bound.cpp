@@ -2,6 +2,7 @@
 
 #include "base/work.h"
 #include "relative_nav/bound/minima.h"
+#include "relative_nav/bound/shape_check.h"
 #include "relative_nav/bound/wrong_height.h"
 
 namespace canopy::relative_nav {
@@ -30,18 +31,6 @@ double unaveraged_m(const Problem& problem, const Term& rotated) {
   return sum_m;
 }
 
-// What the proven shape holds against the mirror image, if the layout still has that shape.
-double loss_by_proven_shape(const Problem& problem) {
-  // Fewer sound devices could move into their own mirror image.
-  constexpr int kLeastSound = 5;
-  // This is reached when a quarter of the devices have ridden away from the rest.
-  constexpr double kMostMisfit = 1.5;
-  const MatchGroup& shape = problem.evidence.proven_shape;
-  if (std::ssize(shape) < problem.faults.peers + kLeastSound) return 0;
-  const Handedness hands(problem, {shape});
-  return hands.best().misfit < kMostMisfit ? hands.mirror(problem).loss : 0;
-}
-
 // How many times wider wrong peers make the deviation of the remembered rotation. They do as much to this
 // epoch's.
 double widening_of(std::span<const Swing> swings) {
@@ -65,7 +54,7 @@ LayoutBound::Linear LayoutBound::linear_of(std::span<const Separation::Estimate>
 }
 
 LayoutBound::LayoutBound(const Problem& whole)
-    : sky_(whole), remembered_(whole), raised_(own_move_if_raised(whole)) {}
+    : whole_(whole), sky_(whole), remembered_(whole), raised_(own_move_if_raised(whole)) {}
 
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
 LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::span<const Swing> swings) {
@@ -78,12 +67,26 @@ LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::sp
   return best;
 }
 
+// Over a fifth of the devices in the layout can be wrong only if other neighbours go unheard, as a crowd that has been
+// left behind may. The proven shape covers that case. A real vehicle may have turned since the proof, so the
+// present evidence must still cover a wrong fifth by itself.
+std::vector<Swing> LayoutBound::best_swings(const Problem& longest) const {
+  std::vector<Swing> present = remembered_.swings(longest.faults.peers);
+  const auto fifth = static_cast<int>(longest.layout().count() / kPeersPerWrong);
+  if (longest.faults.peers <= fifth || widest_level_m(present) < kSmallLevelM) return present;
+  std::vector<Swing> with_shape = ShapeCheck(longest).swings(whole_);
+  if (with_shape.empty()) return present;
+  const std::vector<Swing> of_fifth = remembered_.swings(fifth);
+  with_shape.insert(with_shape.begin(), of_fifth.begin(), of_fifth.end());
+  return widest_level_m(with_shape) < widest_level_m(present) ? with_shape : present;
+}
+
 // Each kind of evidence holds by itself.
 Mirror LayoutBound::best_evidence_of_hand(const Problem& longest) const {
   Mirror best = std::ranges::max(sky_.mirror(longest), remembered_.mirror(longest), {}, &Mirror::loss);
   // The shape may have been proven outside the envelope, so the present evidence as a whole must bear it out.
   if (best.loss < kLastingProofLoss && std::max(sky_.lead(), remembered_.lead()) > kDecisiveLoss)
-    best.loss = std::max(best.loss, loss_by_proven_shape(longest));
+    best.loss = std::max(best.loss, ShapeCheck(longest).mirror_loss());
   return best;
 }
 
@@ -115,7 +118,7 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
 
 Bound LayoutBound::bound(const Problem& longest) {
   work::count_us(2, longest.layout().count());
-  const std::vector<Swing> swings = remembered_.swings(longest.faults.peers);
+  const std::vector<Swing> swings = best_swings(longest);
   const bool is_small =
       assessment_ && assessment_->by_sky.empty() &&
       (linear_of(*assessment_, kNoSwing).term + assessment_->mirror + assessment_->minima).level_m() <
@@ -132,7 +135,12 @@ Bound LayoutBound::bound(const Problem& longest) {
        {contradiction_m, GeometryCause::kSkyDisagrees}}};
   return {linear.term + assessment_->mirror + assessment_->minima +
               Term{contradiction_m + unaveraged_m(longest, rotated), 0},
-          std::ranges::max(causes).second, assessment_->proves_hand && contradiction_m == 0};
+          std::ranges::max(causes).second};
+}
+
+std::optional<double> LayoutBound::proven_angle_rad(const Problem& longest) const {
+  if (!assessment_ || !assessment_->proves_hand || sky_.contradiction_m(longest) > 0) return std::nullopt;
+  return remembered_.angle_level_rad(longest.faults.peers);
 }
 
 }  // namespace canopy::relative_nav

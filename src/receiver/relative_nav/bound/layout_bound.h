@@ -9,7 +9,6 @@ namespace canopy::relative_nav {
 struct Bound {
   Term term;
   GeometryCause cause;
-  bool proves_hand = false;
 };
 
 // Holds what does not depend on how many peers are wrong.
@@ -21,6 +20,8 @@ class LayoutBound {
   // `longest` has the longest lever that its wrong peers can leave. Each call allows for no more of them than
   // the call before, so that an earlier answer still holds.
   Bound bound(const Problem& longest);
+  // As in GeometryError, after bound() of the same problem.
+  std::optional<double> proven_angle_rad(const Problem& longest) const;
 
  private:
   // What the remembered rotation leaves, and what holds without it.
@@ -40,11 +41,13 @@ class LayoutBound {
     double frame_variance_m2 = 0;
   };
 
+  std::vector<Swing> best_swings(const Problem& longest) const;
   Mirror best_evidence_of_hand(const Problem& longest) const;
   Assessment assess(const Problem& longest, std::span<const Swing> swings);
   static Linear linear_of(std::span<const Separation::Estimate> estimates, std::span<const Swing> swings);
   static Linear linear_of(const Assessment& assessment, std::span<const Swing> swings);
 
+  const Problem& whole_;
   SkyCheck sky_;
   AveragedRotation remembered_;
   Term raised_;

@@ -45,7 +45,7 @@ void WorstTurn::Sums::add(const Sums& other, double sign) {
   lever_m += sign * other.lever_m;
 }
 
-WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups) : problem_(problem) {
+WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, double unseen_rad) : problem_(problem), unseen_rad_(unseen_rad) {
   const Mat2& turn = problem.rotation.best;
   for (std::size_t g = 0; g < groups.size(); ++g) {
     MatchMoments sums;
@@ -81,6 +81,7 @@ WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& gr
 }
 
 Vec2 WorstTurn::lever_of(const Sums& rest) const {
+  if (has_unit_lever_) return Vec2::UnitX();
   // If no grid is left the pool bounds nothing, and the subtractions have left only rounding.
   return rest.share > 1e-10 ? Vec2(rest.lever_m / rest.share) : Vec2::Zero();
 }
@@ -93,7 +94,7 @@ Term WorstTurn::angle_of(const Sums& rest, double sky_variance, double sky_share
   const double pull = std::abs(sky_share * sky.pull() + steps.pull());
   const double shared = square(sky_share) * sky_variance - sky_share * std::max(sky.leverage(), 0.0);
   // The tangent is no less than the angle.
-  return {std::min(pull / concentration, kPi) + problem_.evidence.slip_rad,
+  return {std::min(pull / concentration, kPi) + unseen_rad_,
           1 / concentration + shared / square(concentration)};
 }
 
@@ -235,6 +236,16 @@ std::vector<Swing> WorstTurn::swings(int wrong_peers) const {
     if (climbed.size() == kClimbs) break;
   }
   return found;
+}
+
+double WorstTurn::angle_level_rad(int wrong_peers) const {
+  WorstTurn unit = *this;
+  unit.has_unit_lever_ = true;
+  return widest_level_m(unit.swings(wrong_peers));
+}
+
+double widest_level_m(std::span<const Swing> swings) {
+  return std::ranges::max(swings, {}, [](const Swing& swing) { return swing.term.level_m(); }).term.level_m();
 }
 
 }  // namespace canopy::relative_nav
