@@ -1,5 +1,7 @@
 #include "hostile.h"
 
+#include <Eigen/Geometry>
+
 #include "receiver/relative_nav/cases.h"
 #include "sweep/dice.h"
 
@@ -157,6 +159,48 @@ Trial hop_trial(std::uint64_t seed, bool is_late) {
   text += fmt::format("[[event]]\nat_s = {}\nfor_s = {}\nkind = 'carry'\nshare = {}\nspeed_m_s = {}\n",
                       is_late ? 50 - for_s : 18, for_s, dice.uniform(0.05, 0.5), speed_m_s);
   return {.scenario = text, .seed = seed, .sky_sigma_m = dice.chance(0.6) ? 8 : dice.scale(8, 50)};
+}
+
+Trial reshaped_trial(std::uint64_t seed) {
+  Dice dice(world::Key(seed).with("reshaped"));
+  const int crowd = dice.integer(15, 30);
+  const int rooms = dice.integer(1, 3);
+  const int devices = dice.integer(15, 24) / rooms;
+  const double span_m = dice.scale(15, 80);
+  std::string text = fmt::format("seed = {}\nduration_s = 42\n[ranging]\ntimestamps = false\nsigma_m = {}\n",
+                                 seed, dice.up_to_limit(1, 0.1, 2));
+  text += venue(crowd, "name = 'crowd'\nradius_m = 70\nfloors = 1\nchurn_per_min = 0");
+  std::string events =
+      "[[event]]\nat_s = 14\nfor_s = 40\nkind = 'pause'\nvenue = 'crowd'\n"
+      "[[event]]\nat_s = 14\nfor_s = 19\nkind = 'fade'\ndb = 99\n";
+  for (int room = 0; room < rooms; ++room) {
+    const double east_m = dice.uniform(-span_m, span_m);
+    const double north_m = dice.uniform(-span_m, span_m);
+    const double radius_m = dice.scale(4, 40);
+    text += venue(devices, fmt::format("name = 'v{}'\neast_m = {}\nnorth_m = {}\nradius_m = {}\nwalking = "
+                                       "{}\nfloors = 1\nchurn_per_min = 0",
+                                       room, east_m, north_m, radius_m, dice.uniform(0, 0.3)));
+    // By the seed, the rooms' middles are mirrored, are turned, or a part of each goes anywhere.
+    const Vec2 from_m(east_m, north_m);
+    const double turn_rad = 0.1 * static_cast<double>(seed % 20);
+    const std::array<Vec2, 3> ways_m{Vec2(-2 * east_m, 0), Eigen::Rotation2Dd(turn_rad) * from_m - from_m,
+                                     dice.uniform(-1, 1) * from_m};
+    const Vec2& way_m = ways_m[seed % 3];
+    events += fmt::format(
+        "[[event]]\nat_s = 19\nfor_s = 3\nkind = 'carry'\nvenue = 'v{}'\nshare = {}\nspeed_m_s = "
+        "{}\nheading_deg = {}\n",
+        room, seed % 3 == 2 ? dice.uniform(0.1, 0.6) : 1, way_m.norm() / 3,
+        180 + std::atan2(-way_m.x(), -way_m.y()) / kRadPerDeg);
+  }
+  if (dice.chance(0.5))
+    events += fmt::format(
+        "[[event]]\nat_s = 30\nfor_s = 20\nkind = 'liar'\nvenue = 'v0'\nshare = {}\noffset_m = {}\n",
+        0.15 * rooms, dice.scale(20, 120));
+  return {.scenario = text + events,
+          .seed = seed,
+          .sky_sigma_m = dice.scale(7, 25),
+          .observers = 6,
+          .least_wrong_peers = (crowd + rooms * devices) / 5};
 }
 
 }  // namespace canopy::relative_nav

@@ -131,8 +131,8 @@ struct GeometryError {
   // The part of that which the own signal cannot date: a ride of the peers, or one that has ended.
   double peers_ride_m = 0;
   GeometryCause cause = GeometryCause::kRanges;
-  // The level of the rotation's error, if the mirror image is ruled out so firmly that later epochs may rest on
-  // that. Only the last of a ladder has it.
+  // The level of the rotation's error, if the mirror image is ruled out so firmly that later epochs may rest
+  // on that. Only the last of a ladder has it.
   std::optional<double> proven_angle_rad{};
 };
 

@@ -35,7 +35,8 @@ class Orientation {
   // `latest_sky` has the places that were taken from `positions`.
   void solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
              std::span<const SkyPosition> positions, const SlotSet& renewed, LocalNs instant);
-  // The bound of the last solve has ruled the mirror image out, and limited the angle. This changes nothing until the next solve.
+  // The bound of the last solve has ruled the mirror image out, and limited the angle. This changes nothing
+  // until the next solve.
   void note_proof(double angle_level_rad) { shape_.keep_latest(angle_level_rad); }
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }

@@ -13,7 +13,7 @@ constexpr double kKeptEachProof = 0.98;
 }  // namespace
 
 ProvenShape ShapeMemory::update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
-                               const SlotSet& renewed, LocalNs instant) {
+                                const SlotSet& renewed, LocalNs instant) {
   MatchGroup matches;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Vec2 walked_m = survey.node(slot).walked_m(instant);
@@ -31,8 +31,8 @@ ProvenShape ShapeMemory::update(const Survey& survey, const LayoutTracker& track
     const double variance_m2 = tracker.quality(slot).variance_m2 / 2;
     latest_[slot] = {to_ground * place.position_m, variance_m2, walked_m};
     if (point) {
-      matches.push_back({place.position_m, point->ground_m,
-                         kRangeOverbound * variance_m2 + point->present_m2(), slot});
+      matches.push_back(
+          {place.position_m, point->ground_m, kRangeOverbound * variance_m2 + point->present_m2(), slot});
     }
   }
   return {std::move(matches), angle_level_rad_};

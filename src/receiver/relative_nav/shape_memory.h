@@ -1,8 +1,8 @@
 // The shape that the devices had on the ground when the layout's mirror image was last ruled out.
 //
 // Ranges give a shape to about a metre, and sky positions to ten. Once the sky has settled which of the two
-// mirror images is true, that shape is therefore far better evidence of the hand than later sky positions are. It
-// outlasts a tunnel, a rebuilt layout and the crowd that helped to prove it.
+// mirror images is true, that shape is therefore far better evidence of the hand than later sky positions
+// are. It outlasts a tunnel, a rebuilt layout and the crowd that helped to prove it.
 #pragma once
 
 #include "relative_nav/layout/tracker.h"
@@ -20,7 +20,7 @@ class ShapeMemory {
  public:
   // `to_ground` turns the layout to east and north, and `renewed` has the slots that have changed hands.
   ProvenShape update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
-                    const SlotSet& renewed, LocalNs instant);
+                     const SlotSet& renewed, LocalNs instant);
   // The last update's layout has its hand proven. It replaces the remembered shape if it is sharper.
   void keep_latest(double angle_level_rad);
 

@@ -20,6 +20,7 @@ struct Trial {
   std::optional<double> undated_ride_m{};
   double felt_m = Faults().felt_m;  // from a steady way, by each device's accelerometer
   bool barometers = true;
+  int least_wrong_peers = 0;      // that the bound allows for, as after a larger crowd
   std::optional<int> partners{};  // replaces the scenario's `ranging.partners`
 };
 

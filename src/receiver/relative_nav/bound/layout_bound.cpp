@@ -67,9 +67,9 @@ LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::sp
   return best;
 }
 
-// Over a fifth of the devices in the layout can be wrong only if other neighbours go unheard, as a crowd that has been
-// left behind may. The proven shape covers that case. A real vehicle may have turned since the proof, so the
-// present evidence must still cover a wrong fifth by itself.
+// Over a fifth of the devices in the layout can be wrong only if other neighbours go unheard, as a crowd that
+// has been left behind may. The proven shape covers that case. A real vehicle may have turned since the
+// proof, so the present evidence must still cover a wrong fifth by itself.
 std::vector<Swing> LayoutBound::best_swings(const Problem& longest) const {
   std::vector<Swing> present = remembered_.swings(longest.faults.peers);
   const auto fifth = static_cast<int>(longest.layout().count() / kPeersPerWrong);

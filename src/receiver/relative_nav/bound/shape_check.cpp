@@ -13,7 +13,7 @@ constexpr double kMostMisfit = 1.5;
 ShapeCheck::ShapeCheck(const Problem& problem) : problem_(problem) {
   const MatchGroup& shape = problem.evidence.shape.matches;
   if (std::ssize(shape) < problem.faults.peers + kLeastSound) return;
-  hands_.emplace(problem, std::vector{shape});
+  hands_.emplace(problem, std::vector<MatchGroup>{shape});
   if (!(hands_->best().misfit < kMostMisfit)) hands_.reset();
 }
 
@@ -23,7 +23,8 @@ std::vector<Swing> ShapeCheck::swings(const Problem& whole) const {
   // Like steps, remembered places share no error of a venue.
   std::array<MatchGroup, 2> groups;
   const MatchGroup& shape = groups[RotationEvidence::kSteps] = hands_->groups().front();
-  const double unseen_rad = whole.evidence.shape.angle_level_rad + slip_rad(whole.layout(), shape, hands_->best().matrix);
+  const double unseen_rad =
+      whole.evidence.shape.angle_level_rad + slip_rad(whole.layout(), shape, hands_->best().matrix);
   return WorstTurn(whole, groups, unseen_rad).swings(problem_.faults.peers);
 }
 

@@ -12,8 +12,8 @@ class ShapeCheck {
 
   // What the shape holds against the mirror image. Zero if the layout no longer has that shape.
   double mirror_loss() const { return hands_ ? hands_->mirror(problem_).loss : 0; }
-  // As WorstTurn's, if no vehicle has turned since the proof. `whole` has the lever of the whole pool. Empty if
-  // the shape does not give the angle.
+  // As WorstTurn's, if no vehicle has turned since the proof. `whole` has the lever of the whole pool. Empty
+  // if the shape does not give the angle.
   std::vector<Swing> swings(const Problem& whole) const;
 
  private:

@@ -45,7 +45,8 @@ void WorstTurn::Sums::add(const Sums& other, double sign) {
   lever_m += sign * other.lever_m;
 }
 
-WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, double unseen_rad) : problem_(problem), unseen_rad_(unseen_rad) {
+WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, double unseen_rad)
+    : problem_(problem), unseen_rad_(unseen_rad) {
   const Mat2& turn = problem.rotation.best;
   for (std::size_t g = 0; g < groups.size(); ++g) {
     MatchMoments sums;

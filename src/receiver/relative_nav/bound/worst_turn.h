@@ -19,7 +19,8 @@ double widest_level_m(std::span<const Swing> swings);
 
 class WorstTurn {
  public:
-  // The matches' variances cover their tails. `unseen_rad` limits the error of the angle that they cannot show.
+  // The matches' variances cover their tails. `unseen_rad` limits the error of the angle that they cannot
+  // show.
   WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, double unseen_rad);
 
   // For the sets of at most `wrong_peers` that a search finds worst, after the empty set. The angle is about
