@@ -54,7 +54,7 @@ def start_daemon(programs: Path, device: int, ipv6: bool, start_at: float) -> "s
     options = f"""--id {device} --data data{device} --key keys/devices/{device}.key --members keys/members
         --udp {'[::]' if ipv6 else '0.0.0.0'}:4710 --multicast wlan0 --metrics ./status{device} --quiet
         --systems G --navigation sky.rnx --position 47.6,-122.34,20 --sensors no-sensors
-        --samples - --format ci8 --rate {RATE} --time {START} --start-at {start_at}"""
+        --samples - --format ci8 --rate {RATE} --time {START} --time-limit-s 0.5 --start-at {start_at}"""
     words = ["unshare", "--net", "sh", "-c", " && ".join(steps), str(programs / "canopyd"), *options.split()]
     return subprocess.Popen(words, stdin=subprocess.PIPE)
 
@@ -104,7 +104,9 @@ def run(arguments: argparse.Namespace) -> bool:
     with contextlib.ExitStack() as stack:
         daemons = []
         for device in ids:
-            daemons.append(stack.enter_context(start_daemon(arguments.bin, device, arguments.ipv6, start_at)))
+            # Their clocks spread over a second. Otherwise all would want the few cores at the same instant.
+            own_at = start_at + device / len(ids) - 0.5
+            daemons.append(stack.enter_context(start_daemon(arguments.bin, device, arguments.ipv6, own_at)))
             stack.callback(daemons[-1].kill)
         while sum(name.startswith("port") for _, name in socket.if_nameindex()) < len(ids):
             if any(daemon.poll() is not None for daemon in daemons):
