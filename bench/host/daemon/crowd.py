@@ -37,13 +37,18 @@ def prepare(programs: Path, devices: int) -> None:
         subprocess.run([str(programs / "canopy"), *words], stdout=subprocess.DEVNULL, check=True)
 
 
-def make_bridge(floods: bool) -> None:
+def make_bridge(devices: range, floods: bool) -> None:
     """With a querier it forwards a multicast only to the ports that have joined, as a managed switch does.
 
-    It floods for its first 10 s, in which hosts would suppress each other's reports under older IGMP and MLD.
+    By IPv6 the querier starts only on a bridge that has a carrier. Until then the bridge floods, and hosts
+    would suppress each other's reports under the older IGMP and MLD.
     """
-    mode = "mcast_snooping 0" if floods else "mcast_querier 1 mcast_igmp_version 3 mcast_mld_version 2"
-    ip(f"link add name ap type bridge {mode}", "address add fe80::1/64 dev ap nodad", "link set dev ap up")
+    ip("link add name ap type bridge mcast_igmp_version 3 mcast_mld_version 2",
+       "link set dev ap up type bridge mcast_query_response_interval 100",
+       "address add fe80::1/64 dev ap nodad",
+       *(f"link set dev port{device} master ap addrgenmode none up" for device in devices))
+    time.sleep(2)
+    ip(f"link set dev ap type bridge {'mcast_snooping 0' if floods else 'mcast_querier 1'}")
 
 
 def start_daemon(programs: Path, device: int, ipv6: bool, start_at: float) -> "subprocess.Popen[bytes]":
@@ -99,8 +104,7 @@ def watch(pids: list[int], seconds: float, least_heard: float) -> bool:
 def run(arguments: argparse.Namespace) -> bool:
     ids = range(1, arguments.devices + 1)
     prepare(arguments.bin, len(ids))
-    make_bridge(arguments.flood)
-    start_at = time.time() + 4 + len(ids) / 25
+    start_at = time.time() + 6 + len(ids) / 25
     with contextlib.ExitStack() as stack:
         daemons = []
         for device in ids:
@@ -112,7 +116,7 @@ def run(arguments: argparse.Namespace) -> bool:
             if any(daemon.poll() is not None for daemon in daemons):
                 raise SystemExit("a daemon did not start")
             time.sleep(0.1)
-        ip(*(f"link set dev port{device} master ap addrgenmode none up" for device in ids))
+        make_bridge(ids, arguments.flood)
         samples = Path("sky.sigmf-data").read_bytes()[:RATE // 50]
         for daemon in daemons:
             assert daemon.stdin
