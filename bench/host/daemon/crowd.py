@@ -40,10 +40,10 @@ def prepare(programs: Path, devices: int) -> None:
 def make_bridge(devices: range, floods: bool) -> None:
     """With a querier it forwards a multicast only to the ports that have joined, as a managed switch does.
 
-    By IPv6 the querier starts only on a bridge that has a carrier. Until then the bridge floods, and hosts
-    would suppress each other's reports under the older IGMP and MLD.
+    The querier starts last. Hosts that heard it while the bridge still flooded would suppress each other's
+    reports. It speaks IGMPv2 and MLDv1, because Linux floods the later versions' reports to every port.
     """
-    ip("link add name ap type bridge mcast_igmp_version 3 mcast_mld_version 2",
+    ip("link add name ap type bridge",
        "link set dev ap up type bridge mcast_query_response_interval 100",
        "address add fe80::1/64 dev ap nodad",
        *(f"link set dev port{device} master ap addrgenmode none up" for device in devices))
