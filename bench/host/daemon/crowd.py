@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -88,7 +89,8 @@ def watch(pids: list[int], seconds: float, least_heard: float) -> bool:
     is_found = False
     while time.monotonic() - start < seconds:
         time.sleep(4 - (time.monotonic() - start) % 4)
-        answers = [(status_of(device), time.monotonic()) for device in range(1, len(pids) + 1)]
+        with ThreadPoolExecutor(len(pids)) as pool:
+            answers = list(pool.map(lambda k: (status_of(k + 1), time.monotonic()), range(len(pids))))
         after, cpu = [(at, status.get("accepted_total", 0)) for status, at in answers], cpu_ms(pids)
         heard = [(count - old_count) / (at - then) for (then, old_count), (at, count) in zip(before, after)]
         keys = ("neighbours", "send_errors_total", "unauthentic_total")
