@@ -32,7 +32,7 @@ then faded for an epoch. That cost a weak device a fix, and a fast one its track
 Now, if the own solution puts the carrier within 10 Hz and the pool's differs from it by 8, the own one steers. With three witnesses it must also be sharp. Our first form always asked for that, and for 15 Hz. It mended
 `slow_start_in_a_vehicle`, and not `late_unicasts`, whose device is at 15 dB-Hz. Both regressions failed without the rule, and the open `slow_start_in_a_vehicle_other_seed` now passes.
 
-A device can still take a wrong rate by following its peers' reference, when that differs by over 25 Hz. We saw that once in seed 5000, and did not mend it.
+A device can still take a wrong rate by following its peers' reference, when that differs by over 25 Hz. We saw that once in seed 5000, and [mended it later](clock-03-wrong-rate-from-peers.md).
 
 ## The luck of a cold start
 
