@@ -23,8 +23,9 @@ constexpr double kGiveUpS = 0.5;
 
 // The correlator surely holds this much.
 constexpr double kHeldS = 0.3;
-// It follows the newest ranges of a full neighbourhood about twice.
-constexpr std::int64_t kShortRideSearchNs = 150'000;
+// A calm crowd needs a fifth of this. A search that is cut short leaves the own sky position in doubt, and so
+// makes the next epoch's longer. This is enough to end that, where 0.15 ms was not.
+constexpr std::int64_t kShortRideSearchNs = 1'500'000;
 // Of the time from the start of an answer to its deadline. The rest is left for the work that no fix can do
 // without.
 constexpr double kNarrowingShare = 0.85;
@@ -248,7 +249,7 @@ class Device::Core {
 
   relative_nav::Effort effort() {
     const Shedding& shedding = cpu_.shedding();
-    return {shedding.ride_search ? kShortRideSearchNs : relative_nav::Effort::kUnlimited,
+    return {shedding.fine_bounds ? kShortRideSearchNs : relative_nav::Effort::kUnlimited,
             shedding.fine_bounds,
             [this, until = std::max(closed_at_, narrow_until())] { return now() > until; }};
   }

@@ -2,28 +2,27 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace canopy::device {
 namespace {
 
 struct Level {
   Shedding sheds;
-  // The device goes down a level after some answers that are quicker than the first of these, and up a level
-  // after one that is slower than the second. An answer can begin 300 ms before its deadline.
-  int easy_ms;
-  int behind_ms;
+  int easy_ms;    // a few answers in a row that are quicker than this take the device down a level
+  int behind_ms;  // a slower answer is behind. It can have begun 300 ms before its deadline
+  int patience;   // so many recent epochs that were behind take the device up a level
 };
-// The first two cost less than an earlier answer does, which has less of the peers' signal. So they come
-// early. journal/system/bounded-epoch.md has what each level saves and costs.
-constexpr std::array<Level, 6> kLevels{{
-    {{}, 0, 100},
-    {{.fine_bounds = true}, 60, 160},
-    {{.fine_bounds = true, .ride_search = true}, 130, 240},
-    {{.fine_bounds = true, .ride_search = true, .signal = true}, 180, 240},
-    {{.fine_bounds = true, .ride_search = true, .signal = true, .most_peers = 32}, 180, 240},
-    {{.fine_bounds = true, .ride_search = true, .signal = true, .most_peers = 16}, 160, 240},
+// Coarser bounds cost less than an earlier answer, which has less of the peers' signal, so they come early.
+// Peers take seconds to win back, so they go only once deadlines are being missed.
+// journal/system/bounded-epoch.md has what each level saves and costs.
+constexpr std::array<Level, 5> kLevels{{
+    {{}, 0, 100, 1},
+    {{.fine_bounds = true}, 60, 250, 2},
+    {{.fine_bounds = true, .signal = true}, 200, 290, 3},
+    {{.fine_bounds = true, .signal = true, .most_peers = 32}, 230, 290, 3},
+    {{.fine_bounds = true, .signal = true, .most_peers = 16}, 200, 290, 3},
 }};
-
 // A longer step outlasts the samples that the correlator holds.
 constexpr LocalNs kLongestStepNs = 300 * kNsPerMs;
 // Like a level's two times, for all the steps of an epoch.
@@ -76,10 +75,14 @@ void LoadShedder::choose_level(bool is_behind) {
   const bool is_idle = answer_ns_ < kIdleAnswerNs && busy_ns_ < kIdleBusyNs;
   easy_epochs_ = is_easy ? easy_epochs_ + 1 : 0;
   idle_epochs_ = is_idle ? std::min(idle_epochs_ + 1, kIdleEpochs) : 0;
-  if (is_behind) {
+  were_behind_ <<= 1;
+  were_behind_[0] = is_behind;
+  if (std::cmp_greater_equal(were_behind_.count(), kLevels.at(level_).patience)) {
+    were_behind_.reset();
     level_ = std::min<int>(level_ + 1, kLevels.size() - 1);
   } else if (idle_epochs_ == kIdleEpochs) {
     level_ = easy_epochs_ = 0;
+    were_behind_.reset();
   } else if (easy_epochs_ >= kEasyEpochs) {
     level_ = std::max(level_ - 1, 0);
     easy_epochs_ = 0;

@@ -8,6 +8,7 @@
 // levels.
 #pragma once
 
+#include <bitset>
 #include <random>
 
 #include "base/types.h"
@@ -38,6 +39,7 @@ class LoadShedder {
   Shedding shedding_;
   double search_chance_ = 1;
   int level_ = 0;
+  std::bitset<8> were_behind_;  // the last epochs, since the level last rose
   // In a row.
   int waiting_epochs_ = 0;
   int easy_epochs_ = 0;

@@ -41,7 +41,7 @@ std::optional<LocalNs> Publisher::next_step(LocalNs present) const {
 }
 
 bool Publisher::is_syncing() {
-  writer_.poll(now());
+  writer_.poll(now(), false);
   return writer_.pending();
 }
 

@@ -7,8 +7,7 @@ namespace canopy::device {
 
 struct Shedding {
   bool searches = false;
-  bool fine_bounds = false;  // for each count of wrong peers
-  bool ride_search = false;  // all but a short one
+  bool fine_bounds = false;  // a bound for each count of wrong peers, and long searches for rides
   bool signal = false;       // of the start of its window
   std::optional<std::size_t> most_peers{};
 };

@@ -11,7 +11,7 @@ namespace canopy::relative_nav {
 struct Effort {
   static constexpr std::int64_t kUnlimited = std::numeric_limits<std::int64_t>::max();
 
-  std::int64_t ride_search_ns = kUnlimited;  // of counted work, for each search for a ride
+  std::int64_t ride_search_ns = kUnlimited;  // of counted work, for the search for a ride of the peers
   bool has_one_rung = false;                 // the most wrong peers are taken to be as likely as the fewest
   // Whether the deadline is so near that nothing more may be narrowed.
   std::function<bool()> is_out_of_time = [] { return false; };

@@ -53,12 +53,12 @@ void GridWriter::time_overdue(LocalNs now) {
   if (!is_pending) overdue_.reset();
 }
 
-void GridWriter::poll(LocalNs now) {
-  time_overdue(now);
+void GridWriter::poll(LocalNs now, bool is_prompt) {
+  if (is_prompt) time_overdue(now);
   while (pending()) {
     const Part& part = parts_[durable_];
     const hal::Durability durability = log_.durability(part.ticket);
-    note_wait(now - part.waiting_since);
+    if (is_prompt) note_wait(now - part.waiting_since);
     has_failed_ = durability == hal::Durability::kFailed;
     if (durability != hal::Durability::kDurable) return;
     if (++durable_ < parts_.size()) parts_[durable_].waiting_since = now;

@@ -22,7 +22,8 @@ class GridWriter {
   // Logs a grid whose epoch is only a guess, which leaves that epoch unused.
   void submit_provisional(hal::GridRecord record, LocalNs now);
   // Asks the log what has become of the parts. Called at every step.
-  void poll(LocalNs now);
+  // A look that comes only after other work says nothing of how long a sync takes.
+  void poll(LocalNs now, bool is_prompt = true);
 
   // The number of the epoch's parts that are durable, with all before them.
   std::size_t durable_parts() const { return durable_; }

@@ -25,6 +25,8 @@ constexpr double kLongRideM = 60;
 constexpr int kFineSteps = 3;
 // If a ride can have filled this share of the own window, the window is not worth a search of its own.
 constexpr double kOpenShare = 0.9;
+// The own window mostly limits a ride up to the fix, so the search for that gets only a part of the work.
+constexpr int kByFixDivisor = 3;
 
 struct Weighted {
   double metres;
@@ -102,8 +104,7 @@ double search_m(const Problem& problem, Ties ties, double first_m, double longes
 // The own ranges and the sky positions are few, and mostly suffice. A peer without a sky position may need
 // ranges that are much older than the error that it leaves, since that is only its share of the parting.
 double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
-                   const Effort& effort) {
-  const Allowance allowance(effort, effort.ride_search_ns);
+                   const Allowance& allowance) {
   Ties ties(problem, doubts, {}, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow(allowance);
@@ -116,12 +117,12 @@ double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m
 // The own signal or an accelerometer limits a ride that began in the window. If the signal leaves an older
 // ride open, that ride has had the whole window to show in the ranges.
 double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
-                const Effort& effort) {
+                const Allowance& allowance) {
   const Faults& faults = problem.faults;
   const auto reach_m = [&](std::optional<double> under_way_by_s, double longest_m) {
     return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
                     kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m),
-                    Allowance(effort, effort.ride_search_ns));
+                    allowance);
   };
   if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
   const double open_m = kOpenShare * faults.ride_m_s * (problem.lever.after_s - *faults.older_ride_before_s);
@@ -136,12 +137,12 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
 // directions.
 template <typename Reach>
-double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m, const Effort& effort,
+double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m, const Allowance& allowance,
                           const Reach& reach_m) {
-  double most_m = reach_m(problem, doubts, untied_m, 0, effort);
+  double most_m = reach_m(problem, doubts, untied_m, 0, allowance);
   for (int step = 1; step < kFineSteps && most_m > kLongRideM; ++step)
     most_m =
-        std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, effort));
+        std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, allowance));
   return most_m;
 }
 
@@ -151,8 +152,8 @@ UnseenRide unseen_ride(const Problem& problem, double link_range_m, const Effort
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
   const Doubts doubts = doubts_of(problem);
-  return {in_any_direction_m(problem, doubts, untied_m, effort, by_fix_m),
-          in_any_direction_m(problem, doubts, untied_m, effort, by_signal_m)};
+  return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / kByFixDivisor}, by_fix_m),
+          in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns}, by_signal_m)};
 }
 
 }  // namespace canopy::relative_nav
