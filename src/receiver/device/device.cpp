@@ -28,7 +28,7 @@ constexpr double kHeldS = 0.3;
 constexpr std::int64_t kShortRideSearchNs = 1'500'000;
 // Of the time from the start of an answer to its deadline. The rest is left for the work that no fix can do
 // without.
-constexpr double kNarrowingShare = 0.85;
+constexpr double kNarrowingShare = 0.93;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
@@ -262,7 +262,7 @@ class Device::Core {
     cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_);
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
-    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9);
+    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9, cpu_.is_hurried());
     stage_ = Stage::kAnswered;
     resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
   }

@@ -10,7 +10,7 @@ namespace {
 struct Level {
   Shedding sheds;
   int easy_ms;    // a few answers in a row that are quicker than this take the device down a level
-  int behind_ms;  // a slower answer is behind. It can have begun 300 ms before its deadline
+  int behind_ms;  // a slower answer is behind. From the second level on, it has all but missed its deadline
   int patience;   // so many recent epochs that were behind take the device up a level
 };
 // Coarser bounds cost less than an earlier answer, which has less of the peers' signal, so they come early.
@@ -18,7 +18,7 @@ struct Level {
 // journal/system/bounded-epoch.md has what each level saves and costs.
 constexpr std::array<Level, 5> kLevels{{
     {{}, 0, 100, 1},
-    {{.fine_bounds = true}, 60, 250, 2},
+    {{.fine_bounds = true}, 60, 400, 3},
     {{.fine_bounds = true, .signal = true}, 200, 290, 3},
     {{.fine_bounds = true, .signal = true, .most_peers = 32}, 230, 290, 3},
     {{.fine_bounds = true, .signal = true, .most_peers = 16}, 200, 290, 3},

@@ -25,7 +25,12 @@ constexpr double kResultDelayS = 0.13;
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
 // The answer is a third of an epoch's work, so a device that needs longer cannot keep up anyway.
-constexpr double kMostHurriedMarginS = 0.3;
+constexpr double kMostHurriedMarginS = 0.42;
+// The grids of windows that begin after a gap are not there any sooner.
+constexpr double kMostMarginAfterGapS = 0.3;
+// Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than this
+// gives such poor sky positions that the answers grow dearer.
+constexpr double kShortestHurriedS = 0.46;
 constexpr double kHurriedSyncWaitS = 0.08;
 constexpr double kLatenessMemory = 0.97;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
@@ -82,7 +87,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
                is_hurried, skips_start] = conditions;
   Timetable table;
-  table.fuse_s = fuse_s(lead_s, is_hurried);
+  table.fuse_s = fuse_s(lead_s, skips_start ? kMostMarginAfterGapS : is_hurried ? kMostHurriedMarginS : kMostMarginS);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
   const double durable_by_s = table.fuse_s + table.sync_wait_s - gnss::kBitS;
@@ -91,9 +96,8 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   table.takes_turns = is_tracking && !is_alone && round_s > kTurnS;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
   table.skips_start = skips_start && durable_by_s - lag_s >= kGapS + kShortestWindowS;
-  const double first_s = table.skips_start ? kGapS + kShortestWindowS
-                         : is_tracking     ? kShortestWindowS
-                                           : kShortestSearchS;
+  const double least_sent_s = is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS) : kShortestWindowS;
+  const double first_s = table.skips_start ? kGapS + kShortestWindowS : is_tracking ? least_sent_s : kShortestSearchS;
   // The end of a part that must be durable by `ready_s`.
   const auto end_for = [&](double ready_s) {
     return std::clamp(whole_blocks_s(std::min(ready_s, durable_by_s) - conditions.log_lag_s), first_s,
@@ -118,7 +122,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
   double most_s = 0;
   for (const auto& [peer, request] : requests_) {
-    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking || is_alone)
+    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking || is_alone || is_hurried)
       continue;
     table.slow_peers.push_back(peer);
     most_s = std::max(most_s, request.head_start_s);
@@ -140,8 +144,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   return table;
 }
 
-double Schedule::fuse_s(double lead_s, bool is_hurried) const {
-  const double most_s = is_hurried ? kMostHurriedMarginS : kMostMarginS;
+double Schedule::fuse_s(double lead_s, double most_s) const {
   return kDeadlineS - std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, most_s) + lead_s,
                                kLeastMarginS + std::min(lead_s, 0.0));
 }
@@ -160,8 +163,8 @@ void Schedule::note_late_grid(double arrival_s) {
   if (arrival_s < kJustLateS) ++just_late_;
 }
 
-void Schedule::close(double late_s) {
-  lateness_s_ = std::max(lateness_s_ * kLatenessMemory, std::min(late_s, kMostMarginS));
+void Schedule::close(double late_s, bool is_hurried) {
+  lateness_s_ = std::min(std::max(lateness_s_ * kLatenessMemory, late_s), is_hurried ? kMostHurriedMarginS / kLatenessFactor : kMostMarginS);
   const double grids = timely_ + late_;
   // Among a few peers one late grid is chance, but two in a row are not.
   if (late_ > kHurryAboveShare * std::max(grids, kLeastGrids)) {
