@@ -1,6 +1,8 @@
 // The bytes a second that a device needs for its messages to one receiver or one group.
 #pragma once
 
+#include <numeric>
+
 #include "link/budget.h"
 #include "link/wire.h"
 
@@ -14,13 +16,16 @@ inline constexpr int kGrowthBytes = 16;
 // that has grown by more than the usual variation at once.
 class Demand {
  public:
-  // A message of this size, headers included, is due.
+  // The second's message is due, and has this size with its headers.
   void offer(LocalNs now, int bytes) {
     offered_.add(now, bytes);
-    const int latest = offered_.since(now - kNsPerSecond * 3 / 4);
-    const int in_window = offered_.since(now - (kWindowSeconds * kNsPerSecond - kNsPerSecond / 4));
-    const bool has_grown = latest > peaks_.highest(now) + kGrowthBytes * 3 / 4;
-    peaks_.note(now, has_grown ? latest : (in_window + kWindowSeconds - 1) / kWindowSeconds);
+    std::shift_right(latest_.begin(), latest_.end(), 1);
+    latest_.front() = bytes;
+    // A device that moves its message to earlier in the second still sends only one in each.
+    const int in_window = std::min(offered_.since(now - (kWindowSeconds * kNsPerSecond - kNsPerSecond / 4)),
+                                   std::reduce(latest_.begin(), latest_.end()));
+    const bool has_grown = bytes > peaks_.highest(now) + kGrowthBytes * 3 / 4;
+    peaks_.note(now, has_grown ? bytes : (in_window + kWindowSeconds - 1) / kWindowSeconds);
   }
   // Rounded up to what a datagram can state.
   int bytes_s(LocalNs now) {
@@ -30,6 +35,7 @@ class Demand {
 
  private:
   ByteMeter<16> offered_;
+  std::array<int, kWindowSeconds> latest_{};  // the sizes of the last messages
   RecentPeaks<12> peaks_;
 };
 
