@@ -64,17 +64,18 @@ class Device::Core {
 
   LocalNs step() {
     step_began_ = now();
+    cpu_.note_wait(step_began_ - wake_at_);
     resume();
     if (stage_ == Stage::kTakingIn) {
       take_readings();
-      if (!navigator_.assisted() || lacks_delay_) return guard_.plan(now() + kIdleStepNs);
+      if (!navigator_.assisted() || lacks_delay_) return wake_at_ = guard_.plan(now() + kIdleStepNs);
       take_in();
     }
     if (!settings_.solo) range();
     ports_.network.flush();
     const LocalNs present = now();
     cpu_.note_step(present - step_began_);
-    return guard_.plan(next_step(present));
+    return wake_at_ = guard_.plan(next_step(present));
   }
 
   Health health() const {
@@ -262,7 +263,7 @@ class Device::Core {
     cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_);
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
-    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9, cpu_.is_hurried());
+    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9);
     stage_ = Stage::kAnswered;
     resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
   }
@@ -337,6 +338,7 @@ class Device::Core {
   Schedule schedule_;
   LoadShedder cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
+  LocalNs wake_at_ = started_;  // as the last step asked
   bool lacks_delay_ = false;  // no delay of the samples is stated, or one that leaves no time for a fix
 
   // Of the open epoch.

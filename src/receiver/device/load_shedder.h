@@ -1,11 +1,11 @@
 // Decides what a device sheds, from how long its steps and its answers have lately taken.
 //
-// A worse epoch costs more to bound than a good one, and a late answer makes the next epoch worse. Unless it
+// A poor epoch costs more to bound than a good one, and a late answer makes the next epoch poorer. Unless it
 // sheds work, a device that is once behind therefore stays behind.
 //
-// Searches go by lot, since a search that loses its samples finds nothing: each device halves its chance when
-// it is behind, and devices that share a machine then find the signal a few at a time. The rest goes by
-// levels.
+// A device can be short of CPU in two ways, and each has its own remedy. If its answer does not fit before the
+// deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds searches and
+// then signal. Less signal would not shorten an answer.
 #pragma once
 
 #include <bitset>
@@ -20,6 +20,8 @@ class LoadShedder {
  public:
   explicit LoadShedder(std::uint64_t entropy) : random_(entropy) {}
 
+  // A step began so long after the time that was asked for.
+  void note_wait(LocalNs late_ns);
   // The device has worked, or waited for a core, for so long in one step.
   void note_step(LocalNs length_ns);
   // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`.
@@ -28,26 +30,35 @@ class LoadShedder {
   void close_epoch(bool has_searched);
 
   const Shedding& shedding() const { return shedding_; }
-  // Whether its answers have lately been slow for lack of CPU, so that they should begin earlier than usual.
-  bool is_hurried() const { return level_ > 0; }
+  // Whether it is short of CPU, so that its answers may begin earlier than usual.
+  bool is_hurried() const { return shedding_.fine_bounds; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
 
  private:
-  void choose_level(bool is_behind);
+  // How much of one kind of work is shed.
+  struct Remedy {
+    int most_level;
+    int patience;  // so many of the last epochs that were behind raise the level
+    int level = 0;
+    std::bitset<8> were_behind{};  // since the level last changed
+    int easy_epochs = 0;           // in a row
+
+    void follow(bool is_behind, bool is_easy);
+    void set(int to_level);
+  };
+  void choose_searches(bool is_behind);
 
   std::mt19937_64 random_;
   Shedding shedding_;
   double search_chance_ = 1;
-  int level_ = 0;
-  std::bitset<8> were_behind_;  // the last epochs, since the level last rose
-  // In a row.
-  int waiting_epochs_ = 0;
-  int easy_epochs_ = 0;
-  int idle_epochs_ = 0;
+  Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
+  Remedy signal_{1, 2};
+  Remedy peers_{3, 3};  // they take seconds to win back
+  int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
 
   // Of the open epoch.
-  LocalNs busy_ns_ = 0;
+  LocalNs busy_ns_ = 0;  // for which the device wanted a core
   LocalNs longest_step_ns_ = 0;
   LocalNs answer_ns_ = 0;
 };

@@ -24,13 +24,11 @@ constexpr double kResultDelayS = 0.13;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
-// The answer is a third of an epoch's work, so a device that needs longer cannot keep up anyway.
-constexpr double kMostHurriedMarginS = 0.42;
-// The grids of windows that begin after a gap are not there any sooner.
-constexpr double kMostMarginAfterGapS = 0.3;
+// An earlier answer has so little of the peers' signal that it is dearer to bound.
+constexpr double kMostHurriedMarginS = 0.3;
 // Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than this
 // gives such poor sky positions that the answers grow dearer.
-constexpr double kShortestHurriedS = 0.46;
+constexpr double kShortestHurriedS = 0.56;
 constexpr double kHurriedSyncWaitS = 0.08;
 constexpr double kLatenessMemory = 0.97;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
@@ -87,13 +85,16 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
                is_hurried, skips_start] = conditions;
   Timetable table;
-  table.fuse_s = fuse_s(lead_s, skips_start ? kMostMarginAfterGapS : is_hurried ? kMostHurriedMarginS : kMostMarginS);
+  table.fuse_s = fuse_s(lead_s, is_hurried ? kMostHurriedMarginS : kMostMarginS);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
   const double durable_by_s = table.fuse_s + table.sync_wait_s - gnss::kBitS;
   table.end_s = std::min(whole_blocks_s(std::min(durable_by_s, table.fuse_s)), 1.0);
 
   table.takes_turns = is_tracking && !is_alone && round_s > kTurnS;
+  // A hurried device's peers mostly share its machine, and fuse as early. To wait for late grids
+  // before it sends earlier would cost them several epochs.
+  const double hurry_s = is_hurried ? kDeadlineS - kLeastMarginS - table.fuse_s : 0;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
   table.skips_start = skips_start && durable_by_s - lag_s >= kGapS + kShortestWindowS;
   const double least_sent_s = is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS) : kShortestWindowS;
@@ -105,7 +106,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   };
 
   // The last turn's messages wait for one another, so it starts that much earlier.
-  const double head_start_s = common_head_start_s(multicasts);
+  const double head_start_s = std::max(common_head_start_s(multicasts), hurry_s);
   double last_s =
       end_for(is_alone ? kLatestSendS : kSendByS - head_start_s - (table.takes_turns ? kTurnS / 2 : 0));
   // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that
@@ -163,8 +164,8 @@ void Schedule::note_late_grid(double arrival_s) {
   if (arrival_s < kJustLateS) ++just_late_;
 }
 
-void Schedule::close(double late_s, bool is_hurried) {
-  lateness_s_ = std::min(std::max(lateness_s_ * kLatenessMemory, late_s), is_hurried ? kMostHurriedMarginS / kLatenessFactor : kMostMarginS);
+void Schedule::close(double late_s) {
+  lateness_s_ = std::max(lateness_s_ * kLatenessMemory, std::min(late_s, kMostMarginS));
   const double grids = timely_ + late_;
   // Among a few peers one late grid is chance, but two in a row are not.
   if (late_ > kHurryAboveShare * std::max(grids, kLeastGrids)) {

@@ -63,7 +63,7 @@ class Schedule {
   // A peer's latest grid asks for this head start.
   void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
-  void close(double late_s, bool is_hurried = false);
+  void close(double late_s);
 
  private:
   struct Request {
