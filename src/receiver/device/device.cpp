@@ -84,7 +84,7 @@ class Device::Core {
     health.undated_rangings = neighbourhood_.undated_rangings() + requests_.refused();
     outputs_.count_into(health);
     publisher_.count_into(health);
-    const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed;
+    const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed && navigator_.tracker().knows_time();
     health.state = !is_open_ ? "waiting" : locked ? "locked" : "searching";
     if (!is_open_ || lacks_delay_) {
       health.reason_code = lacks_delay_ ? hal::Reason::kSamplesLate : hal::Reason::kNoAssistance;

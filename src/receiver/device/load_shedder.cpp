@@ -11,15 +11,19 @@ namespace {
 // The time from when an answer should begin until it is ready. It can begin 300 ms before its deadline.
 constexpr LocalNs kQuickAnswerNs = 60 * kNsPerMs;  // even with its fine bounds it would not be slow
 constexpr LocalNs kSlowAnswerNs = 100 * kNsPerMs;
-constexpr LocalNs kTimelyAnswerNs = 220 * kNsPerMs;  // even with more peers it would not be late
+constexpr LocalNs kRoomyAnswerNs = 170 * kNsPerMs;  // even beside whole windows it would not be late
+constexpr LocalNs kTimelyAnswerNs = 230 * kNsPerMs;  // even with more peers it would not be late
 constexpr LocalNs kLateAnswerNs = 285 * kNsPerMs;
 
 constexpr LocalNs kLateStartNs = 40 * kNsPerMs;  // of an answer
 
 // The time in an epoch for which the device wants a core.
 constexpr LocalNs kEasyBusyNs = 380 * kNsPerMs;   // a whole window would fit
-constexpr LocalNs kTightBusyNs = 550 * kNsPerMs;  // other work gets in the way of the answer
+constexpr LocalNs kTightBusyNs = 550 * kNsPerMs;  // more peers would fit
 constexpr LocalNs kMostBusyNs = 700 * kNsPerMs;
+// A wait this long outside the answer shows that the machine is busy all through the second, so that other
+// devices' signal is in the answers' way. Where only the answers crowd, it is about half as long.
+constexpr LocalNs kCrowdedNs = 70 * kNsPerMs;
 // A longer step outlasts the samples that the correlator holds.
 constexpr LocalNs kLongestStepNs = 300 * kNsPerMs;
 
@@ -67,13 +71,14 @@ void LoadShedder::note_step(LocalNs length_ns) {
 
 void LoadShedder::close_epoch(bool has_searched) {
   const bool is_late = answer_ns_ > kLateAnswerNs;
-  const bool is_busy = busy_ns_ > (is_late ? kTightBusyNs : kMostBusyNs) || longest_step_ns_ > kLongestStepNs;
+  const bool is_busy = busy_ns_ > kMostBusyNs || longest_step_ns_ > kLongestStepNs;
   // Searches are the dearest work, and may be all that it takes to keep up.
   const bool is_swamped = is_busy && !has_searched;
   const bool has_room = busy_ns_ < kEasyBusyNs;
 
   peers_.follow(is_late || (is_swamped && shedding_.signal), answer_ns_ < kTimelyAnswerNs && busy_ns_ < kTightBusyNs);
-  signal_.follow(is_swamped, has_room && !is_late);
+  const bool is_crowded = answer_ns_ > kTimelyAnswerNs && busy_ns_ - answer_ns_ > kCrowdedNs && !has_searched;
+  signal_.follow(is_swamped || is_crowded, has_room && answer_ns_ < kRoomyAnswerNs);
   bounds_.follow(answer_ns_ > kSlowAnswerNs || is_swamped,
                  answer_ns_ < kQuickAnswerNs && has_room && signal_.level + peers_.level == 0);
   choose_searches(is_busy || is_late);

@@ -136,7 +136,7 @@ void Publisher::serve_turn() {
 void Publisher::publish() {
   if (writer_.pending() && now() < clock_.local_at(table_.send_by_s)) return;
   phase_ = table_.own_s > table_.sent_s.back() ? Phase::kOwnPart : Phase::kDone;
-  if (context_.link == nullptr || now() > clock_.local_at(table_.fuse_s)) return;
+  if (context_.link == nullptr || now() > clock_.local_at(table_.fuse_s + table_.sync_wait_s)) return;
   const bool durable = writer_.durable_parts() > 0;
   link::Message message = durable_message();
   if (has_grid_) ++(durable ? published_ : withheld_);

@@ -86,8 +86,8 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
                is_hurried, skips_start] = conditions;
   Timetable table;
   table.fuse_s = fuse_s(lead_s, is_hurried ? kMostHurriedMarginS : kMostMarginS);
-  table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
+  table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   const double durable_by_s = table.fuse_s + table.sync_wait_s - gnss::kBitS;
   table.end_s = std::min(whole_blocks_s(std::min(durable_by_s, table.fuse_s)), 1.0);
 
@@ -96,12 +96,12 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   // before it sends earlier would cost them several epochs.
   const double hurry_s = is_hurried ? kDeadlineS - kLeastMarginS - table.fuse_s : 0;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
-  table.skips_start = skips_start && durable_by_s - lag_s >= kGapS + kShortestWindowS;
+  table.skips_start = skips_start && table.fuse_s - gnss::kBitS - lag_s >= kGapS + kShortestWindowS;
   const double least_sent_s = is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS) : kShortestWindowS;
   const double first_s = table.skips_start ? kGapS + kShortestWindowS : is_tracking ? least_sent_s : kShortestSearchS;
   // The end of a part that must be durable by `ready_s`.
   const auto end_for = [&](double ready_s) {
-    return std::clamp(whole_blocks_s(std::min(ready_s, durable_by_s) - conditions.log_lag_s), first_s,
+    return std::clamp(whole_blocks_s(std::min(ready_s, table.fuse_s - gnss::kBitS) - conditions.log_lag_s), first_s,
                       conditions.is_alone ? 1 : kLongestSentS);
   };
 
