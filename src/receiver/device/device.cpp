@@ -84,7 +84,8 @@ class Device::Core {
     health.undated_rangings = neighbourhood_.undated_rangings() + requests_.refused();
     outputs_.count_into(health);
     publisher_.count_into(health);
-    const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed && navigator_.tracker().knows_time();
+    const bool locked =
+        navigator_.tracker().lock_state() == LockState::kConfirmed && navigator_.tracker().knows_time();
     health.state = !is_open_ ? "waiting" : locked ? "locked" : "searching";
     if (!is_open_ || lacks_delay_) {
       health.reason_code = lacks_delay_ ? hal::Reason::kSamplesLate : hal::Reason::kNoAssistance;
@@ -201,7 +202,10 @@ class Device::Core {
         schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
                         navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(),
                         cpu_.is_hurried(), has_lost_start || (shedding.signal && tracker.knows_time())});
-    table_.may_search = !shedding.searches && !has_lost_start;
+    // A device that holds a clear signal needs only an epoch or two of searching for the time.
+    const bool lacks_only_time =
+        !tracker.knows_time() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
+    table_.may_search = (!shedding.searches || lacks_only_time) && !has_lost_start;
     const double from_s = has_lost_start && table_.skips_start ? kGapS : 0;
     navigator_.begin(epoch, table_, now() > clock_.local_at(from_s + kLatestOpenS),
                      ports_.correlator.capabilities());
@@ -339,7 +343,7 @@ class Device::Core {
   LoadShedder cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
   LocalNs wake_at_ = started_;  // as the last step asked
-  bool lacks_delay_ = false;  // no delay of the samples is stated, or one that leaves no time for a fix
+  bool lacks_delay_ = false;    // no delay of the samples is stated, or one that leaves no time for a fix
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come

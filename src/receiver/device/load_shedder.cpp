@@ -11,7 +11,7 @@ namespace {
 // The time from when an answer should begin until it is ready. It can begin 300 ms before its deadline.
 constexpr LocalNs kQuickAnswerNs = 60 * kNsPerMs;  // even with its fine bounds it would not be slow
 constexpr LocalNs kSlowAnswerNs = 100 * kNsPerMs;
-constexpr LocalNs kRoomyAnswerNs = 170 * kNsPerMs;  // even beside whole windows it would not be late
+constexpr LocalNs kRoomyAnswerNs = 170 * kNsPerMs;   // even beside whole windows it would not be late
 constexpr LocalNs kTimelyAnswerNs = 230 * kNsPerMs;  // even with more peers it would not be late
 constexpr LocalNs kLateAnswerNs = 285 * kNsPerMs;
 
@@ -29,10 +29,13 @@ constexpr LocalNs kLongestStepNs = 300 * kNsPerMs;
 
 // Devices that share a machine get a core in a random order, so one quick epoch is chance.
 constexpr int kEasyEpochs = 2;
+// The timetable takes about this long to give up its early answers.
+constexpr int kHurriedEpochs = 30;
 
 constexpr std::array<std::optional<std::size_t>, 4> kMostPeers{std::nullopt, 48, 32, 16};
 
 constexpr double kLeastSearchChance = 1.0 / 32;
+constexpr double kSearchChanceFall = 1.0 / 3;
 // It rises more slowly than it falls, since every device on the machine raises it at once.
 constexpr double kSearchChanceRise = 1.4;
 
@@ -55,8 +58,8 @@ void LoadShedder::Remedy::follow(bool is_behind, bool is_easy) {
   }
 }
 
-// A process that was paused also wakes late. So a wait counts only in a device that is known to be short of CPU,
-// or that begins its second answer in a row late.
+// A process that was paused also wakes late. So a wait counts only in a device that is known to be short of
+// CPU, or that begins its second answer in a row late.
 void LoadShedder::note_wait(LocalNs late_ns) { busy_ns_ += is_hurried() ? std::max<LocalNs>(late_ns, 0) : 0; }
 
 void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns) {
@@ -76,7 +79,8 @@ void LoadShedder::close_epoch(bool has_searched) {
   const bool is_swamped = is_busy && !has_searched;
   const bool has_room = busy_ns_ < kEasyBusyNs;
 
-  peers_.follow(is_late || (is_swamped && shedding_.signal), answer_ns_ < kTimelyAnswerNs && busy_ns_ < kTightBusyNs);
+  peers_.follow(is_late || (is_swamped && shedding_.signal),
+                answer_ns_ < kTimelyAnswerNs && busy_ns_ < kTightBusyNs);
   const bool is_crowded = answer_ns_ > kTimelyAnswerNs && busy_ns_ - answer_ns_ > kCrowdedNs && !has_searched;
   signal_.follow(is_swamped || is_crowded, has_room && answer_ns_ < kRoomyAnswerNs);
   bounds_.follow(answer_ns_ > kSlowAnswerNs || is_swamped,
@@ -86,16 +90,20 @@ void LoadShedder::close_epoch(bool has_searched) {
   shedding_.fine_bounds = bounds_.level > 0;
   shedding_.signal = signal_.level > 0;
   shedding_.most_peers = kMostPeers.at(peers_.level);
-  epochs_behind_ += is_busy || is_hurried() ? 1 : 0;
+  const bool is_short = is_busy || shedding_.fine_bounds;
+  hurried_epochs_ = is_short ? kHurriedEpochs : std::max(hurried_epochs_ - 1, 0);
+  epochs_behind_ += is_short ? 1 : 0;
   busy_ns_ = longest_step_ns_ = answer_ns_ = 0;
 }
 
-// A search that loses its samples finds nothing, so devices that share a machine would keep one another searching
-// for good. Each halves its chance to search when it is behind, and they then find the signal a few at a time. A
-// find takes some epochs to become a fix, so a device keeps its turn for as long as it keeps up.
+// A search that loses its samples finds nothing, so devices that share a machine would keep one another
+// searching for good. Each lowers its chance to search when it is behind, and they then find the signal a few
+// at a time. A find takes some epochs to become a fix, so a device keeps its turn for as long as it keeps up.
 void LoadShedder::choose_searches(bool is_behind) {
-  search_chance_ = std::clamp(search_chance_ * (is_behind ? 0.5 : kSearchChanceRise), kLeastSearchChance, 1.0);
-  shedding_.searches = (is_behind || shedding_.searches) && !std::bernoulli_distribution(search_chance_)(random_);
+  search_chance_ = std::clamp(search_chance_ * (is_behind ? kSearchChanceFall : kSearchChanceRise),
+                              kLeastSearchChance, 1.0);
+  shedding_.searches =
+      (is_behind || shedding_.searches) && !std::bernoulli_distribution(search_chance_)(random_);
 }
 
 }  // namespace canopy::device

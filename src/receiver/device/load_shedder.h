@@ -3,9 +3,9 @@
 // A poor epoch costs more to bound than a good one, and a late answer makes the next epoch poorer. Unless it
 // sheds work, a device that is once behind therefore stays behind.
 //
-// A device can be short of CPU in two ways, and each has its own remedy. If its answer does not fit before the
-// deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds searches and
-// then signal. Less signal would not shorten an answer.
+// A device can be short of CPU in two ways, and each has its own remedy. If its answer does not fit before
+// the deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds
+// searches and then signal. Less signal would not shorten an answer.
 #pragma once
 
 #include <bitset>
@@ -30,8 +30,8 @@ class LoadShedder {
   void close_epoch(bool has_searched);
 
   const Shedding& shedding() const { return shedding_; }
-  // Whether it is short of CPU, so that its answers may begin earlier than usual.
-  bool is_hurried() const { return shedding_.fine_bounds; }
+  // Whether it has lately been short of CPU, so that its answers may begin earlier than usual.
+  bool is_hurried() const { return hurried_epochs_ > 0; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
 
  private:
@@ -53,7 +53,8 @@ class LoadShedder {
   double search_chance_ = 1;
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
-  Remedy peers_{3, 3};  // they take seconds to win back
+  Remedy peers_{3, 3};      // they take seconds to win back
+  int hurried_epochs_ = 0;  // still to come
   int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
 

@@ -26,8 +26,8 @@ constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
 // An earlier answer has so little of the peers' signal that it is dearer to bound.
 constexpr double kMostHurriedMarginS = 0.3;
-// Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than this
-// gives such poor sky positions that the answers grow dearer.
+// Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than
+// this gives such poor sky positions that the answers grow dearer.
 constexpr double kShortestHurriedS = 0.56;
 constexpr double kHurriedSyncWaitS = 0.08;
 constexpr double kLatenessMemory = 0.97;
@@ -97,12 +97,16 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   const double hurry_s = is_hurried ? kDeadlineS - kLeastMarginS - table.fuse_s : 0;
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
   table.skips_start = skips_start && table.fuse_s - gnss::kBitS - lag_s >= kGapS + kShortestWindowS;
-  const double least_sent_s = is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS) : kShortestWindowS;
-  const double first_s = table.skips_start ? kGapS + kShortestWindowS : is_tracking ? least_sent_s : kShortestSearchS;
+  const double least_sent_s =
+      is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS)
+                 : kShortestWindowS;
+  const double first_s = table.skips_start ? kGapS + kShortestWindowS
+                         : is_tracking     ? least_sent_s
+                                           : kShortestSearchS;
   // The end of a part that must be durable by `ready_s`.
   const auto end_for = [&](double ready_s) {
-    return std::clamp(whole_blocks_s(std::min(ready_s, table.fuse_s - gnss::kBitS) - conditions.log_lag_s), first_s,
-                      conditions.is_alone ? 1 : kLongestSentS);
+    return std::clamp(whole_blocks_s(std::min(ready_s, table.fuse_s - gnss::kBitS) - conditions.log_lag_s),
+                      first_s, conditions.is_alone ? 1 : kLongestSentS);
   };
 
   // The last turn's messages wait for one another, so it starts that much earlier.
@@ -123,7 +127,8 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
   double most_s = 0;
   for (const auto& [peer, request] : requests_) {
-    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking || is_alone || is_hurried)
+    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking || is_alone ||
+        is_hurried)
       continue;
     table.slow_peers.push_back(peer);
     most_s = std::max(most_s, request.head_start_s);

@@ -16,16 +16,17 @@ inline constexpr int kGrowthBytes = 16;
 // that has grown by more than the usual variation at once.
 class Demand {
  public:
-  // The second's message is due, and has this size with its headers.
+  // A message of this size, headers included, is due.
   void offer(LocalNs now, int bytes) {
     offered_.add(now, bytes);
-    std::shift_right(latest_.begin(), latest_.end(), 1);
-    latest_.front() = bytes;
-    // A device that moves its message to earlier in the second still sends only one in each.
+    const int latest = offered_.since(now - kNsPerSecond / 2);
+    if (latest == bytes) std::shift_right(latest_.begin(), latest_.end(), 1);
+    latest_.front() = latest;
+    // A device that moves its message to earlier in the second sends no more in each.
     const int in_window = std::min(offered_.since(now - (kWindowSeconds * kNsPerSecond - kNsPerSecond / 4)),
                                    std::reduce(latest_.begin(), latest_.end()));
-    const bool has_grown = bytes > peaks_.highest(now) + kGrowthBytes * 3 / 4;
-    peaks_.note(now, has_grown ? bytes : (in_window + kWindowSeconds - 1) / kWindowSeconds);
+    const bool has_grown = latest > peaks_.highest(now) + kGrowthBytes * 3 / 4;
+    peaks_.note(now, has_grown ? latest : (in_window + kWindowSeconds - 1) / kWindowSeconds);
   }
   // Rounded up to what a datagram can state.
   int bytes_s(LocalNs now) {
@@ -35,7 +36,7 @@ class Demand {
 
  private:
   ByteMeter<16> offered_;
-  std::array<int, kWindowSeconds> latest_{};  // the sizes of the last messages
+  std::array<int, kWindowSeconds> latest_{};  // the bytes of the last seconds
   RecentPeaks<12> peaks_;
 };
 

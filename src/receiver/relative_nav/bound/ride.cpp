@@ -121,8 +121,7 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
   const Faults& faults = problem.faults;
   const auto reach_m = [&](std::optional<double> under_way_by_s, double longest_m) {
     return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
-                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m),
-                    allowance);
+                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m), allowance);
   };
   if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
   const double open_m = kOpenShare * faults.ride_m_s * (problem.lever.after_s - *faults.older_ride_before_s);
@@ -137,12 +136,12 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
 // directions.
 template <typename Reach>
-double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m, const Allowance& allowance,
-                          const Reach& reach_m) {
+double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m,
+                          const Allowance& allowance, const Reach& reach_m) {
   double most_m = reach_m(problem, doubts, untied_m, 0, allowance);
   for (int step = 1; step < kFineSteps && most_m > kLongRideM; ++step)
-    most_m =
-        std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, allowance));
+    most_m = std::max(most_m,
+                      reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps, allowance));
   return most_m;
 }
 
@@ -152,7 +151,8 @@ UnseenRide unseen_ride(const Problem& problem, double link_range_m, const Effort
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
   const Doubts doubts = doubts_of(problem);
-  return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / kByFixDivisor}, by_fix_m),
+  return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / kByFixDivisor},
+                             by_fix_m),
           in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns}, by_signal_m)};
 }
 
