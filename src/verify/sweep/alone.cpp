@@ -312,19 +312,33 @@ void compare(const Comparison& comparison, const OwedByVenue& by_venue, check::T
   }
 }
 
-}  // namespace
-
-void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
-                       check::Tally& tally) {
+OwedByVenue owed_by_venue(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo) {
   OwedByVenue by_venue;
   for (const auto& [id, alone] : solo) {
     if (std::ranges::any_of(alone, [](const auto& entry) { return entry.second.fix; }))
       by_venue[world.device(id).venue().name][id] = owed_seconds(world, id, pooled.at(id), alone);
   }
+  return by_venue;
+}
+
+void compare_sound_bounds(OwedByVenue by_venue, const SecondsByDevice& solo, Epoch first_epoch, check::Tally& tally) {
+  for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, first_epoch, kSoundBounds);
+  compare(kSoundComparison, by_venue, tally);
+}
+
+}  // namespace
+
+void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
+                       check::Tally& tally) {
+  OwedByVenue by_venue = owed_by_venue(world, pooled, solo);
   for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, world.first_epoch(), kBounds);
   for (const Comparison& comparison : kComparisons) compare(comparison, by_venue, tally);
-  for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, world.first_epoch(), kSoundBounds);
-  compare(kSoundComparison, by_venue, tally);
+  compare_sound_bounds(std::move(by_venue), solo, world.first_epoch(), tally);
+}
+
+void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
+                       check::Tally& tally) {
+  compare_sound_bounds(owed_by_venue(world, pooled, solo), solo, world.first_epoch(), tally);
 }
 
 }  // namespace canopy::sweep

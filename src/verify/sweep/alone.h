@@ -16,5 +16,8 @@ inline check::SecondsObserver keep_in(SecondsByDevice& kept) {
 // runs draw different noise, so a shortfall counts only when chance cannot explain it.
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
                        check::Tally& tally);
+// The part of that for the sound bounds, which no twin excuses.
+void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
+                       check::Tally& tally);
 
 }  // namespace canopy::sweep

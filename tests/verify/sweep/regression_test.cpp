@@ -169,6 +169,10 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
     SecondsByDevice solo;
     simulate_and_check(world, options, keep_in(solo));
     check_never_worse(world, pooled, solo, tally);
+    // No ceiling of an open bug covers these.
+    check::Tally sound;
+    check_sound_bounds_never_worse(world, pooled, solo, sound);
+    EXPECT_THAT(check::broken_lines(sound), ::testing::IsEmpty());
     if (const std::optional<std::string> most = recorded(file, "most breaches by sound bounds")) {
       EXPECT_LE(breaches_by_sound_bounds(world, pooled, solo), std::stoull(*most));
     }
