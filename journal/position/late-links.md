@@ -27,7 +27,7 @@ since the newest are still on their way. So 5% of 22 neighbours seem timely, bes
 | Highest link load in that run | 78 kbit/s | 101 kbit/s |
 
 The one that is left is the device that is cut off. Its listed neighbours are silent, which is the twin of `five_listed_neighbours_are_switched_off`. The ceilings are now 2, and 0 by sound bounds.
-`late_links_widen_the_bound` passes as written too.
+`late_links_widen_the_bound` passes as written too. Its run with GPS alone passed later that day, after changes to the search as well.
 
 A device pulses only while most of its neighbours' datagrams are sometimes late and sometimes not. Pooling hardly works on such a link, so the bytes are spare, and a wrong fifth cannot bring it about.
 Where only a few datagrams in a hundred are late, five neighbours still seem timely. Their datagrams are then those of a link that is timely for 4 s.

@@ -264,7 +264,7 @@ bool OwnSignal::may_be_in_crowd(bool has_witnessed_place) const {
           (may_have_jumped() || has_stepped_ || has_witnessed_place || input_.witnesses.is_discovered));
 }
 
-// The rows of the table in docs/integrity.md. Each can only open the hypothesis.
+// The cases that docs/integrity.md lists. Each can only open the hypothesis.
 bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bool is_at_edge) const {
   const Witnesses& witnesses = input_.witnesses;
   const std::array rows{

@@ -1,5 +1,5 @@
 // Whether the envelope may cover this device under a liar or a repeater, and where the device is if so.
-// docs/integrity.md has the state table, and the reason why each of its claims is true.
+// docs/integrity.md has the latch, and the reason why each of its claims is true.
 #pragma once
 
 #include "integrity/assisted_track.h"

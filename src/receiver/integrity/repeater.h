@@ -3,8 +3,7 @@
 // state, because a repeater may begin in any window and need show no change.
 //
 // 1. If no five neighbours can stand apart and have one signal, there is none. A neighbour's power never
-// takes
-//    it out of this count: a strong signal reads as faint where it is sought at the wrong place or velocity.
+//    takes it out of this count: a strong signal reads as faint at the wrong place or velocity.
 // 2. Otherwise the places that the grids give must follow the layout that the ranges give, at odds that one
 //    antenna's echoes reach only with a rare threat's risk. If they do not, every peer may be wrong.
 // 3. If they do, only the peers that lie on the layout are pooled.
