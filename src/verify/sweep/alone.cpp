@@ -321,7 +321,7 @@ OwedByVenue owed_by_venue(const world::World& world, const SecondsByDevice& pool
   return by_venue;
 }
 
-void compare_sound_bounds(OwedByVenue by_venue, const SecondsByDevice& solo, Epoch first_epoch, check::Tally& tally) {
+void compare_sound_bounds(OwedByVenue&& by_venue, const SecondsByDevice& solo, Epoch first_epoch, check::Tally& tally) {
   for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, first_epoch, kSoundBounds);
   compare(kSoundComparison, by_venue, tally);
 }
