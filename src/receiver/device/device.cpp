@@ -148,6 +148,7 @@ class Device::Core {
     if (epoch == clock_.epoch) schedule_.note_timely_grid();
     if (epoch == clock_.epoch - 1) schedule_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS);
     if (epoch < clock_.epoch) ++health_.grids_late;
+    (epoch < clock_.epoch ? late_grid_at_ : timely_grid_at_) = now();
   }
 
   void range() {
@@ -165,13 +166,13 @@ class Device::Core {
     }
   }
 
-  // Without peers' clocks a device must read the subframe by itself, and a third of its known bits come after
+  // Without peers' clocks, or with votes that all come late, a device must read the subframe by itself, and a third of its known bits come after
   // the time to send.
   bool is_alone(Epoch epoch) {
     const Tracker& tracker = navigator_.tracker();
+    const bool lacks_votes = neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances || late_grid_at_ - timely_grid_at_ > kAloneAfterNs;
     const bool reads_subframe = tracker.is_steered() && !tracker.knows_time() &&
-                                BitSync::starts_subframe(epoch) &&
-                                neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances;
+                                BitSync::starts_subframe(epoch) && lacks_votes;
     return reads_subframe || navigator_.neighbours() == 0 || now() - heard_at_ > kAloneAfterNs;
   }
 
@@ -336,6 +337,8 @@ class Device::Core {
   OutputSequencer outputs_;
   Health health_;
   LocalNs heard_at_ = started_;
+  LocalNs timely_grid_at_ = started_;
+  LocalNs late_grid_at_ = started_;
   RangingPace pace_;
   OpenRequests requests_;
   std::optional<LocalNs> range_at_;
