@@ -16,6 +16,8 @@ constexpr double kMostWindowMismatchS = 0.045;
 constexpr double kMostAlignmentSigmaM = 60;
 // A window that usually limits a ride to this shows its signal clearly.
 constexpr double kClearReachM = 30;
+// With fewer, a device owes what it has alone.
+constexpr double kLeastWitnesses = 3;
 // Enough, with the barometer, to say where to look.
 constexpr std::size_t kLeastToSteer = 3;
 
@@ -181,7 +183,6 @@ void keep_own_carrier(const Solution& own, double witnesses, Solution& pool) {
   constexpr double kRightHz = 10;
   constexpr double kApartHz = 8;
   constexpr double kSigmaMS = 1;
-  constexpr double kLeastWitnesses = 3;
   if ((witnesses >= kLeastWitnesses && !own.measures_velocity(kSigmaMS)) ||
       std::abs(own.clock_rate) * gnss::kCarrierHz > kRightHz ||
       std::abs(pool.clock_rate - own.clock_rate) * gnss::kCarrierHz < kApartHz)
@@ -248,11 +249,18 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   Verdict verdict = make_fix(setting, sums);
   const integrity::Bound bound = verdict.bound;
   // Peers that have neither placed the fix nor narrowed its bound are not named.
-  if (verdict.pool_weight == 0 && sums.pool && !setting.doubt.is_open) {
+  const bool adds_nothing = verdict.pool_weight == 0 && !setting.doubt.is_open;
+  // Without witnesses, a few peers that cannot confirm the own signal must not keep it from steering, as it
+  // would alone.
+  const bool only_hinders = !bound.is_supported && sums.own && proves_lock(*sums.own) &&
+                            input.monitor.witnesses().known < kLeastWitnesses && !setting.doubt.is_displaced;
+  bool is_supported = bound.is_supported;
+  if (sums.pool && (adds_nothing || only_hinders)) {
     Sums alone{sums.own, std::nullopt, {}};
     if (Verdict solo = make_fix(setting, alone); solo.fix.bound_h_m <= verdict.fix.bound_h_m) {
       verdict = std::move(solo);
       sums = std::move(alone);
+      is_supported = is_supported || only_hinders;
     }
   }
   const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
@@ -268,7 +276,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   }
   fusion.proves_lock = proves_lock(sum);
 
-  fusion.supported = bound.is_supported;
+  fusion.supported = is_supported;
   fusion.is_disputed = verdict.is_disputed;
   if (bound.by_peers_level_m < kWidestBoundM)
     fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m,
