@@ -27,10 +27,13 @@ since the newest are still on their way. So 5% of 22 neighbours seem timely, bes
 | Highest link load in that run | 78 kbit/s | 101 kbit/s |
 
 The one that is left is the device that is cut off. Its listed neighbours are silent, which is the twin of `five_listed_neighbours_are_switched_off`. The ceilings are now 2, and 0 by sound bounds.
-`late_links_widen_the_bound` passes as written too. Its run with GPS alone passed later that day, after changes to the search as well.
+`late_links_widen_the_bound` passes as written too. Its run with GPS alone stays open: it passed on some of that day's commits, and on others one device had 1.6 times its solo bound.
 
 A device pulses only while most of its neighbours' datagrams are sometimes late and sometimes not. Pooling hardly works on such a link, so the bytes are spare, and a wrong fifth cannot bring it about.
 Where only a few datagrams in a hundred are late, five neighbours still seem timely. Their datagrams are then those of a link that is timely for 4 s.
+
+One more cause stays. A weak device that doubts its time forgets which datagrams were late, and the census is taken before the time is settled again. Its first fix after that states 10 km.
+`late_unicasts` met that on its other seed on one commit, and gave one such second with GPS alone on another. Keeping the evidence through the doubt would be wrong after a step of the oscillator that the assistance hides, so it was not done.
 
 ## The three breaches in the sound bound
 

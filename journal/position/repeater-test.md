@@ -136,7 +136,9 @@ Step 4 now weighs such places down.
 | `abyss` | 1.2 to 0.7 | 32 to 34% |
 | `corridor`, skies 8201 and 8202 | 2.6 to 1.9; 3.9 to 3.7 | 26 to 29%; 22 to 22% |
 
-So the gain is small, and only the train's is beyond the noise. In a quarter of `corridor`'s seconds a device has too few places to test, but it then also has no more peers than may be wrong.
+`canopy hunt --threats faint_repeater repeater --size 700 --steps 2`, from seed 52000, then found no violation or false claim in 10 scenarios with 42,318 covered fixes. Under 1% of their seconds had a bound within 250 m, so that says little.
+
+The gain is small, and only the train's is beyond the noise. In a quarter of `corridor`'s seconds a device has too few places to test, but it then also has no more peers than may be wrong.
 
 **Not won back: the fifteen faint devices.** Their places have deviations of 43 m in a hall of 120 m. Over 41 sampled epochs, all their places together gave odds of 4 to 21 with equal weights, 5 to 28 by their variances, and 7 to 46 with those variances taken as known, where about 22 are needed.
 So the best of those tests would pass in about half of the seconds, with bounds of 165 m and so no good fix. A sum of their grids holds little more than their weighted places. And a place that vague is its aim plus noise, unless its power shows that the signal is there, which one such grid cannot.

@@ -166,13 +166,14 @@ class Device::Core {
     }
   }
 
-  // Without peers' clocks, or with votes that all come late, a device must read the subframe by itself, and a third of its known bits come after
-  // the time to send.
+  // Without peers' clocks, or with votes that all come late, a device must read the subframe by itself, and a
+  // third of its known bits come after the time to send.
   bool is_alone(Epoch epoch) {
     const Tracker& tracker = navigator_.tracker();
-    const bool lacks_votes = neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances || late_grid_at_ - timely_grid_at_ > kAloneAfterNs;
-    const bool reads_subframe = tracker.is_steered() && !tracker.knows_time() &&
-                                BitSync::starts_subframe(epoch) && lacks_votes;
+    const bool lacks_votes = neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances ||
+                             late_grid_at_ - timely_grid_at_ > kAloneAfterNs;
+    const bool reads_subframe =
+        tracker.is_steered() && !tracker.knows_time() && BitSync::starts_subframe(epoch) && lacks_votes;
     return reads_subframe || navigator_.neighbours() == 0 || now() - heard_at_ > kAloneAfterNs;
   }
 

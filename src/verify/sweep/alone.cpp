@@ -312,7 +312,8 @@ void compare(const Comparison& comparison, const OwedByVenue& by_venue, check::T
   }
 }
 
-OwedByVenue owed_by_venue(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo) {
+OwedByVenue owed_by_venue(const world::World& world, const SecondsByDevice& pooled,
+                          const SecondsByDevice& solo) {
   OwedByVenue by_venue;
   for (const auto& [id, alone] : solo) {
     if (std::ranges::any_of(alone, [](const auto& entry) { return entry.second.fix; }))
@@ -321,7 +322,8 @@ OwedByVenue owed_by_venue(const world::World& world, const SecondsByDevice& pool
   return by_venue;
 }
 
-void compare_sound_bounds(OwedByVenue&& by_venue, const SecondsByDevice& solo, Epoch first_epoch, check::Tally& tally) {
+void compare_sound_bounds(OwedByVenue&& by_venue, const SecondsByDevice& solo, Epoch first_epoch,
+                          check::Tally& tally) {
   for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, first_epoch, kSoundBounds);
   compare(kSoundComparison, by_venue, tally);
 }
@@ -336,8 +338,8 @@ void check_never_worse(const world::World& world, const SecondsByDevice& pooled,
   compare_sound_bounds(std::move(by_venue), solo, world.first_epoch(), tally);
 }
 
-void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
-                       check::Tally& tally) {
+void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled,
+                                    const SecondsByDevice& solo, check::Tally& tally) {
   compare_sound_bounds(owed_by_venue(world, pooled, solo), solo, world.first_epoch(), tally);
 }
 

@@ -17,7 +17,7 @@ inline check::SecondsObserver keep_in(SecondsByDevice& kept) {
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
                        check::Tally& tally);
 // The part of that for the sound bounds, which no twin excuses.
-void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
-                       check::Tally& tally);
+void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled,
+                                    const SecondsByDevice& solo, check::Tally& tally);
 
 }  // namespace canopy::sweep
