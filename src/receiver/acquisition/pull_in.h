@@ -19,6 +19,7 @@ class PullIn {
   void advance(hal::Correlator& correlator);
   void finish();
 
+  const Hit& hit() const { return hit_; }
   bool has_failed() const { return has_failed_; }
   bool is_confirmed() const { return is_confirmed_; }
   // Whether three quarters of the satellites show it.

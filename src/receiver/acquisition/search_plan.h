@@ -38,6 +38,8 @@ class SearchPlanner {
   SearchPlan quick(double limit_hz);
   // Guesses near the middle tend to be dealt first.
   SearchPlan deep(double limit_hz, std::size_t guesses, int blocks = kWholeWindow);
+  // Starts every pass anew.
+  void reshuffle() { decks_.clear(); }
   // Each frequency once, at a bit edge that is known.
   static SearchPlan bank(double limit_hz);
   // Two bit edges, half a bit apart, whose frequencies lie between each other's.

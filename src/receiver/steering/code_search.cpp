@@ -29,6 +29,13 @@ bool is_same_signal(const Reference& a, const Reference& b) {
          std::abs(late_s) < kNearS;
 }
 
+bool beats(const Hit& hit, const PullIn& held) {
+  if (is_same_signal(hit.base, held.reference())) return hit.power > kStronger * held.power();
+  // The strongest satellites have most of the power, and may be the very ones that line up at a false place.
+  return hit.power > kStrongerElsewhere * held.power() ||
+         (!held.shows_most() && hit.margin > held.hit().margin + 1);
+}
+
 }  // namespace
 
 void CodeSearch::open() {
@@ -124,11 +131,7 @@ void CodeSearch::finish() {
 void CodeSearch::take(std::vector<Hit> hits) {
   if (hits.empty()) return;
   const PullIn* const held = confirmed();
-  if (hits.front().is_clear() &&
-      (held == nullptr ||
-       hits.front().power >
-           (is_same_signal(hits.front().base, held->reference()) ? kStronger : kStrongerElsewhere) *
-               held->power())) {
+  if (hits.front().is_clear() && (held == nullptr || beats(hits.front(), *held))) {
     clear_hit_ = hits.front();
     pull_ins_.clear();
     pull_ins_.emplace_back(std::move(hits.front()));

@@ -21,7 +21,8 @@ constexpr double kFarthestS = 20;
 constexpr double kPeersTimeS = 0.5;
 
 // The work of a deep round, in scans of one block of every satellite. A thousand take about 50 ms. A device
-// that no peer can help works harder at first, and one that has long had no signal rests.
+// that no peer can help works harder at first, for twice as long if peers show that the signal is there, and
+// one that has long had no signal rests.
 constexpr double kUsualBlocks = 16 * kWholeWindow;
 constexpr double kEagerBlocks = 40 * kWholeWindow;
 constexpr double kIdleBlocks = 6 * kWholeWindow;
@@ -39,6 +40,12 @@ constexpr double kRideHz = kMostVelocityStepMS / gnss::kWavelengthM;
 
 double tuner_hz(const Tracker& tracker) {
   return std::min(tracker.assistance().tuner_limit_hz, kMostCarrierOffsetHz);
+}
+
+// Moves the centre's time by the few milliseconds that put its data bits where the other's are.
+void take_edges(const Reference& other, Reference& centre) {
+  const SplitTime off = split_time(std::remainder(other.since_middle_s(centre.middle), gnss::kBitS));
+  centre.advance_clock(static_cast<double>(off.whole_ms) * 1e-3);
 }
 
 }  // namespace
@@ -117,15 +124,19 @@ double RoundPlanner::budget_blocks(const SearchHints& hints, const Reference& no
   if ((has_fixed && !hints.place) || rounds >= kUsualRounds) return kIdleBlocks;
   // Neighbours take a second or two to be heard.
   const bool is_alone = hints.is_unaided || (hints.helpers == 0 && rounds_ >= kFirstWideRound);
-  return is_alone && rounds < kEagerRounds && !has_fixed ? kEagerBlocks : kUsualBlocks;
+  return is_alone && rounds < (hints.place ? 2 : 1) * kEagerRounds && !has_fixed ? kEagerBlocks
+                                                                                 : kUsualBlocks;
 }
 
 void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
-  // A vague frequency wanders by a guess or two in each second, which would leave gaps in a pass.
-  if (!sweep.clock_rate ||
-      std::abs(*sweep.clock_rate - plan.centre.clock_rate) * gnss::kCarrierHz > limit_hz / 10)
-    sweep.clock_rate = plan.centre.clock_rate;
-  plan.centre.clock_rate = *sweep.clock_rate;
+  // A vague assistance wanders by a guess of the frequency in each second, and by half a bit in a few. Either
+  // would leave gaps in a pass.
+  Reference& centre = plan.centre;
+  if (!sweep.centre ||
+      std::abs(sweep.centre->clock_rate - centre.clock_rate) * gnss::kCarrierHz > limit_hz / 10)
+    sweep.centre = centre;
+  centre.clock_rate = sweep.centre->clock_rate;
+  take_edges(*sweep.centre, centre);
   // Neighbours may have no signal, so now and then a device searches as if it had none.
   const bool is_alone = rounds_ > kQuickEvery && rounds_ % kQuickEvery == 1;
   const double searchers = is_alone ? 1 : 1 + static_cast<double>(hints.helpers);
@@ -182,6 +193,7 @@ std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, c
   if (hints.place && !first_round_at_place_) {
     first_round_at_place_ = rounds_;
     likely_ = whole_ = {};
+    planner_.reshuffle();
   }
   // Those whom the device follows may be wrong, so one round in a few is its own.
   if (tracker.has_peers_clock() && !tracker.proven() && rounds_ % kQuickEvery != kFirstWideRound) {
@@ -228,7 +240,7 @@ RoundPlan RoundPlanner::other_places(const Reference& found, Epoch epoch, const 
   centre.clock_rate = found.clock_rate;
   centre.carrier_offset_hz = found.carrier_offset_hz;
   centre.velocity_m_s = found.velocity_m_s;
-  centre.advance_clock(std::remainder(found.since_middle_s(centre.middle), gnss::kBitS));
+  take_edges(found, centre);
   centre = rounded(centre);
   plan.guesses.guesses = {Guess{}};
   plan.limits.far = draw_limits(tracker.assistance());
@@ -250,6 +262,7 @@ std::optional<RoundPlan> RoundPlanner::resume(Epoch epoch, const Tracker& tracke
 void RoundPlanner::restart() {
   rounds_ = 0;
   likely_ = whole_ = {};
+  planner_.reshuffle();
   first_round_at_place_.reset();
 }
 

@@ -58,7 +58,7 @@ class RoundPlanner {
   struct Sweep {
     double passes = 0;
     int rounds = 0;
-    std::optional<double> clock_rate;  // of its middle
+    std::optional<Reference> centre;  // that its guesses are relative to
   };
 
   RoundPlan choose_area(Epoch epoch, const Tracker& tracker, const SearchHints& hints);

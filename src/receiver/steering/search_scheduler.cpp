@@ -73,7 +73,8 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   may_search_ = context.may_search;
   if (may_search_ && context.systems.contains(gnss::System::kGps)) choose_warm_search(tracker);
   need_ = may_search_ ? choose_need(tracker) : Need::kNone;
-  finder_.begin({context, tracker, navigation, need_, lost_epochs_, hold_ >= Hold::kMisled});
+  finder_.begin(
+      {context, tracker, navigation, need_, lost_epochs_, hold_ >= Hold::kMisled && tracker.proven()});
 }
 
 Need SearchScheduler::choose_need(const Tracker& tracker) const {
@@ -171,7 +172,11 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   return find->reference;
 }
 
-void SearchScheduler::note_peers(const Tracker& tracker, const Inbox& inbox) {
+void SearchScheduler::note_peers(const Tracker& tracker, Epoch epoch, const FusionInput& input,
+                                 const Inbox& inbox) {
+  // A solution of a few satellites may be at a false place, which peers can mend.
+  if (hold_ == Hold::kMisled || hold_ == Hold::kPartial)
+    finder_.hear_peers(tracker, epoch, lost_epochs_, input, inbox);
   Lead lead = Lead::kNone;
   if (tracker.reference() && !lacks_clocks_ && !inbox.all_grids().empty()) {
     if (is_resting() || hold_ == Hold::kUnconfirmed) {
@@ -212,7 +217,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   // satellites over seconds, and needs no geometry.
   const bool lacks_fix = tracker.lock_state() != LockState::kConfirmed;
   if (lacks_fix && find && find->is_on_trial && !find->is_held) {
-    hold_ = Hold::kUnconfirmed;
+    hold_ = Hold::kMisled;
     return tracker.try_found(find->reference);
   }
   const auto found_hz = carrier_search_.found_hz(steered);

@@ -39,7 +39,7 @@ class SearchScheduler {
   const LikelyCarrier& likely_carrier() const { return finder_.likely_carrier(); }
 
   // At the end of every epoch.
-  void note_peers(const Tracker& tracker, const Inbox& inbox);
+  void note_peers(const Tracker& tracker, Epoch epoch, const FusionInput& input, const Inbox& inbox);
   // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
   std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const FusionInput& input,
                                     const Inbox& inbox);

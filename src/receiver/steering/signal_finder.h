@@ -40,7 +40,7 @@ class SignalFinder {
     const gnss::NavigationData& navigation;
     Need need;
     int lost_epochs;
-    bool has_solution;  // the last epoch gave one, if only of a few satellites
+    bool has_solution;  // a reference that has given fixes still gives one, if only of a few satellites
   };
   void begin(const Situation& now);
   bool is_running() const { return code_.is_running() || runs_long_ || runs_pilots_; }
