@@ -6,4 +6,5 @@
 
 **Cause:** Its own grid proved the lock, but had no bound in that second. Alone, it would have said `bound_too_wide` and steered by that solution. One peer's grid had come, and a pool of which all could be wrong counts as unconfirmed and does not steer.
 
-**Fix:** With under three witnesses, and a signal that is not displaced, the device then leaves the pool out. That second still has no fix.
+**Fix:** Once it has found that it has under three witnesses, and unless its signal is displaced, the device then leaves the pool out. That second still has no fix.
+A first version asked for the own grid to prove the lock, which a lone device does not ask either, and `late_unicasts` met the other case.

@@ -252,7 +252,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   const bool adds_nothing = verdict.pool_weight == 0 && !setting.doubt.is_open;
   // Without witnesses, a few peers that cannot confirm the own signal must not keep it from steering, as it
   // would alone.
-  const bool only_hinders = !bound.is_supported && sums.own && proves_lock(*sums.own) &&
+  const bool only_hinders = !bound.is_supported && sums.own && !input.monitor.witnesses().is_first_inquiry &&
                             input.monitor.witnesses().known < kLeastWitnesses && !setting.doubt.is_displaced;
   bool is_supported = bound.is_supported;
   if (sums.pool && (adds_nothing || only_hinders)) {
