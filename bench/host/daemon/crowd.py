@@ -41,14 +41,16 @@ def prepare(programs: Path, devices: int) -> None:
 def make_bridge(devices: range, floods: bool) -> None:
     """With a querier it forwards a multicast only to the ports that have joined, as a managed switch does.
 
-    The querier starts last. Hosts that heard it while the bridge still flooded would suppress each other's
-    reports. It speaks IGMPv2 and MLDv1, because Linux floods the later versions' reports to every port.
+    That goes for the hosts' membership reports too. Linux would flood those, and 200 hosts' reports to 200
+    ports take more than four cores.
     """
-    ip("link add name ap type bridge",
+    ip("link add name ap type bridge mcast_igmp_version 3 mcast_mld_version 2",
        "link set dev ap up type bridge mcast_query_response_interval 100",
-       "address add fe80::1/64 dev ap nodad",
-       *(f"link set dev port{device} master ap addrgenmode none up" for device in devices))
-    time.sleep(2)
+       "address add fe80::1/64 dev ap nodad")
+    for device in devices:
+        ip(f"link set dev port{device} master ap addrgenmode none",
+           f"link set dev port{device} up type bridge_slave mcast_flood {'on' if floods else 'off'}")
+    time.sleep(2)  # for the carriers
     ip(f"link set dev ap type bridge {'mcast_snooping 0' if floods else 'mcast_querier 1'}")
 
 
