@@ -30,6 +30,11 @@ constexpr std::int64_t kShortRideSearchNs = 1'500'000;
 // without.
 constexpr double kNarrowingShare = 0.93;
 
+// Of more neighbours than this, the usual link carries under two thirds.
+constexpr std::size_t kMostHeardInFull = 96;
+// A hurried device takes in its samples and messages this long before it stops, so that few are left by then.
+constexpr LocalNs kLastIntakeNs = 50 * kNsPerMs;
+
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
 // A device that hears no one takes as long a window as one without neighbours.
@@ -266,10 +271,10 @@ class Device::Core {
     answer_ = navigator_.answer(publisher_.why_unlogged());
     navigator_.commit(answer_);
     const LocalNs ready = now();
-    cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_);
+    cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_, ready > narrow_until());
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
-    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9);
+    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9, cpu_.is_hurried());
     stage_ = Stage::kAnswered;
     resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
   }
@@ -297,7 +302,7 @@ class Device::Core {
     cpu_.note_step(present - std::exchange(step_began_, present));
     const bool needed_search =
         navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
-    cpu_.close_epoch(table_.may_search && needed_search);
+    cpu_.close_epoch(table_.may_search && needed_search, navigator_.neighbours() > kMostHeardInFull);
     guard_.expect_waits(cpu_.is_hurried());
     open_epoch();
   }
@@ -322,6 +327,8 @@ class Device::Core {
     LocalNs next = std::min(range_at_.value_or(present + kIdleStepNs), present + kIdleStepNs);
     next =
         std::min(next, present < work_from_ ? work_from_ : publisher_.next_step(present).value_or(fuse_at_));
+    if (cpu_.is_hurried() && present < fuse_at_ - kLastIntakeNs)
+      next = std::min(next, fuse_at_ - kLastIntakeNs);
     return std::max(next, present + 1);
   }
 

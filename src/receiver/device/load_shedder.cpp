@@ -8,12 +8,12 @@
 namespace canopy::device {
 namespace {
 
-// The time from when an answer should begin until it is ready. It can begin 300 ms before its deadline.
+// The time from when an answer should begin until it is ready. It can begin 300 to 380 ms before its
+// deadline.
 constexpr LocalNs kQuickAnswerNs = 60 * kNsPerMs;  // even with its fine bounds it would not be slow
 constexpr LocalNs kSlowAnswerNs = 100 * kNsPerMs;
 constexpr LocalNs kRoomyAnswerNs = 170 * kNsPerMs;   // even beside whole windows it would not be late
 constexpr LocalNs kTimelyAnswerNs = 230 * kNsPerMs;  // even with more peers it would not be late
-constexpr LocalNs kLateAnswerNs = 285 * kNsPerMs;
 
 constexpr LocalNs kLateStartNs = 40 * kNsPerMs;  // of an answer
 
@@ -32,7 +32,8 @@ constexpr int kEasyEpochs = 2;
 // The timetable takes about this long to give up its early answers.
 constexpr int kHurriedEpochs = 30;
 
-constexpr std::array<std::optional<std::size_t>, 4> kMostPeers{std::nullopt, 48, 32, 16};
+// With fewer, the bound is mostly too wide to be of use, and the answer is hardly quicker.
+constexpr std::array<std::optional<std::size_t>, 3> kMostPeers{std::nullopt, 48, 32};
 
 constexpr double kLeastSearchChance = 1.0 / 32;
 constexpr double kSearchChanceFall = 1.0 / 3;
@@ -62,9 +63,10 @@ void LoadShedder::Remedy::follow(bool is_behind, bool is_easy) {
 // CPU, or that begins its second answer in a row late.
 void LoadShedder::note_wait(LocalNs late_ns) { busy_ns_ += is_hurried() ? std::max<LocalNs>(late_ns, 0) : 0; }
 
-void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns) {
+void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late) {
   waiting_epochs_ = waited_ns > kLateStartNs ? waiting_epochs_ + 1 : 0;
   answer_ns_ = worked_ns + (waiting_epochs_ > 1 || is_hurried() ? waited_ns : 0);
+  is_late_ = is_late && answer_ns_ > kSlowAnswerNs;
 }
 
 void LoadShedder::note_step(LocalNs length_ns) {
@@ -72,8 +74,8 @@ void LoadShedder::note_step(LocalNs length_ns) {
   longest_step_ns_ = std::max(longest_step_ns_, length_ns);
 }
 
-void LoadShedder::close_epoch(bool has_searched) {
-  const bool is_late = answer_ns_ > kLateAnswerNs;
+void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
+  const bool is_late = std::exchange(is_late_, false);
   const bool is_busy = busy_ns_ > kMostBusyNs || longest_step_ns_ > kLongestStepNs;
   // Searches are the dearest work, and may be all that it takes to keep up.
   const bool is_swamped = is_busy && !has_searched;
@@ -82,7 +84,9 @@ void LoadShedder::close_epoch(bool has_searched) {
   peers_.follow(is_late || (is_swamped && shedding_.signal),
                 answer_ns_ < kTimelyAnswerNs && busy_ns_ < kTightBusyNs);
   const bool is_crowded = answer_ns_ > kTimelyAnswerNs && busy_ns_ - answer_ns_ > kCrowdedNs && !has_searched;
-  signal_.follow(is_swamped || is_crowded, has_room && answer_ns_ < kRoomyAnswerNs);
+  // Over half of a sample of a crowd may be wrong, so its bound has no signal to give for a quicker answer.
+  signal_.follow(is_swamped || (is_crowded && !hears_a_sample),
+                 has_room && (hears_a_sample || answer_ns_ < kRoomyAnswerNs));
   bounds_.follow(answer_ns_ > kSlowAnswerNs || is_swamped,
                  answer_ns_ < kQuickAnswerNs && has_room && signal_.level + peers_.level == 0);
   choose_searches(is_busy || is_late);

@@ -24,10 +24,12 @@ class LoadShedder {
   void note_wait(LocalNs late_ns);
   // The device has worked, or waited for a core, for so long in one step.
   void note_step(LocalNs length_ns);
-  // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`.
-  void note_answer(LocalNs waited_ns, LocalNs worked_ns);
-  // Ends an epoch, and decides on the next.
-  void close_epoch(bool has_searched);
+  // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`. It `is_late`
+  // if it has missed its deadline, or nearly.
+  void note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late);
+  // Ends an epoch, and decides on the next. A device `hears_a_sample` if it has far more neighbours than
+  // peers.
+  void close_epoch(bool has_searched, bool hears_a_sample);
 
   const Shedding& shedding() const { return shedding_; }
   // Whether it has lately been short of CPU, so that its answers may begin earlier than usual.
@@ -53,7 +55,7 @@ class LoadShedder {
   double search_chance_ = 1;
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
-  Remedy peers_{3, 3};      // they take seconds to win back
+  Remedy peers_{2, 5};      // they take seconds to win back
   int hurried_epochs_ = 0;  // still to come
   int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
@@ -62,6 +64,7 @@ class LoadShedder {
   LocalNs busy_ns_ = 0;  // for which the device wanted a core
   LocalNs longest_step_ns_ = 0;
   LocalNs answer_ns_ = 0;
+  bool is_late_ = false;
 };
 
 }  // namespace canopy::device

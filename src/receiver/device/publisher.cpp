@@ -29,7 +29,8 @@ void Publisher::step() {
   while (phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_])) cut_sent_part();
   if (phase_ == Phase::kCorrelating) serve_turn();
   if (phase_ == Phase::kLogging) publish();
-  // On a slow CPU, the sync that has just begun would end long before the correlating, and the message would wait.
+  // On a slow CPU, the sync that has just begun would end long before the correlating, and the message would
+  // wait.
   if (was_correlating && phase_ == Phase::kLogging && table_.sync_wait_s > 0) return;
   if (phase_ == Phase::kOwnPart && has_reached(table_.own_s)) cut_own_part();
   context_.navigator.advance(context_.ports.correlator);

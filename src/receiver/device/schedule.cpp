@@ -24,11 +24,15 @@ constexpr double kResultDelayS = 0.13;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
-// An earlier answer has so little of the peers' signal that it is dearer to bound.
-constexpr double kMostHurriedMarginS = 0.3;
+// A hurried device may begin this early. An earlier answer has less of the own window to limit a ride with,
+// so it is given only the time that it has lately needed. After a gap the peers' grids cannot come much
+// sooner.
+constexpr double kHurriedMarginS = 0.3;
+constexpr double kMostHurriedMarginS = 0.38;
+constexpr double kMostMarginAfterGapS = 0.34;
 // Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than
 // this gives such poor sky positions that the answers grow dearer.
-constexpr double kShortestHurriedS = 0.56;
+constexpr double kShortestHurriedS = 0.52;
 constexpr double kHurriedSyncWaitS = 0.08;
 constexpr double kLatenessMemory = 0.97;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
@@ -85,7 +89,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
                is_hurried, skips_start] = conditions;
   Timetable table;
-  table.fuse_s = fuse_s(lead_s, is_hurried ? kMostHurriedMarginS : kMostMarginS);
+  table.fuse_s = fuse_s(conditions);
   table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   const double durable_by_s = table.fuse_s + table.sync_wait_s - gnss::kBitS;
@@ -150,9 +154,13 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   return table;
 }
 
-double Schedule::fuse_s(double lead_s, double most_s) const {
-  return kDeadlineS - std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, most_s) + lead_s,
-                               kLeastMarginS + std::min(lead_s, 0.0));
+double Schedule::fuse_s(const Conditions& conditions) const {
+  const double wanted_s = kSpareS + kLatenessFactor * lateness_s_;
+  const double needed_s = std::clamp(kLeastMarginS + lateness_s_, kHurriedMarginS,
+                                     conditions.skips_start ? kMostMarginAfterGapS : kMostHurriedMarginS);
+  const double margin_s = std::min(wanted_s, conditions.is_hurried ? needed_s : kMostMarginS);
+  return kDeadlineS -
+         std::max(margin_s + conditions.lead_s, kLeastMarginS + std::min(conditions.lead_s, 0.0));
 }
 
 double Schedule::common_head_start_s(bool multicasts) const {
@@ -169,8 +177,9 @@ void Schedule::note_late_grid(double arrival_s) {
   if (arrival_s < kJustLateS) ++just_late_;
 }
 
-void Schedule::close(double late_s) {
-  lateness_s_ = std::max(lateness_s_ * kLatenessMemory, std::min(late_s, kMostMarginS));
+void Schedule::close(double late_s, bool is_hurried) {
+  lateness_s_ = std::max(lateness_s_ * kLatenessMemory,
+                         std::min(late_s, is_hurried ? kMostHurriedMarginS : kMostMarginS));
   const double grids = timely_ + late_;
   // Among a few peers one late grid is chance, but two in a row are not.
   if (late_ > kHurryAboveShare * std::max(grids, kLeastGrids)) {

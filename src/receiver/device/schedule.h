@@ -63,7 +63,7 @@ class Schedule {
   // A peer's latest grid asks for this head start.
   void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
-  void close(double late_s);
+  void close(double late_s, bool is_hurried = false);
 
  private:
   struct Request {
@@ -72,7 +72,7 @@ class Schedule {
   };
 
   Timetable lay_out(const Conditions& conditions) const;
-  double fuse_s(double lead_s, double most_s) const;
+  double fuse_s(const Conditions& conditions) const;
   double common_head_start_s(bool multicasts) const;
 
   std::map<DeviceId, Request> requests_;
