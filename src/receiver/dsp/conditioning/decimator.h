@@ -8,8 +8,12 @@ namespace canopy::dsp {
 // Frame m covers the same millisecond as the source's, with no delay. An old frame is filtered again.
 class Decimator final : public hal::SampleSource {
  public:
+  // A search reads all of a step's frames once for each guess and satellite. An epoch's first step is 280 ms
+  // long, and a ring that held less would filter them again each time.
+  static constexpr int kRingFrames = 320;
+
   // The source's frames have kWideFrame samples.
-  explicit Decimator(hal::SampleSource& source) : source_(source), ring_(hal::kViewedFrames, kFrame) {}
+  explicit Decimator(hal::SampleSource& source) : source_(source), ring_(kRingFrames, kFrame) {}
 
   int samples_per_frame() const override { return kFrame; }
   std::int64_t end_frame() override { return source_.end_frame(); }
