@@ -96,18 +96,15 @@ int Census::least_timely_messages() const {
 // The neighbours that have sent a late datagram of any kind in the last 4 s, which no witness has.
 std::size_t Census::count_proven_late(const link::Sample& sample, bool knows_time) {
   for (const link::Voice& voice : sample.voices) {
-    const auto found = neighbours_.find(voice.from);
-    if (found == neighbours_.end() || !voice.is_fresh || !is_late(voice)) continue;
-    const double sent_s = voice.read_s - voice.age_s;
-    found->second.sent_late_s = std::max(found->second.sent_late_s.value_or(sent_s), sent_s);
+    if (const auto found = neighbours_.find(voice.from); found != neighbours_.end())
+      found->second.late.hear(voice);
   }
   std::size_t late = 0;
   for (auto& [id, neighbour] : neighbours_) {
-    std::optional<double>& sent_s = neighbour.sent_late_s;
     // A step of the oscillator can make any interval.
-    if (sent_s && (!knows_time || *sent_s > sample.age_s || sample.age_s - *sent_s > kEnvelope.witness_s))
-      sent_s.reset();
-    late += sent_s || (knows_time && neighbour.record.is_proven_late()) ? 1 : 0;
+    if (!knows_time) neighbour.late.forget();
+    neighbour.late.advance_to(sample.age_s);
+    late += neighbour.late.excludes_now() || (knows_time && neighbour.record.is_proven_late()) ? 1 : 0;
   }
   return late;
 }
@@ -128,12 +125,11 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   const int least_timely = least_timely_messages();
   for (auto& [id, neighbour] : neighbours_) {
     if (!knows_time) neighbour.record.doubt_clock();
-    if (!neighbour.sent_late_s && neighbour.record.link() != NeighbourRecord::Link::kLate)
-      witnesses.present.push_back(id);
+    if (!neighbour.late.excludes_for_window()) witnesses.present.push_back(id);
     if (neighbour.record.is_heard()) {
       ++heard;
       add_heard(neighbour.record, least_timely, witnesses);
-    } else if (!neighbour.sent_late_s) {
+    } else if (!neighbour.late.excludes_now()) {
       // All of a witness's datagrams may be lost, so silence excludes no one.
       ++witnesses.undecided;
     }
@@ -162,8 +158,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs) witnesses.known = witnesses.undecided = 0;
   const bool is_budget_wide = witnesses.is_link_wide;
   // The devices that expose a wide repeater need the links of witnesses too.
-  const double late = std::max(witnesses.late, real(proven_late));
-  if (late > 0 && real(witnesses.neighbours) < late + real(kEnvelope.repeater_devices))
+  const std::size_t late = neighbours_.size() - witnesses.present.size();
+  if (late > 0 && witnesses.neighbours < late + kEnvelope.repeater_devices)
     witnesses.is_link_wide = false;
   // A small group that hears several strangers may have met a crowd of any size.
   if (sample.list_is_late && witnesses.neighbours < kEnvelope.sound_neighbours) {

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "integrity/former_crowds.h"
+#include "integrity/late_spells.h"
 #include "integrity/latecomers.h"
 #include "integrity/neighbour_record.h"
 #include "integrity/past_witnesses.h"
@@ -31,7 +32,7 @@ struct Witnesses {
   bool may_hide_crowd = false;    // beacons have never listed ten, though ten may have been witnesses
   bool may_have_had_ten = false;  // at some time since the process started; it never falls
 
-  // The neighbours that no late datagram excludes as witnesses, whether or not they are heard. Sorted.
+  // The neighbours that may have had a witness's link at some time in this window, heard or not. Sorted.
   std::vector<DeviceId> present{};
   std::size_t latecomers = 0;  // unlisted, though they may have come with a neighbour that is newly heard
 
@@ -64,7 +65,7 @@ class Census {
  private:
   struct Neighbour {
     bool is_listed = false;
-    std::optional<double> sent_late_s;  // the age of this process when it last sent a late datagram
+    LateSpells late;
     NeighbourRecord record;
   };
 

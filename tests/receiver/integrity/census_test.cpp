@@ -206,7 +206,8 @@ TEST(Census, TheLateLeaveRoomForTenWitnessesOnlyIfTheListHasTenMore) {
   }
 }
 
-TEST(Census, ALateDatagramOfAnyKindExcludesItsSenderFromAWideRepeaterForFourSeconds) {
+// It is sent at 0.1 s, after the first window has begun, and is over 4 s old at the fourth census.
+TEST(Census, ALateDatagramOfAnyKindExcludesItsSenderFromAWideRepeaterInTheWindowsWithinFourSeconds) {
   std::vector<DeviceId> ids(12);
   std::iota(ids.begin(), ids.end(), 1);
   for (const bool knows_time : {true, false}) {
@@ -217,7 +218,10 @@ TEST(Census, ALateDatagramOfAnyKindExcludesItsSenderFromAWideRepeaterForFourSeco
       for (const DeviceId id : ids) {
         if (second == 1) sample.voices.push_back({id, 1, 1, 1.1, 1.0, 0.9, true});
       }
-      EXPECT_EQ(census.count(300, sample, knows_time).is_link_wide, !knows_time || second > 3) << second;
+      const Witnesses witnesses = census.count(300, sample, knows_time);
+      const bool may_expose = !knows_time || second == 1 || second > 3;
+      EXPECT_EQ(witnesses.is_link_wide, may_expose) << second;
+      EXPECT_EQ(witnesses.present.size(), may_expose ? ids.size() : 0) << second;
     }
   }
 }
