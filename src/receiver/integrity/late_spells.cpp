@@ -26,8 +26,9 @@ void LateSpells::hear(const link::Voice& voice) {
 void LateSpells::advance_to(double now_s) {
   now_s_ = now_s;
   // A step of the oscillator can put a spell into the future.
-  std::erase_if(spells_,
-                [&](const Spell& spell) { return spell.from_s > now_s || spell.to_s < now_s - kOldestWindowS; });
+  std::erase_if(spells_, [&](const Spell& spell) {
+    return spell.from_s > now_s || spell.to_s < now_s - kOldestWindowS;
+  });
 }
 
 bool LateSpells::excludes_for_window() const { return excludes_since(now_s_ - kOldestWindowS); }

@@ -227,16 +227,20 @@ std::optional<std::string> wider_bounds(std::span<const Owed> seconds) {
   check::Histogram ratios;
   Shortfall wider;
   Shortfall far_wider;
+  Shortfall often_far_wider;  // a few missing solo fixes leave a device no steady second
   for (const Owed& owed : seconds) {
     if (!owed.has_bounds_to_judge()) continue;
     ratios.add(owed.over_solo());
-    if (!owed.steady) continue;
     const double excess = std::min(owed.over_solo(), owed.over_usual(*owed.among));
-    wider.add(owed, excess > kBoundRatio, owed.over_usual(*owed.alone) > kBoundRatio);
+    const double solo_excess = owed.over_usual(*owed.alone);
+    often_far_wider.add(owed, excess > kBeyondChance, solo_excess > kBeyondChance);
+    if (!owed.steady) continue;
+    wider.add(owed, excess > kBoundRatio, solo_excess > kBoundRatio);
     far_wider.add(owed, excess > kBeyondChance * owed.solo_leap && !owed.may_be_finding_out, false);
   }
   if (wider.is_beyond_chance()) return wider.describe();
   if (far_wider.happened()) return far_wider.describe();
+  if (often_far_wider.is_beyond_chance()) return often_far_wider.describe();
   if (ratios.count() >= kFixesToJudge && ratios.percentile(50) > kBoundRatio)
     return fmt::format("by a median of {:.2f} times", ratios.percentile(50));
   return std::nullopt;

@@ -137,6 +137,17 @@ TEST(NeverWorse, OwesBothItsBoundsInEverySecond) {
   }
 }
 
+TEST(NeverWorse, OwesItsBoundThoughItsSoloFixesHaveGaps) {
+  const auto every_eighth = [](int time_s, check::Second& second) { second.fix = time_s % 8 != 0; };
+  const auto widens_to = [](double to_m) {
+    return [=](int time_s, check::Second& second) {
+      if (time_s >= 60 && time_s < 78) second.bound_h_m = to_m;
+    };
+  };
+  EXPECT_TRUE(is_worse(kDeafPeers, widens_to(10'000), every_eighth));
+  EXPECT_FALSE(is_worse(kDeafPeers, widens_to(100), every_eighth));
+}
+
 TEST(NeverWorse, ABoundMayLeapAsSoloBoundsDo) {
   const auto leaps = [](int at_s, double to_m) {
     return [=](int time_s, check::Second& second) { second.bound_h_m = time_s == at_s ? to_m : 40; };
