@@ -14,7 +14,6 @@ constexpr int kTrimmingSteps = 3;
 }  // namespace
 
 LayoutFit fit_layout(std::span<const PlacePair> pairs) {
-  const auto count = static_cast<double>(pairs.size());
   double weights = 0;
   for (const PlacePair& pair : pairs) weights += pair.weight;
   PlacePair mean;
@@ -43,7 +42,9 @@ LayoutFit fit_layout(std::span<const PlacePair> pairs) {
   fit.turn << unit.x(), -hand * unit.y(), unit.y(), hand * unit.x();
   fit.shift_m = mean.signal_m - fit.turn * mean.layout_m;
 
-  const double freedom = 2 * count - 3;
+  // Echoes can scatter all places alike, whatever their weights. A light pair then adds little to the sums,
+  // so it counts only by its weight.
+  const double freedom = 2 * weights - 3;
   const double one_place_m2 = signals_m2 + freedom * kLeastVarianceM2;
   fit.log_odds = freedom / 2 * std::log(one_place_m2 / (one_place_m2 + layout_m2 - 2 * match.norm()));
   return fit;
