@@ -50,6 +50,9 @@ class RecentFixes {
     std::vector<Vec2> velocities;
     for (auto fix = fixes_.rbegin(); fix != fixes_.rend() && velocities.size() < 3; ++fix)
       velocities.push_back(fix->level_m_s);
+    // Before its first fix a device counts as standing, since the pool that it joins may be on a passing
+    // train.
+    velocities.resize(3, Vec2::Zero());
     return velocities;
   }
 
