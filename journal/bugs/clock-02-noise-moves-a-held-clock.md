@@ -7,4 +7,4 @@ which is harmless in a range of 12 ms. In the tunnel that edge was noise.
 
 **Fix:** In an outage nothing weaker than the pilots or a subframe moves a known time. And a range goes along with the clock only if it is a subframe's, so no other narrow range can be carried off.
 
-**Test:** `Outage.AnEdgeOfTheBitsInItsNoiseDoesNotMoveTheClock`, which fails without the first rule.
+**Test:** `Outage.AnEdgeOfTheBitsInItsNoiseDoesNotMoveTheClock`, which failed without the first rule. It went with the held time, and so did that rule. The second stays.

@@ -1,4 +1,4 @@
-# Riders have no fix in their first second out of a tunnel
+# Riders have no fix in their first second out of a tunnel (open)
 
 **Found by:** [a model that read the history](history-e-loosened-tests.md). Traced by the developer `track`, a model.
 
@@ -8,8 +8,9 @@
 The first window after the tunnel has a GPS solution, but no device's pilots show in it, also without the ride and with a steady oscillator. They need the carrier to a few hertz, which that solution gives only to the next window.
 An oscillator whose rate ramps mostly costs a second window.
 
-**Fix:** At first none. A fix in the first second would need that window's pilots to be correlated again at the solved carrier, before the deadline, which is no small change.
+**Fix:** None. A fix in the first second would need that window's pilots to be correlated again at the solved carrier, before the deadline, which is no small change.
 
-**Test:** `Tunnel.RidersHaveFixesAsSoonAsTheyLeaveIt`. It was an expected failure until devices [held their time through a tunnel](../signal/time-through-a-tunnel.md).
+**Test:** `Open.RidersHaveFixesAsSoonAsTheyLeaveATunnel`, an expected failure.
 
-**What was first rejected,** on paper: Keeping the time through the tunnel. A step that the assistance cannot show would then go unseen until after the fix, and could name a wrong epoch or miss the deadline.
+**What failed,** on paper: Keeping the time through the tunnel. A step that the assistance cannot show would then go unseen until after the fix, and could name a wrong epoch or miss the deadline.
+We later [built that](../signal/time-through-a-tunnel.md), and it did name wrong epochs.

@@ -1,4 +1,7 @@
-# Holding the time through a tunnel
+# Holding the time through a tunnel (rejected)
+
+We built this, and removed it because it [named wrong epochs](../bugs/clock-05-hidden-second-in-a-tunnel.md). It is in the commits from "Let only the own signal prove a clock, keep a carrier that shows, and hold the time through a tunnel"
+to "Doubt the time after every tunnel again, and rule out a hidden second without pilots". What follows is the reasoning that we had then.
 
 **The problem.** Once the search after a loss found the signal in its first second, the time was the largest part of a rider's wait. In a trace of
 `life/commute`, 19 of 25 riders had their signal and said `finding_time` for 1 to 5 s. Their pilots had vanished in the tunnel, and "pilots that showed are gone" put the time in doubt.
@@ -20,8 +23,8 @@ What is given up: a step of whole milliseconds in a tunnel, together with a faul
 
 | | Median wait | 90% | Any-age rate over the 22 s around the stop |
 |---|---|---|---|
-| Doubt, as before | 4 s | 5 s | 80.9% |
-| Outage (chosen) | 3 s | 5 s | 83.1% |
+| Doubt, as before (kept) | 4 s | 5 s | 80.9% |
+| Outage | 3 s | 5 s | 83.1% |
 
 The 90% are the restarted riders. They have no time to hold, and need 3 or 4 epochs for it while the train brakes. A reference has no acceleration within its window, so the pilots are off their carriers. That is not mended.
 
@@ -32,3 +35,6 @@ We aimed 36 audited runs at the design: steps of 1 to 100 ms inside fades of 2 t
 - The first form began an outage only in the epoch that lost the lock. A weak lock decays for seconds, and after a fade of 6 s it was lost just as GPS returned, which raised the doubt after all. Now any epoch without GPS begins one.
 - Six epochs were too few under braking: 7 of 25 riders fell back to `finding_time` at the platform. Their search of the pilots proposed the held time all along, with log-likelihood ratios of 10 to 40. An epoch with such a proposal no longer counts.
 - The first form [made a deadline late](../bugs/clock-02-noise-moves-a-held-clock.md).
+
+**Why it is gone.** We had argued from GPS alone, without checking that GPS alone was safe. It was not. We knew that a hidden step would last for some seconds, and looked only at the bound, which covers it. The epoch's name has no such cover.
+Our aimed runs stopped at 700 ms, and the fault needs a whole second. A second of waiting is the price of a right epoch.

@@ -136,7 +136,8 @@ hal::Reason Navigator::objection(const Fusion& fusion, const Tracker& tracker) c
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
   const bool moved = std::abs(tracker.clock(epoch_).since_middle_s(instant_)) > Tracker::kMostFixDoubtS;
-  if (!tracker.knows_time() || tracker.may_have_lost_samples() || moved || provisional_)
+  if (!tracker.knows_time() || tracker.may_have_lost_samples() ||
+      tracker.may_have_stepped(*fusion.solution) || moved || provisional_)
     return hal::Reason::kFindingTime;
   if (!std::isfinite(fusion.fix->confidence + fusion.fix->sigma_enu_m.sum()))
     return hal::Reason::kBoundTooWide;

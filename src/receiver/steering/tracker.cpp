@@ -144,6 +144,17 @@ double Tracker::time_limit_s() const {
   return knows_time() ? std::min(time_.limit_s() + unseen_loss_s(), kCoarseTimeS) : kCoarseTimeS;
 }
 
+// A fault of the assistance can hide such a step, and without pilots only the next subframe would show it.
+bool Tracker::may_have_stepped(const Solution& solution) const {
+  if (!has_been_blind_) return false;
+  const double error_s = std::abs(solution.free_time_s);
+  if (!(error_s < 0.5 && error_s + kMotionDoubtSigmas * solution.free_time_sigma_s < 1)) return true;
+  // A reflection can pass for the motion of a second.
+  const std::optional<TimeRange> range =
+      motion_range(solution.ranges, solution.factors, solution.wrong_satellites);
+  return !range || range->limit_s() >= 1;
+}
+
 std::optional<TimeRange> Tracker::sample_range() const {
   const auto placement = stamp_offset_.place(time_, assisted_for_stamps());
   return placement ? std::optional(placement->range) : std::nullopt;
@@ -287,7 +298,9 @@ void Tracker::settle_time(PeerVotes peers) {
 }
 
 void Tracker::date_time_evidence(Epoch shown_before) {
-  if (time_.shown_in() != shown_before) time_shown_at_ = clock(time_.shown_in()).local_at(-kEvidenceSpanS);
+  if (time_.shown_in() == shown_before) return;
+  has_been_blind_ = false;
+  time_shown_at_ = clock(time_.shown_in()).local_at(-kEvidenceSpanS);
 }
 
 // The reference was steered to suit its old time, so its place and clock move too.
@@ -369,6 +382,7 @@ void Tracker::hold_clock() {
 void Tracker::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
+  has_been_blind_ = true;
   join_common_rate();
   ride_.coast();
   if (!held_ && time_.range()) hold_clock();

@@ -63,6 +63,9 @@ class Tracker {
   double time_limit_s() const;
   // Whether so many samples may just have been lost that the window's edges cannot be placed.
   bool may_have_lost_samples() const { return unseen_loss_s() > 0 && time_limit_s() > kMostFixDoubtS; }
+  // Whether the oscillator may have stepped by a second while the signal was gone, for all that a solution
+  // shows.
+  bool may_have_stepped(const Solution& solution) const;
   // Where the assistance puts GPS time, from the clock.
   TimeRange assisted_range() const;
   // Where GPS time lies from the clock as the samples count it, which a time from peers does not say by
@@ -163,6 +166,7 @@ class Tracker {
   ClockModel clock_model_;
   TimeSolver time_;
   LocalNs time_shown_at_ = 0;
+  bool has_been_blind_ = false;  // since then
   double slept_s_ = 0;
   double overdue_s_ = 0;  // as in hal::Readings
   double hidden_loss_s_ =

@@ -60,12 +60,6 @@ double pool_pilot_sigmas(const TimeVote& own, PeerVotes peers, gnss::System syst
                              std::sqrt(static_cast<double>(sigmas.size()) + 1));
 }
 
-double pool_signal_sigmas(double own, PeerVotes peers) {
-  double sum = own;
-  for (const PeerTime& peer : peers.votes) sum += peer.signal_sigmas;
-  return std::max(own, sum / std::sqrt(static_cast<double>(peers.votes.size()) + 1));
-}
-
 void add_proposals(const TimeVote& own, PeerVotes peers, bool from_subframe, int spread_ms,
                    TimeScores& tally) {
   std::vector<std::int64_t> errors_ms;

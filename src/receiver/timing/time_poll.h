@@ -19,8 +19,6 @@ std::complex<double> pool_bit_edge(const TimeVote& own, PeerVotes peers);
 
 // The pilots' confirmation by the devices that hold this device's time, or by itself if that is more.
 double pool_pilot_sigmas(const TimeVote& own, PeerVotes peers, gnss::System system);
-// The same for the prompt power of all satellites.
-double pool_signal_sigmas(double own, PeerVotes peers);
 
 // Adds each proposal of one kind to the errors within `spread_ms` of it.
 void add_proposals(const TimeVote& own, PeerVotes peers, bool from_subframe, int spread_ms,

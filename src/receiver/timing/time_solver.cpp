@@ -25,11 +25,6 @@ constexpr std::int64_t kMostApartMs = 9;
 // About 20 dB-Hz, at which one subframe or two are enough.
 constexpr double kAloneSigmas = 30;
 
-// GPS shows more clearly than this wherever pilots can hold a lock.
-constexpr double kSignalSigmas = 3;
-// After an outage, a new reference is pulled in and pilots at 15 dB-Hz lock again within this.
-constexpr int kRelockEpochs = 6;
-
 // A peer has seen its own assistance, and ranging has shown any step, this long after a doubt began.
 constexpr Epoch kPeerDelayEpochs = 2;
 
@@ -50,7 +45,7 @@ double TimeSolver::limit_s() const {
   // Without pilots, a step that the assistance hides lasts unseen until the next subframe, so it is not rare
   // beside a reflection. A solution allows for over twice its limit, so the larger of the two covers their
   // sum.
-  return is_exact() && !outage_ ? shown_s : std::max(shown_s, hidden_step_s_);
+  return is_exact() ? shown_s : std::max(shown_s, hidden_step_s_);
 }
 
 int TimeSolver::pilot_search_reach_ms() const {
@@ -184,7 +179,6 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
-  if (!gps_tracks(tracks).empty()) own_.signal_sigmas = prompt_sigmas(grid);
   seen_.reads_alone = prompt_sigmas(grid) > kAloneSigmas;
   if (is_settled() && !checks_stamps()) return vote;
   const TimeVote settled = vote;
@@ -281,36 +275,11 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   return refine(peers);
 }
 
-// A step of whole milliseconds takes the pilots away and leaves GPS. If GPS has gone too, as in a tunnel, the
-// device holds its time as one with GPS alone would, until the pilots have had their chance to return.
-void TimeSolver::miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch) {
-  const bool has_signal =
-      !own_.signal_sigmas || pool_signal_sigmas(*own_.signal_sigmas, peers) > kSignalSigmas;
-  const bool is_lost = event == PilotLock::Event::kLost;
-  // An assistance that could hide a period of Galileo's code would let its pilots return at a wrong time.
-  if (!has_signal && (is_lost || pilots_.is_locked()) && hidden_step_s_ < seconds(kGalileoPeriodMs) / 2) {
-    outage_ = Outage{kRelockEpochs, outage_ && outage_->has_lost_pilots};
-    belief_.include(hidden_step_s_);
-  }
-  if (!outage_) {
-    if (is_lost) doubt(epoch);
-    return;
-  }
-  outage_->has_lost_pilots = outage_->has_lost_pilots || is_lost;
-  const bool are_back =
-      !is_lost && (event != PilotLock::Event::kNone || (outage_->has_lost_pilots && pilots_.is_pinned()));
-  // A braking train keeps pilots off their carriers and out of lock, while their search still finds them.
-  const auto& proposal = own_.vote.proposal;
-  const bool are_near =
-      !own_.vote.from_subframe && proposal.error_ms == 0 && proposal.weight > kPilotNoiseWeight + kPilotLead;
-  if (!are_back && (!has_signal || are_near || --outage_->epochs_left > 0)) return;
-  if (!are_back && outage_->has_lost_pilots) doubt(epoch);
-  outage_.reset();
-}
-
 std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoch) {
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
-  miss_pilots(event, peers, epoch);
+  // A tunnel counts too. The oscillator may step by a second in it, while a fault of the assistance hides
+  // that.
+  if (event == PilotLock::Event::kLost) doubt(epoch);
   // The satellites' motion can rule out Galileo's other periods, if the assistance agrees.
   const bool period_is_clear = seen_.motion && seen_.motion->is_sound && assisted_.holds(0, 0) &&
                                seen_.motion->range &&
@@ -463,8 +432,7 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
                                       (peers.votes.empty() ? kLonePilotLead : kPilotLead);
   // Off their frequency, strong pilots propose wrong times. A solution has first set that.
   if (leads && seen_.motion && !(is_known() && is_exact())) return move(best.error_ms);
-  // In an outage the edges of the bits are noise, and the clock is still where the pilots put it.
-  if (is_exact() || pilots_.is_promising() || (outage_ && is_known())) return 0;
+  if (is_exact() || pilots_.is_promising()) return 0;
   if (const std::int64_t ms = median_ahead_ms(peers); !is_known() && std::abs(ms) > kMostApartMs)
     return move(ms);
   // Peers whom their pilots pin give no bit edge.

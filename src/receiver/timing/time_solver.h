@@ -47,9 +47,7 @@ class TimeSolver {
   bool is_exact() const { return pilots_.is_locked(); }
   // Whether the pilots behind this vote are worth sending: at a wrong time they hold only noise.
   // After an outage the time is still theirs, though a braking train keeps them from passing the test.
-  bool shows_pilots(const TimeVote& vote) const {
-    return is_exact() || (outage_ && is_known()) || PilotLock::shows(vote);
-  }
+  bool shows_pilots(const TimeVote& vote) const { return is_exact() || PilotLock::shows(vote); }
   // How far the secondary codes should be searched in this epoch, or zero.
   int pilot_search_reach_ms() const;
   // Whether the subframes' count should be read, since the clock may be whole subframes off.
@@ -94,15 +92,9 @@ class TimeSolver {
     Epoch epoch = 0;
     TimeVote vote{};
     bool proposal_is_certain = false;
-    double pilot_sigmas = 0;                // at that proposal
-    std::optional<double> signal_sigmas{};  // of its prompt power, if the sky has GPS
+    double pilot_sigmas = 0;  // at that proposal
     WordSync words{};
     CountReading count{};
-  };
-  // GPS has gone while pilots were locked, and they have not shown since.
-  struct Outage {
-    int epochs_left = 0;  // with signal, in which they must return
-    bool has_lost_pilots = false;
   };
   // The arguments of establish().
   struct Evidence {
@@ -145,7 +137,6 @@ class TimeSolver {
   // The signal shows the time only within a period of its own. Whether the held time or the satellites'
   // motion rules out the other periods.
   bool is_alone_within(std::int64_t period_ms, int error_ms) const;
-  void miss_pilots(PilotLock::Event event, PeerVotes peers, Epoch epoch);
   void accept_pilots(const Evidence& evidence, PeerVotes peers);
   std::int64_t accept_subframe(int error_ms, PeerVotes peers, Epoch epoch);
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
@@ -170,7 +161,6 @@ class TimeSolver {
   Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
-  std::optional<Outage> outage_;
   Observation own_;
   OwnTime own_time_;
   int unheard_epochs_ = kPeersLastEpochs;  // since a peer's vote came
