@@ -65,20 +65,12 @@ double Census::witness(DeviceId peer) const {
   return found == neighbours_.end() ? 0 : found->second.record.shown();
 }
 
-// Only the order on the ring is by lot. A partition, a slow link or the wrong neighbours themselves can
-// decide who is heard. So the silent among the drawn count as drawn, and all who are heard beyond them may be
-// wrong.
-WrongPeers Census::count_wrong(std::size_t neighbours, const link::Sample& sample) const {
-  const std::span<const DeviceId> drawn = sample.drawn;
-  std::size_t heard = 0;
-  std::size_t beyond = 0;
+std::vector<DeviceId> Census::heard_peers() const {
+  std::vector<DeviceId> ids;
   for (const auto& [id, neighbour] : neighbours_) {
-    heard += neighbour.record.is_heard() ? 1 : 0;
-    beyond += neighbour.record.is_heard() && !std::ranges::binary_search(drawn, id) ? 1 : 0;
+    if (neighbour.record.is_heard()) ids.push_back(id);
   }
-  // Beacons list only a part of the neighbours, which may hold the wrong fifth of them all.
-  const std::size_t wrong = std::max(fifth_of(neighbours + sample.yet_to_find), former_crowds_.most_wrong());
-  return most_wrong_peers(neighbours, drawn.size(), wrong).plus(beyond, std::min(heard, wrong));
+  return ids;
 }
 
 // On a late link a message comes in time by chance. So the more neighbours seem late, the more timely
@@ -117,8 +109,13 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   // The list is up to two seconds old, so it can lack one who has just walked out of reach and back.
   std::shift_right(recent_neighbours_.begin(), recent_neighbours_.end(), 1);
   recent_neighbours_.front() = witnesses.neighbours;
-  former_crowds_.note(sample.is_discovered ? neighbours() : std::vector<DeviceId>());
-  witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample);
+  former_crowds_.note(sample.is_discovered ? neighbours() : std::vector<DeviceId>(), sample.likely_crowd);
+  draws_ = Draws(sample, std::ranges::max(recent_neighbours_), former_crowds_.most_wrong());
+  witnesses.wrong_peers = draws_.wrong_among(heard_peers());
+  // Those beyond the listed arc are as silent as any other neighbour that is no peer.
+  const std::size_t unlisted = sample.likely_crowd - std::min(witnesses.neighbours, sample.likely_crowd);
+  witnesses.neighbours += unlisted;
+  witnesses.undecided += real(unlisted);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   std::size_t heard = 0;
   const std::size_t proven_late = count_proven_late(sample, knows_time);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/types.h"
+#include "integrity/draws.h"
 #include "integrity/former_crowds.h"
 #include "integrity/late_spells.h"
 #include "integrity/latecomers.h"
@@ -58,6 +59,8 @@ class Census {
 
   // Ends an epoch, on a link with this budget. `knows_time` is said of this device.
   Witnesses count(double link_kbit_s, const link::Sample& sample, bool knows_time);
+  // After count(): how many of these peers can be wrong. It is tight for those that come first on the ring.
+  WrongPeers wrong_among(std::span<const DeviceId> pool) const { return draws_.wrong_among(pool); }
   std::vector<DeviceId> neighbours() const;
   // From 0 to 1.
   double witness(DeviceId peer) const;
@@ -69,11 +72,12 @@ class Census {
     NeighbourRecord record;
   };
 
-  WrongPeers count_wrong(std::size_t neighbours, const link::Sample& sample) const;
+  std::vector<DeviceId> heard_peers() const;
   int least_timely_messages() const;
   std::size_t count_proven_late(const link::Sample& sample, bool knows_time);
 
   std::map<DeviceId, Neighbour> neighbours_;
+  Draws draws_;
   FormerCrowds former_crowds_;
   Latecomers latecomers_;
   PastWitnesses past_;

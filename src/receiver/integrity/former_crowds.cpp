@@ -13,19 +13,23 @@ constexpr std::size_t kRemembered = 4096;
 
 }  // namespace
 
-void FormerCrowds::note(std::span<const DeviceId> neighbours) {
+void FormerCrowds::note(std::span<const DeviceId> neighbours, std::size_t likely_crowd) {
   ++epochs_;
+  const std::size_t present = std::max(neighbours.size(), likely_crowd);
   std::vector<std::size_t> crowds;
   for (const DeviceId id : neighbours) {
     Memory& memory = memories_[id];
-    memory = {std::max(memory.crowd, neighbours.size()), epochs_};
+    memory = {std::max(memory.crowd, present), epochs_};
     crowds.push_back(memory.crowd);
   }
   // All that have stood in so large a crowd may be wrong, beside a fifth of the present one.
   std::ranges::sort(crowds, std::greater());
   most_wrong_ = 0;
-  for (std::size_t members = 0; const std::size_t crowd : crowds)
-    most_wrong_ = std::max(most_wrong_, std::min(fifth_of(crowd), ++members + fifth_of(neighbours.size())));
+  for (std::size_t members = 0; const std::size_t crowd : crowds) {
+    // Each that is listed stands for as many of the whole crowd.
+    const std::size_t in_crowd = ++members * present / neighbours.size();
+    most_wrong_ = std::max(most_wrong_, std::min(fifth_of(crowd), in_crowd + fifth_of(present)));
+  }
   if (memories_.size() > 2 * kRemembered) forget_oldest();
 }
 

@@ -11,8 +11,8 @@ namespace canopy::integrity {
 
 class FormerCrowds {
  public:
-  // Once an epoch.
-  void note(std::span<const DeviceId> neighbours);
+  // Once an epoch. The neighbours may be only an arc of a crowd of `likely_crowd`.
+  void note(std::span<const DeviceId> neighbours, std::size_t likely_crowd = 0);
   // How many of those can be wrong, if the crowds in which they stood are still there and go unheard.
   std::size_t most_wrong() const { return most_wrong_; }
 

@@ -19,15 +19,15 @@ struct Quantile {
 Quantile quantile(std::size_t neighbours, std::size_t drawn, std::size_t wrong, double risk) {
   const auto real = [](std::size_t count) { return static_cast<double>(count); };
   std::size_t count = std::min(wrong, drawn);
-  double chance = 1;  // of exactly `count`
+  long double chance = 1;  // of exactly `count`, which in a large draw is too small for a double
   for (std::size_t i = 0; i < count; ++i) chance *= real(std::max(wrong, drawn) - i) / real(neighbours - i);
-  double tail = 0;
+  long double tail = 0;
   for (; count > 0 && tail + chance <= risk; --count) {
     tail += chance;
     chance *= real(count) * real(neighbours - wrong - drawn + count) /
               (real(wrong - count + 1) * real(drawn - count + 1));
   }
-  return {count, tail};
+  return {count, static_cast<double>(tail)};
 }
 
 // A rung with the same count as the last is the same hypothesis, which then has both shares of the risk.
@@ -54,13 +54,13 @@ WrongPeers WrongPeers::plus(std::size_t extra, std::size_t limit) const {
   return sum;
 }
 
-WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong) {
+WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong, double risk_share) {
   neighbours = std::max(neighbours, drawn);
   const std::size_t among_all = std::clamp(may_be_wrong, fifth_of(neighbours), neighbours);
   WrongPeers wrong{std::vector<WrongPeers::Rung>()};
   double chance = 1;
   for (const double tail : kRungTails) {
-    const Quantile rung = quantile(neighbours, drawn, among_all, tail);
+    const Quantile rung = quantile(neighbours, drawn, among_all, risk_share * tail);
     append(wrong.rungs, {rung.count, chance, 1.0 / kRungTails.size()});
     chance = rung.tail;
   }

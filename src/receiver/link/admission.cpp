@@ -76,11 +76,12 @@ bool Admission::is_of_interest(const Sealed& sealed, LocalNs now) {
   const Header& header = sealed.header;
   if (header.cast == Cast::kUnicast) return true;
   if (header.from == end_.self) return false;
+  const bool is_news = end_.discovers() && sealed.is_beacon() && end_.roll.note_beacon(header.from, now);
   const Contact* contact = end_.roster.find(header.from);
   if (contact != nullptr && contact->group.joined) {
     if (!sealed.is_beacon() || !end_.discovers() || !contact->group.is_heard(now)) return true;
   }
-  return end_.discovers() && sealed.is_beacon() && discovery_.is_news(header.from, now);
+  return is_news;
 }
 
 // The sender of an authentic datagram, or null if the datagram is refused.
@@ -137,18 +138,19 @@ void Admission::note_undated(Contact& contact, const Header& header, double wait
     contact.undated_since = now.local;
   if (end_.discovers() && !contact.listed && !is_dated(header, now) &&
       now.local - contact.undated_since < kLongestProofNs)
-    discovery_.hear_news(now.local);
+    end_.roll.hear_news(now.local);
 }
 
 void Admission::note_heard(Contact& contact, const Header& header, LocalNs now) {
   const Terms& terms = header.terms;
   if (end_.discovers()) {
-    discovery_.hear(contact.id, now);
+    end_.roll.hear(contact.id, Multicast::beacon_in(header), now);
     end_.network.note_sender(contact.id);
   }
   if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
   contact.heard_at = now;
   contact.has_signal = terms.has_signal;
+  contact.has_had_signal = contact.has_had_signal || terms.has_signal;
   const bool is_peers = terms.hearing || header.cast == Cast::kMulticast;
   if (terms.warns && is_peers && now - contact.warned_at > kWarningPeriodNs)
     warned_at_ = contact.warned_at = now;
@@ -203,10 +205,9 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     if (is_new) {
       contact->challenge_at.reset();
     } else if (opened->message && now.local - *contact->group.unproven_since > kCitationPatienceNs &&
-               !discovery_.knows_few(now.local)) {
+               !end_.knows_few(now.local)) {
       greeter_.challenge(*contact, header, now.local);
     }
-    if (header.terms.ranging == 0) discovery_.hear_newcomer();
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
   } else {
     const int granted = contact->held_grant(now.local);

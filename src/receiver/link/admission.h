@@ -2,7 +2,6 @@
 // terms of the rest to the part of the link that they are for.
 #pragma once
 
-#include "link/discovery.h"
 #include "link/greeter.h"
 #include "link/multicast.h"
 
@@ -13,9 +12,8 @@ inline constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
 
 class Admission {
  public:
-  Admission(Endpoint& endpoint, Unicast& unicast, Greeter& greeter, Multicast& multicast,
-            Discovery& discovery)
-      : end_(endpoint), unicast_(unicast), greeter_(greeter), multicast_(multicast), discovery_(discovery) {}
+  Admission(Endpoint& endpoint, Unicast& unicast, Greeter& greeter, Multicast& multicast)
+      : end_(endpoint), unicast_(unicast), greeter_(greeter), multicast_(multicast) {}
 
   // The datagram's message, if it has one that may be used. It has waited up to `waited_s` to be read.
   std::optional<Received> accept(ByteView datagram, double waited_s, const LinkTime& now);
@@ -38,7 +36,6 @@ class Admission {
   Unicast& unicast_;
   Greeter& greeter_;
   Multicast& multicast_;
-  Discovery& discovery_;
   std::vector<Voice> voices_;
   std::array<std::pair<DeviceId, LocalNs>, 2> strangers_{{{0, kLongAgo}, {0, kLongAgo}}};  // the latest first
   LocalNs warned_at_ = kLongAgo;

@@ -5,6 +5,7 @@
 #include "link/group_aliases.h"
 #include "link/other_versions.h"
 #include "link/peer_link.h"
+#include "link/roll_call.h"
 #include "link/roster.h"
 #include "link/stamp_record.h"
 
@@ -36,9 +37,11 @@ struct Endpoint {
         session(static_cast<std::uint32_t>(nonce_seed)),
         counter(static_cast<std::uint32_t>(nonce_seed >> 32) & kCounterMask / 2),
         unused_challenge(ring_position(session) ^ counter),
-        roster(id) {}
+        roster(id),
+        roll(id) {}
 
   bool discovers() const { return offer.multicast && offer.needs_discovery; }
+  bool knows_few(LocalNs now) const { return discovers() && roll.knows_few(now); }
   // The time since the process first polled its link.
   double age_s(LocalNs now) const {
     return static_cast<double>(now - started_at.value_or(now)) / kNsPerSecond;
@@ -95,6 +98,7 @@ struct Endpoint {
   LocalNs warns_until = kLongAgo;
   StampRecord stamps;
   Roster roster;
+  RollCall roll;  // used while the link discovers
   Budget budget;
   LinkCounters counters;
 };

@@ -11,7 +11,11 @@ namespace canopy::link {
 
 inline constexpr LocalNs kLongAgo = std::numeric_limits<LocalNs>::min() / 2;
 
+// A running device polls its link more often than this.
+inline constexpr LocalNs kLongestStepNs = kNsPerSecond;
+
 inline LocalNs to_ns(double seconds) { return static_cast<LocalNs>(seconds * kNsPerSecond); }
+inline double to_s(LocalNs time) { return static_cast<double>(time) / kNsPerSecond; }
 
 // Bytes by the time of their use. Past N entries the oldest is merged into the next, which errs on the safe
 // side.

@@ -26,6 +26,15 @@ constexpr double kLeastAgeS = 0.6;
 // A process introduces itself at this age, so that introductions stay within the first rate in any crash
 // loop.
 constexpr double kIntroductionAgeS = 0.3;
+constexpr double kUsualTransitS = 0.3;
+constexpr double kStraightAfterS = 0.25;
+// Neighbours that have yet to find the signal take at most one in so many places from peers that have it.
+// They need a few, since a peer's citation lets them trust its messages.
+constexpr std::size_t kPlacesPerSearcher = 6;
+
+bool is_searching(const Contact& contact, LocalNs now) {
+  return !contact.has_had_signal && now - contact.heard_at < kLeaseNs;
+}
 
 bool is_silent(const Contact& contact, LocalNs now) {
   const Subscription& group = contact.group;
@@ -123,6 +132,12 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   const int sending = offered ? std::max(demand_, kLeastDemand) : 0;
   places_ = offered ? std::min<std::size_t>(std::max(bytes_s - sending, 0) / sending, most_groups) : 0;
   update_typical_demand(now);
+  // The first beacons of a large crowd come from all round the ring. Places are filled no faster than the
+  // list, or most would soon have to change hands.
+  if (const double listed_share = end_.age_s(now) - kUsualTransitS; end_.discovers() && listed_share < 1) {
+    const auto filled = static_cast<std::size_t>(std::max(listed_share, 0.0) * static_cast<double>(places_));
+    most_groups = std::min(most_groups, std::max(filled, end_.roster.subscriptions().size()));
+  }
   choose(now, bytes_s - sending, offered ? most_groups : 0);
 
   int subscribed = 0;
@@ -142,7 +157,18 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
   std::vector<Contact*>& joined = end_.roster.subscriptions();
   const auto order = [now](const Contact* contact) { return preference(*contact, now); };
   int spare = bytes_s;
+  const auto has_enough_searchers = [&](std::size_t more) {
+    const auto searches = [now](const Contact* contact) { return is_searching(*contact, now); };
+    return std::ranges::count_if(joined, searches) + more > places_ / kPlacesPerSearcher;
+  };
   const auto leave_worst = [&] {
+    // A peer with signal stays, if a searcher that has a place too many can go instead.
+    if (const Contact& last = *joined.back();
+        last.listed && last.has_signal && !is_silent(last, now) && has_enough_searchers(0)) {
+      const auto searcher = std::find_if(joined.rbegin(), joined.rend(),
+                                         [now](const Contact* each) { return is_searching(*each, now); });
+      std::rotate(joined.rbegin(), searcher, searcher + 1);
+    }
     Contact& worst = *joined.back();
     if (is_silent(worst, now)) worst.group.silent_at = now;
     spare += cost(worst, now);
@@ -165,6 +191,9 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
   std::size_t waiting = 0;
   for (Contact* contact : challengers) {
     const auto fits = [&] { return cost(*contact, now) <= spare && joined.size() + waiting < most_groups; };
+    if (!fits() && !joined.empty() && order(contact) < order(joined.back()) && !contact->has_had_signal &&
+        joined.back()->has_signal && !is_silent(*joined.back(), now) && has_enough_searchers(1))
+      continue;
     while (!fits() && !joined.empty() && order(contact) < order(joined.back()) &&
            (is_silent(*joined.back(), now) || evictions_.take())) {
       leave_worst();
@@ -184,7 +213,7 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
 
 void Multicast::join_groups() {
   std::vector<hal::GroupId> groups;
-  if (end_.offer.multicast && end_.offer.needs_discovery) groups.push_back(hal::kDiscoveryGroup);
+  if (end_.discovers()) groups = end_.roll.groups();
   for (const Contact* contact : end_.roster.subscriptions()) groups.push_back(contact->id);
   std::ranges::sort(groups);
   if (groups == groups_) return;
@@ -196,6 +225,7 @@ void Multicast::publish(std::span<const Bytes> bodies, bool pulses, const LinkTi
   offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()) +
                                 (pulses ? end_.wire_bytes(Cast::kMulticast, 0) : 0));
   started_at_ = started_at_.value_or(now.local);
+  published_at_ = now.local;
   demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
   if (!end_.offer.multicast || end_.age_s(now) < kLeastAgeS) return;
   for (const Bytes& body : bodies) {
@@ -221,6 +251,24 @@ void Multicast::introduce(const LinkTime& now) {
 
 void Multicast::send_terms(const LinkTime& now) {
   if (end_.offer.multicast && demand_ > 0) send_within_rate({}, now);
+}
+
+// A beacon states no rate, and a hail offers no ranging either.
+void Multicast::send_beacon(const Beacon& beacon, const LinkTime& now) {
+  const Terms terms{.ranging = beacon.is_hail ? 0 : 1, .partners = beacon.age_s};
+  send(beacon.is_to_all ? hal::kDiscoveryGroup : hal::cell_group(cell_of(end_.self)),
+       end_.next_header(Cast::kMulticast, terms, now), {}, now);
+}
+
+std::optional<Beacon> Multicast::beacon_in(const Header& header) {
+  if (header.cast != Cast::kMulticast || header.terms.demand > 0) return std::nullopt;
+  return Beacon{.is_hail = header.terms.ranging == 0, .age_s = header.terms.partners};
+}
+
+// Straight after a message is the best that a full channel offers.
+bool Multicast::is_air_free(LocalNs now, double turn_s) const {
+  const double since_s = std::fmod(to_s(now - published_at_.value_or(now)), 1);
+  return since_s < std::max(1 - turn_s, kStraightAfterS);
 }
 
 int Multicast::notified_demand(LocalNs now) const {

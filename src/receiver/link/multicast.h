@@ -36,10 +36,10 @@ class Multicast {
   void send_terms(const LinkTime& now);
   // Call at every step. A new process that lacks the time gives its neighbours a multicast to cite.
   void introduce(const LinkTime& now);
-  // It states no rate, and the first offers no ranging either.
-  void send_beacon(bool first, const LinkTime& now) {
-    send(hal::kDiscoveryGroup, end_.next_header(Cast::kMulticast, {.ranging = first ? 0 : 1}, now), {}, now);
-  }
+  void send_beacon(const Beacon& beacon, const LinkTime& now);
+  static std::optional<Beacon> beacon_in(const Header& header);
+  // Whether a datagram that holds up this device's next for so long would now delay no message.
+  bool is_air_free(LocalNs now, double turn_s) const;
 
  private:
   void choose(LocalNs now, int bytes_s, std::size_t most_groups);
@@ -60,6 +60,7 @@ class Multicast {
   int introduction_bytes_ = 0;  // until the first message has paid for them
   Demand offered_;
   std::optional<LocalNs> started_at_;
+  std::optional<LocalNs> published_at_;
   int demand_ = 0;
   std::vector<std::pair<LocalNs, int>> stated_;  // the last few rates that it sent, and when
   ByteMeter<16> used_;

@@ -30,7 +30,15 @@ constexpr LocalNs kWarningNs = 1200 * kNsPerMs;
 // much larger.
 constexpr double kDrawnPerPlace = 1.05;
 
-static_assert(PeerLink::kMaxPeers < hal::kMaxGroups);
+constexpr std::array kOtherDraws{0.25, 0.35, 0.5, 0.7, 1.25, 1.6, 2.2, 3.0};
+// With its signature.
+constexpr int kUsualMulticastBytes = 296;
+
+double draw_for(std::size_t places) {
+  return kDrawnPerPlace * static_cast<double>(places) + kIncumbentBonus / 2.0;
+}
+
+static_assert(PeerLink::kMaxPeers + hal::kCells < hal::kMaxGroups);
 
 // Noise passes for signal in one epoch of 40, so a device says that it has signal after most of the last few.
 constexpr std::size_t kSignalEpochs = 4;
@@ -42,10 +50,10 @@ struct PeerLink::State {
   Endpoint end;
   Unicast unicast{end};
   Multicast multicast{end};
-  Discovery discovery;
+  Announcer announcer;
   Nearness nearness;
   Greeter greeter{end, unicast};
-  Admission admission{end, unicast, greeter, multicast, discovery};
+  Admission admission{end, unicast, greeter, multicast};
   Bulk bulk{end};
   Herald herald;
   Pulse pulse;
@@ -54,6 +62,7 @@ struct PeerLink::State {
   std::vector<DeviceId> neighbours;
   bool neighbours_are_new = false;
   std::vector<DeviceId> peers;
+  std::size_t most_peers = kMaxPeers;
   int rangings_per_second = 0;
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   LocalNs tidied_at = kLongAgo;
@@ -62,12 +71,14 @@ struct PeerLink::State {
   std::size_t grid_bytes = kUsualGridBytes;  // of the last that was published
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
-      : end(id, keyring, nonce_seed, port), discovery(nonce_seed), herald(end, bulk, keyring) {}
+      : end(id, keyring, nonce_seed, port), announcer(nonce_seed), herald(end, bulk, keyring) {}
 
   std::size_t places() const {
     return end.counters.multicast ? multicast.places() + end.roster.chosen().size() : unicast.places();
   }
   void merge_neighbours();
+  void call_roll(const LinkTime& now);
+  void draw(Sample& sample, LocalNs now) const;
   void replan();
   void plan(const LinkTime& now);
   std::size_t count_left_out(LocalNs now) const;
@@ -78,7 +89,7 @@ struct PeerLink::State {
 void PeerLink::State::merge_neighbours() {
   neighbours = listed_by_hardware;
   if (end.discovers()) {
-    const std::vector<DeviceId> found = discovery.found();
+    const std::vector<DeviceId> found = end.roll.found();
     neighbours.insert(neighbours.end(), found.begin(), found.end());
     std::ranges::sort(neighbours);
     neighbours.erase(std::unique(neighbours.begin(), neighbours.end()), neighbours.end());
@@ -87,6 +98,60 @@ void PeerLink::State::merge_neighbours() {
   neighbours_are_new = true;
   end.roster.set_neighbours(neighbours);
   replan();
+}
+
+void PeerLink::State::call_roll(const LinkTime& now) {
+  RollCall& roll = end.roll;
+  const int capacity = end.budget.capacity();
+  const int beacon_bytes = end.wire_bytes(Cast::kMulticast, 0);
+  const double air_s = end.offer.air_s(beacon_bytes);
+  const std::size_t all_places = std::min<std::size_t>(capacity / kUsualMulticastBytes, most_peers);
+  roll.tick(now.local, {.capacity = capacity,
+                        .peers_load = end.budget.subscribed() + unicast.load() + kUsualMulticastBytes,
+                        .beacon_bytes = beacon_bytes,
+                        .drawn = static_cast<std::size_t>(draw_for(std::max(all_places, places()))),
+                        .beacon_air_s = air_s,
+                        .message_air_s = end.offer.air_s(kUsualMulticastBytes)});
+  if (roll.take_found_changed()) merge_neighbours();
+  if (roll.take_groups_changed()) multicast.replan();
+  Announcer::Setting setting = roll.announcing();
+  setting.is_air_free = multicast.is_air_free(now.local, static_cast<double>(roll.likely_crowd()) * air_s);
+  if (const std::optional<Beacon> beacon = announcer.tick(now.local, setting)) multicast.send_beacon(*beacon, now);
+}
+
+void PeerLink::State::draw(Sample& sample, LocalNs now) const {
+  std::vector<const Contact*> by_ring(end.roster.listed().size());
+  for (const Contact* contact : end.roster.listed()) by_ring[contact->ring_rank] = contact;
+  const double wanted = draw_for(sample.places);
+  const auto first = [&](double count) { return std::min(static_cast<std::size_t>(std::ceil(count)), by_ring.size()); };
+  const auto distance_of = [&](std::size_t count) {
+    return count < by_ring.size() ? ring_distance(end.self, by_ring[count]->id) - 1 : ~0U;
+  };
+  std::size_t drawn = first(wanted);
+  if (end.discovers()) {
+    // Beacons list those that have left for a long time, and the peers that replace them lie further out.
+    const auto gone = std::ranges::count_if(std::span(by_ring).first(drawn), [&](const Contact* contact) {
+      return contact->group.silent_at != kLongAgo && !contact->group.is_heard(now);
+    });
+    drawn = first(wanted + static_cast<double>(gone));
+  }
+  for (const Contact* contact : std::span(by_ring).first(drawn)) sample.drawn.push_back(contact->id);
+  std::ranges::sort(sample.drawn);
+  sample.self = end.self;
+  std::vector<std::uint32_t> distances;
+  for (const double multiple : kOtherDraws) {
+    const std::size_t count = first(multiple * wanted);
+    sample.other_draws.push_back({distance_of(count), count});
+    distances.push_back(distance_of(count));
+  }
+  // A small group has no count: it allows for any crowd while there is news.
+  if (!end.discovers() || by_ring.size() < kCrowd) return;
+  const RollCall::Count hidden = end.roll.count_hidden(distance_of(drawn), distances);
+  sample.yet_to_find = hidden.in_all;
+  sample.hidden_in_draw = hidden.in_draw;
+  sample.counted_for_s = hidden.for_s;
+  sample.likely_crowd = end.roll.likely_crowd();
+  for (std::size_t i = 0; i < distances.size(); ++i) sample.other_draws[i].most += hidden.in_others[i];
 }
 
 void PeerLink::State::replan() {
@@ -98,18 +163,18 @@ void PeerLink::State::replan() {
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
   const int whole =
-      end.budget.capacity() - herald.load() - (end.discovers() ? Discovery::load(end.budget.capacity()) : 0);
+      end.budget.capacity() - herald.load() - (end.discovers() ? end.roll.load() : 0);
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int capacity = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting = multicast.works(now.local);
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
   if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();
-  unicast.allow({capacity - kept, end.offer.multicast ? kMaxPeers / 2 : kMaxPeers, multicasting});
+  unicast.allow({capacity - kept, std::min(end.offer.multicast ? kMaxPeers / 2 : kMaxPeers, most_peers), multicasting});
   bool changed = unicast.plan(now.local);
   if (changed) multicast.replan();
   // What unicast has yet to grant counts too, or multicast would never make room for it.
   const int unicast_load = std::max(unicast.load(), capacity - kept - end.roster.spare_bytes_s());
-  const std::size_t most_groups = multicasting ? kMaxPeers - end.roster.chosen().size() : kGroupsOnTrial;
+  const std::size_t most_groups = multicasting ? most_peers - std::min(end.roster.chosen().size(), most_peers) : kGroupsOnTrial;
   changed |= multicast.plan(now.local, capacity - unicast_load, most_groups);
   if (!changed) return;
   end.counters.multicast = multicasting;
@@ -172,7 +237,7 @@ void PeerLink::State::list_peers(LocalNs now) {
   peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
   const int offered = std::max((steps + kRangingSteps / 2) / kRangingSteps, 1);
   // In a crowd that starts at once, all would ask the few that have spoken.
-  const bool unknown = end.discovers() && !discovery.has_spoken() && end.roster.chosen().empty();
+  const bool unknown = end.discovers() && !announcer.has_spoken_to_all() && !end.roll.has_called_draw() && end.roster.chosen().empty();
   rangings_per_second = peers.empty() || unknown ? 0 : std::min(offered, end.budget.rangings_per_second());
 }
 
@@ -212,6 +277,11 @@ void PeerLink::set_budget(double kbit_s) {
   end.budget.set(kbit_s, each * static_cast<int>(end.roster.listed().size()));
 }
 
+void PeerLink::limit_places(std::size_t most) {
+  most = std::min(most, kMaxPeers);
+  if (std::exchange(state_->most_peers, most) != most) state_->replan();
+}
+
 std::vector<Received> PeerLink::poll(const LinkTime& now) {
   State& state = *state_;
   Endpoint& end = state.end;
@@ -245,17 +315,11 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     if (end.sealer.public_key_operations() >= last_operation) break;
   }
   const std::uint64_t sent_before = end.counters.sent;
-  if (end.discovers()) {
-    const bool first = !state.discovery.has_spoken();
-    if (state.discovery.tick(now.local, end.wire_bytes(Cast::kMulticast, 0), end.budget.capacity())) {
-      state.multicast.send_beacon(first, now);
-    }
-    if (state.discovery.take_changed()) state.merge_neighbours();
-  }
+  if (end.discovers()) state.call_roll(now);
   state.plan(now);
   state.multicast.introduce(now);
   state.warn_of_crowd(now);
-  state.greeter.greet(now, !end.discovers() || !state.discovery.knows_few(now.local));
+  state.greeter.greet(now, !end.knows_few(now.local));
   state.herald.tell(now);
   if (state.pulse.take_due(now.local)) {
     state.multicast.send_pulse(now);
@@ -310,29 +374,26 @@ void PeerLink::note_signal(bool shows_signal) {
 void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
   State& state = *state_;
   Roster& roster = state.end.roster;
-  if (roster.prefer(state.nearness.choose(roster.listed(), state.places(), distance_m, ranging_reach_m)))
-    state.replan();
+  // The choice by distance depends on the fifth of the whole crowd.
+  const bool knows_crowd = !state.end.discovers() || state.end.roll.knows_all();
+  const std::span<Contact* const> crowd = knows_crowd ? roster.listed() : std::span<Contact* const>();
+  if (roster.prefer(state.nearness.choose(crowd, state.places(), distance_m, ranging_reach_m))) state.replan();
 }
 
 Sample PeerLink::sample(LocalNs now) {
   State& state = *state_;
   const std::size_t strangers = state.admission.strangers(now);
   const bool is_finding =
-      state.end.discovers() && state.end.roster.listed().size() < kCrowd && state.discovery.is_finding(now);
+      state.end.discovers() && state.end.roster.listed().size() < kCrowd && state.end.roll.is_finding(now);
   Sample sample{.places = state.places(),
                 .drawn = {},
                 .left_out = state.count_left_out(now),
                 .list_is_late = strangers > 1 || state.admission.is_warned(now) || is_finding,
                 .has_stranger = strangers > 0,
                 .is_discovered = state.end.discovers(),
-                .yet_to_find = state.end.discovers() ? state.discovery.yet_to_find(now) : 0,
                 .age_s = state.end.age_s(now),
                 .voices = state.admission.take_voices()};
-  const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;
-  for (const Contact* contact : state.end.roster.listed()) {
-    if (contact->ring_rank < drawn) sample.drawn.push_back(contact->id);
-  }
-  std::ranges::sort(sample.drawn);
+  state.draw(sample, now);
   state.pulse.note(sample, state.end.roster.listed().size());
   return sample;
 }

@@ -55,6 +55,8 @@ class PeerLink {
   std::optional<std::vector<DeviceId>> take_neighbours();
   // For bytes sent plus bytes received, with headers and ranging.
   void set_budget(double kbit_s);
+  // Takes no more peers than this, as when the device is short of CPU. They remain a fair draw.
+  void limit_places(std::size_t most);
 
   // Call at every step. Returns the authentic, fresh messages that have not been seen before, and sends any
   // upkeep of its own, such as a newcomer's first greeting.

@@ -11,11 +11,6 @@ constexpr LocalNs kHoldNs = 7 * kNsPerSecond;
 // A device has at most one guest for this many places.
 constexpr std::size_t kPlacesPerGuest = 8;
 
-std::uint32_t ring_distance(DeviceId a, DeviceId b) {
-  const std::uint32_t forward = ring_position(a) - ring_position(b);
-  return std::min(forward, 0U - forward);
-}
-
 int standing(const Contact* contact) {
   return contact->terms.hearing ? contact->standing(contact->chosen) : contact->rank + kDeafPenalty;
 }

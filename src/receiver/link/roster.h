@@ -5,6 +5,7 @@
 
 #include "link/meters.h"
 #include "link/replay_guard.h"
+#include "link/ring.h"
 
 namespace canopy::link {
 
@@ -30,13 +31,6 @@ inline constexpr int kIncumbentBonus = 6;
 // the draw counts as wrong. So a crowd replaces the old peers within seconds, but not all at once.
 inline double evictions_per_second(std::size_t places) {
   return std::max(static_cast<double>(places) / 5, 2.0);
-}
-
-// The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
-constexpr std::uint32_t ring_position(DeviceId id) {
-  id = (id ^ id >> 16) * 0x85ebca6bU;
-  id = (id ^ id >> 13) * 0xc2b2ae35U;
-  return id ^ id >> 16;
 }
 
 // Of a neighbour's multicast group.
@@ -76,6 +70,7 @@ struct Contact {
   std::size_t message_hash = 0;           // of the last that was handed on
   Subscription group;
   bool has_signal = false;       // as it last said
+  bool has_had_signal = false;
   LocalNs warned_at = kLongAgo;  // when its warning last counted
 
   std::optional<std::uint32_t> echo;    // the challenge in its last datagram

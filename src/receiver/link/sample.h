@@ -1,6 +1,7 @@
 // How the peers that a device hears stand among all its neighbours. The census of integrity rests on it.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/types.h"
@@ -23,6 +24,12 @@ struct Voice {
   bool is_fresh = true;  // otherwise it is a replay, or its sender's clock is far off
 };
 
+// The neighbours within a distance on the ring.
+struct Draw {
+  std::uint32_t distance = 0;
+  std::size_t most = 0;  // whether or not they are listed
+};
+
 struct Sample {
   // How many peers the link has room for.
   std::size_t places = 0;
@@ -38,10 +45,21 @@ struct Sample {
   bool has_stranger = false;
   // The list is made from beacons, so it lacks the neighbours whose beacons have all been lost.
   bool is_discovered = false;
-  // How many more those beacons may bring, by the rate at which they are still bringing news.
+  // The most that such a list lacks.
   std::size_t yet_to_find = 0;
   double age_s = 0;             // of this process
   std::vector<Voice> voices{};  // since the last sample
+
+  // The most of `yet_to_find` that belong among `drawn`, if that is not all of them.
+  std::optional<std::size_t> hidden_in_draw{};
+  // Both counts have their whole margin for the neighbours that have had a witness's link for this long, or
+  // since this process started. None if nothing is claimed.
+  std::optional<double> counted_for_s{};
+  // The size of a crowd of which beacons list only an arc. It has no margin.
+  std::size_t likely_crowd = 0;
+  // Draws round `self` that are fixed multiples of `drawn`, for a pool that is cut short or lies further out.
+  DeviceId self = 0;
+  std::vector<Draw> other_draws{};
 };
 
 }  // namespace canopy::link

@@ -1,0 +1,72 @@
+// Bounds the neighbours that a roll call has not heard, from where it listened and from the new senders that
+// it heard there. It is removal sampling: each beacon of an unknown neighbour arrives with at least a
+// witness's chance, so listening that brings little news leaves few unknown.
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "hal/network.h"
+#include "link/meters.h"
+
+namespace canopy::link {
+
+// The longest delay on a witness's link.
+inline constexpr LocalNs kTransitNs = 700 * kNsPerMs;
+
+// The count of failures that is passed with at most the chance `tail` before so many successes, if a trial
+// fails `odds` times as often as it succeeds: a quantile of the negative binomial distribution.
+std::size_t most_failures(std::size_t successes, double odds, double tail);
+
+// Cells are numbered from the listener outwards, so an arc round it is a number of cells.
+class CallRecord {
+ public:
+  using Cells = std::bitset<hal::kCells>;
+  // The chance that one count is too small.
+  static constexpr double kTail = 1e-3;
+  // Stands for a count that nothing limits.
+  static constexpr std::size_t kAnyNumber = 10'000;
+
+  // The beacons a second that a sound neighbour sends.
+  struct Rates {
+    double in_all = 1;
+    double to_all = 1;  // of those, to the group that every device joins
+  };
+  struct Call {
+    LocalNs from = 0;
+    LocalNs to = 0;
+    Cells cells;
+    std::size_t tracked = hal::kCells;  // the arc whose beacons to all were taken
+    Rates rates{};
+  };
+  struct Hidden {
+    std::size_t most = kAnyNumber;
+    // `most` has its whole margin for those that have been in reach for this long, or since the first call.
+    double for_s = 0;
+  };
+
+  void add(const Call& call);
+  // A new sender, whose first beacon left at `began_at` or later. `is_called` is said of its cell.
+  void add_news(std::size_t cell, bool is_called, LocalNs began_at, LocalNs now);
+  // `open` is the call that is going on, and ends at the present.
+  Hidden hidden(std::size_t arc, const Call& open) const;
+
+ private:
+  struct News {
+    std::size_t cell = 0;
+    bool is_called = false;
+    LocalNs began_at = 0;
+    LocalNs at = 0;
+  };
+  struct Window;
+
+  std::vector<Window> windows(std::size_t arc, const Call& open) const;
+
+  std::deque<Call> calls_;
+  std::deque<News> news_;
+  std::optional<LocalNs> first_call_at_;
+};
+
+}  // namespace canopy::link

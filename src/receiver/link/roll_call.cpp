@@ -1,0 +1,366 @@
+#include "link/roll_call.h"
+
+#include <numeric>
+
+#include "link/roster.h"
+
+namespace canopy::link {
+namespace {
+
+using hal::kCells;
+
+// A dozen beacons a second go to all, so a small group needs no call. They take at most a tenth of a budget.
+constexpr int kToAllBytesS = 1250;
+constexpr int kToAllDivisor = 10;
+// A device leaves the group of all while that brings more than this many times its share, after a burst of so
+// many seconds. The budget's margin pays for the difference.
+constexpr double kToAllSlack = 1.3;
+constexpr double kToAllBurstS = 2;
+
+// The shares of the budget that peers leave to calls: while much of the draw may be hidden, while a crowd
+// that is worth listing whole is not, and at other times.
+constexpr double kUrgentShare = 0.35;
+constexpr double kListingShare = 0.17;
+constexpr double kIdleShare = 0.06;
+// A call leaves room for so many unknown devices. Over the budget's five seconds that also pays for 2,000 that
+// come into reach at once, in the 0.8 s that it can take to notice them.
+constexpr double kUnforeseen = 320;
+// Calls are eager for only a few seconds, in which the crowd is being measured.
+constexpr double kUnforeseenIfEager = 60;
+// So many new senders in the draw within this time are more than churn brings.
+constexpr int kGrowthNews = 8;
+constexpr LocalNs kGrowthNs = 2 * kNsPerSecond;
+// A call is cut short while the rate is still rising.
+constexpr LocalNs kFloodNs = 200 * kNsPerMs;
+constexpr double kFloodGrowth = 1.5;
+
+// Peers are chosen by distance in crowds of up to so many draws, which are therefore listed whole. Of a larger
+// crowd, the arc that holds the second number of draws is listed.
+constexpr double kWholeUpToDraws = 5;
+constexpr double kTrackedDraws = 1.4;
+constexpr double kLeastTracked = 64;
+// The density is taken from the latest calls that hold so many devices.
+constexpr int kDensitySample = 60;
+
+// A neighbour is forgotten when so many of its beacons have failed to come, and so is a crowd.
+constexpr double kChancesRemembered = 5;
+// Calls are not counted for this long, since a lossy neighbour that is forgotten comes back as news.
+constexpr double kLeastRememberedS = 30;
+// In so many periods of the smallest crowd, the half of it that is still unknown sends ten beacons to all.
+constexpr double kFindingPeriods = 2;
+// A link that takes longer is too thin for witnesses.
+constexpr LocalNs kLongestFindingNs = 10 * kNsPerSecond;
+
+// Beacons take this share of the time that messages leave on a shared channel, but no fewer than so many a
+// second are sent.
+constexpr double kAirShare = 0.6;
+constexpr double kLeastRate = 0.125;
+
+double real(std::size_t count) { return static_cast<double>(count); }
+
+// The crowd that has `listed` in so many cells, less two deviations.
+double least_crowd(double listed, std::size_t cells) {
+  const double share = real(cells) / kCells;
+  return cells == 0 ? 0 : (listed - 2 * std::sqrt(listed * (1 - share))) / share;
+}
+
+}  // namespace
+
+RollCall::RollCall(DeviceId self) {
+  const std::uint32_t own = ring_position(self);
+  const auto distance = [&](std::uint32_t cell) {
+    const std::uint32_t first = cell * kCellLength;
+    return cell == cell_of(self) ? 0 : std::min(first - own, own - (first + kCellLength - 1));
+  };
+  std::array<std::uint32_t, kCells> order{};
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, distance);
+  for (std::size_t place = 0; place < kCells; ++place) {
+    places_[order[place]] = static_cast<std::uint8_t>(place);
+    cells_[place].distance = distance(order[place]);
+  }
+}
+
+std::size_t RollCall::place_of(DeviceId id) const { return places_[cell_of(id)]; }
+
+std::size_t RollCall::arc_within(std::uint32_t distance) const {
+  return std::ranges::upper_bound(cells_, distance, {}, &Cell::distance) - cells_.begin();
+}
+
+std::size_t RollCall::listed_in(std::size_t arc) const {
+  std::size_t listed = 0;
+  for (const Cell& cell : std::span(cells_).first(arc)) listed += cell.listed;
+  return listed;
+}
+
+int RollCall::load_of_all() const { return std::min(kToAllBytesS, link_.capacity / kToAllDivisor); }
+double RollCall::crowd_to_all() const { return std::max(load_of_all(), 1) / real(link_.beacon_bytes); }
+
+CallRecord::Rates RollCall::rates() const {
+  const double devices = std::max(remembered_, real(found_.size())) + 1;
+  const double air_s = devices * link_.beacon_air_s;
+  const double in_all =
+      air_s > 0 ? std::clamp(kAirShare * (1 - devices * link_.message_air_s) / air_s, kLeastRate, 1.0) : 1;
+  return {in_all, std::min(crowd_to_all() / devices, in_all)};
+}
+
+int RollCall::reserve() const {
+  if (likely_ < kCrowd) return 0;
+  const bool is_listing = is_eager_ || (tracked_ == kCells && !knows_all_);
+  const double share = is_urgent_ ? kUrgentShare : is_listing ? kListingShare : kIdleShare;
+  const double whole_ring = (likely_ + kUnforeseenIfEager) * link_.beacon_bytes;
+  // On a thin link in a small crowd, no call would bring as much as the group of all does.
+  if (kUrgentShare * link_.capacity < rates().to_all * whole_ring) return 0;
+  return static_cast<int>(std::min(share * link_.capacity, whole_ring));
+}
+
+double RollCall::affordable_beacons() const {
+  const int spare = link_.capacity - load_of_all() - link_.beacon_bytes - link_.peers_load;
+  return std::max(spare, reserve()) / real(link_.beacon_bytes);
+}
+
+// Beacons come all through a second and messages at its end, so peers wait a second for the room that a call
+// has left.
+int RollCall::load() const {
+  const auto calls = static_cast<int>(std::max(expected_, last_expected_) * link_.beacon_bytes);
+  const auto own = static_cast<int>((1 - rates().to_all) * link_.beacon_bytes);
+  return load_of_all() + own + std::max(calls, reserve());
+}
+
+bool RollCall::note_beacon(DeviceId from, LocalNs now) {
+  const std::size_t place = place_of(from);
+  if (call_.cells[place]) {
+    ++cells_[place].beacons;
+    --allowance_;
+    arrivals_.add(now, 1);
+  } else if (now - cells_[place].joined_until > kTransitNs) {
+    --allowance_of_all_;
+  }
+  const auto known = found_.find(from);
+  return place < tracked_ && (known == found_.end() || now - known->second.heard_at > kLeaseNs / 2);
+}
+
+void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs now) {
+  const std::size_t place = place_of(from);
+  const bool is_called = call_.cells[place];
+  if (beacon && beacon->is_hail) ++newcomers_;
+  if (found_.size() >= Roster::kMaxListed && !found_.contains(from)) return;
+  if (!found_.insert_or_assign(from, Found{now, chances_}).second) return;
+  ++cells_[place].listed;
+  found_changed_ = true;
+  hear_news(now);
+  if (place < drawn_) drawn_news_.add(now, 1);
+  const int age_s = beacon ? beacon->age_s : Beacon::kMostAgeS;
+  record_.add_news(place, is_called, now - kTransitNs - age_s * kNsPerSecond, now);
+  // In a crowd that starts at once, the first call hears many before any has hailed.
+  if (age_s <= 1 && !beacon->is_hail && found_.size() > kCrowd) ++newcomers_;
+}
+
+void RollCall::tick(LocalNs now, const Link& link) {
+  link_ = link;
+  if (!ticked_at_) {
+    ticked_at_ = now;
+    hear_news(now);
+    allowance_of_all_ = INFINITY;
+    begin_call(now, 0);
+  }
+  const double step_s = to_s(now - *ticked_at_);
+  // What has piled up in a pause is no flood, and what was lost in it was not listened for.
+  const bool was_paused = now - *ticked_at_ > kLongestStepNs;
+  if (was_paused) {
+    chances_ += step_s * rates().to_all;
+    allowance_ = allowance_of_all_ = INFINITY;
+    arrivals_ = {};
+  } else {
+    call_.to = now;
+  }
+  guard_group_of_all(now);
+  ticked_at_ = now;
+
+  const double affordable = affordable_beacons();
+  const double rate = std::max(affordable, expected_) + crowd_to_all();
+  allowance_ = std::min(allowance_ + step_s * rate, expected_ + rate / 4 + kCrowd);
+  const bool is_whole = call_.to - call_.from >= kNsPerSecond;
+  const bool has_shrunk = call_.cells.count() > 1 && expected_ > 2 * affordable;
+  if (!is_whole && !was_paused && !has_shrunk && allowance_ >= 0) return;
+  const double flood = allowance_ >= 0 ? 0
+                                       : kFloodGrowth * arrivals_.since(now - kFloodNs) / to_s(kFloodNs) /
+                                             real(call_.cells.count());
+  end_call(now, is_whole);
+  forget(now);
+  size_up(now);
+  choose_pace(now);
+  begin_call(now, flood);
+}
+
+// Neighbours that are cut off from their crowd, or have wider links, send more to all than this device has
+// set aside.
+void RollCall::guard_group_of_all(LocalNs now) {
+  const double spare = std::max(link_.capacity - link_.peers_load - load(), 0) / real(link_.beacon_bytes);
+  const double rate = kToAllSlack * crowd_to_all() + spare / 2;
+  allowance_of_all_ = std::min(allowance_of_all_ + to_s(now - *ticked_at_) * rate, kToAllBurstS * rate + 1);
+  const bool hears_all = allowance_of_all_ >= (hears_all_ ? 0 : rate);
+  groups_changed_ |= std::exchange(hears_all_, hears_all) != hears_all;
+  if (!hears_all) call_.rates.to_all = 0;
+}
+
+void RollCall::end_call(LocalNs now, bool is_whole) {
+  record_.add(call_);
+  // Urgent calls leave out the far cells.
+  const double share = is_urgent_ ? 0 : real(call_.cells.count()) / real(call_.tracked);
+  chances_ += to_s(call_.to - call_.from) * std::lerp(call_.rates.to_all, call_.rates.in_all, share);
+  for (std::size_t place = 0; place < kCells; ++place) {
+    if (!call_.cells[place]) continue;
+    Cell& cell = cells_[place];
+    cell.joined_until = now;
+    const int beacons = std::exchange(cell.beacons, 0);
+    if (!is_whole) continue;
+    cell.last_beacons = beacons;
+    cell.called_at = now;
+  }
+  call_.from = call_.to = now;
+}
+
+void RollCall::forget(LocalNs now) {
+  const LocalNs kept_ns = to_ns(std::min(kChancesRemembered / rates().to_all, kLeastRememberedS));
+  found_changed_ |= 0 < std::erase_if(found_, [&](const auto& entry) {
+    const auto& [id, found] = entry;
+    const bool is_gone = now - found.heard_at > kept_ns && chances_ - found.chances > kChancesRemembered;
+    cells_[place_of(id)].listed -= is_gone ? 1 : 0;
+    return is_gone;
+  });
+}
+
+void RollCall::size_up(LocalNs now) {
+  std::vector<const Cell*> latest;
+  for (const Cell& cell : std::span(cells_).first(tracked_)) {
+    if (cell.called_at != kLongAgo) latest.push_back(&cell);
+  }
+  std::ranges::stable_sort(latest, std::greater(), &Cell::called_at);
+  double sampled = 0;
+  std::size_t cells = 0;
+  while (cells < latest.size() &&
+         (sampled < kDensitySample || latest[cells]->called_at == latest[cells - 1]->called_at))
+    sampled += latest[cells++]->listed;
+  density_ = cells == 0 ? 0 : sampled / real(cells);
+
+  // The latest calls show growth first, but their density is rough.
+  const double listed = real(found_.size());
+  const double rough = std::max(listed, least_crowd(sampled, cells));
+  const auto arc_of = [&](double devices) {
+    std::size_t arc = 0;
+    for (double within = 0; arc < kCells && std::max(within, rough * real(arc) / kCells) < devices; ++arc)
+      within += cells_[arc].listed;
+    return std::max<std::size_t>(arc, 1);
+  };
+  const double draw = real(link_.drawn);
+  drawn_ = arc_of(draw);
+  const std::size_t arc = arc_of(std::max(kTrackedDraws * draw, kLeastTracked));
+  const double by_arc = std::max(real(listed_in(drawn_)) / real(drawn_), real(listed_in(arc)) / real(arc)) * kCells;
+  const double most_whole = std::max(kWholeUpToDraws * draw, 2 * kLeastTracked);
+  likely_ = std::max({listed, least_crowd(real(listed_in(drawn_)), drawn_), least_crowd(real(listed_in(arc)), arc)});
+  // The lower estimate starts the tracking of an arc and the plain one ends it, so that it does not flap.
+  tracked_ = (tracked_ == kCells ? likely_ : by_arc) > most_whole ? arc : kCells;
+  if (tracked_ < kCells) likely_ = std::max(likely_, real(listed_in(arc)) / real(arc) * kCells);
+  knows_all_ = tracked_ == kCells && listed >= (knows_all_ ? 0.7 : 0.9) * std::max(likely_, knows_all_ ? 0 : density_ * kCells);
+
+  if (likely_ >= remembered_ || now >= remembered_until_) {
+    remembered_ = likely_;
+    remembered_until_ = now + to_ns(kChancesRemembered / rates().to_all);
+  }
+  has_called_draw_ = has_called_draw_ || std::ranges::none_of(std::span(cells_).first(drawn_), [](const Cell& cell) {
+    return cell.called_at == kLongAgo;
+  });
+}
+
+// The margin alone hides about ten devices for some seconds after any news, which no haste would change.
+void RollCall::choose_pace(LocalNs now) {
+  call_.rates = rates();
+  const double hidden = real(record_.hidden(drawn_, call_).most);
+  const double listed = real(listed_in(drawn_));
+  knows_few_ = !found_.empty() && hidden > listed;
+  const bool is_growing = drawn_news_.since(now - kGrowthNs) >= kGrowthNews;
+  is_eager_ = likely_ >= kCrowd && (is_growing || hidden > 0.2 * listed + kCrowd / 2.0);
+  is_urgent_ = is_eager_ && hidden > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
+}
+
+// `flood` is the rate of each cell that cut the last call short.
+void RollCall::begin_call(LocalNs now, double flood) {
+  std::vector<std::size_t> order(tracked_);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t place) {
+    return std::pair(is_eager_ && place >= drawn_, cells_[place].called_at);
+  });
+  const CallRecord::Rates sent = rates();
+  const double to_cell = sent.in_all - sent.to_all;
+  const double each = std::max(std::max(density_, remembered_ / kCells) * to_cell, flood);
+  const double unforeseen = (is_eager_ ? kUnforeseenIfEager : kUnforeseen) / kCells;
+  const double affordable = affordable_beacons();
+  CallRecord::Cells cells;
+  double listed = 0;
+  double heard = 0;
+  last_expected_ = std::exchange(expected_, 0);
+  for (const std::size_t place : order) {
+    const double count = real(cells.count() + 1);
+    listed += cells_[place].listed;
+    heard += cells_[place].last_beacons;
+    const double expected = std::max({listed * to_cell, heard - listed * sent.to_all, count * each});
+    // A crowd is worth one cell as long as that takes no more than urgent calls may.
+    const bool is_least = count == 1 && reserve() > 0 && expected * link_.beacon_bytes <= kUrgentShare * link_.capacity;
+    if (expected + count * unforeseen > affordable && !is_least) break;
+    cells.set(place);
+    expected_ = expected;
+  }
+  groups_changed_ |= cells != call_.cells;
+  call_ = {now, now, cells, tracked_, sent};
+  allowance_ = expected_ + std::max(affordable, expected_) / 4 + kCrowd;
+  arrivals_ = {};
+}
+
+std::vector<hal::GroupId> RollCall::groups() const {
+  std::vector<hal::GroupId> groups;
+  if (hears_all_) groups.push_back(hal::kDiscoveryGroup);
+  for (std::size_t cell = 0; cell < kCells; ++cell) {
+    if (call_.cells[places_[cell]]) groups.push_back(hal::cell_group(cell));
+  }
+  return groups;
+}
+
+std::vector<DeviceId> RollCall::found() const {
+  std::vector<DeviceId> ids;
+  ids.reserve(found_.size());
+  for (const auto& [id, found] : found_) ids.push_back(id);
+  return ids;
+}
+
+bool RollCall::is_finding(LocalNs now) const {
+  const double period_s = std::max((kCrowd + 1) / crowd_to_all(), 1.0);
+  return !news_at_ ||
+         now - *news_at_ < std::min(to_ns(kFindingPeriods * period_s) + kTransitNs, kLongestFindingNs);
+}
+
+// An arc's own count also bounds any arc within it. Beyond it, points on the ring fall at random, so its
+// density bounds the rest.
+RollCall::Count RollCall::count_hidden(std::uint32_t draw, std::span<const std::uint32_t> others) const {
+  const std::array arcs{std::min(arc_within(draw), tracked_), tracked_};
+  const CallRecord::Hidden in_draw = record_.hidden(arcs[0], call_);
+  const std::array counted{in_draw, arcs[1] == arcs[0] ? in_draw : record_.hidden(arcs[1], call_)};
+  const auto hidden_in = [&](std::size_t arc) {
+    std::size_t least = CallRecord::kAnyNumber;
+    for (std::size_t i = 0; i < arcs.size(); ++i) {
+      std::size_t hidden = counted[i].most;
+      if (arc > arcs[i]) {
+        const std::size_t beyond = most_failures(listed_in(arcs[i]) + hidden + 1,
+                                                 real(arc - arcs[i]) / real(arcs[i]), CallRecord::kTail);
+        hidden += beyond - std::min(listed_in(arc) - listed_in(arcs[i]), beyond);
+      }
+      least = std::min(least, hidden);
+    }
+    return least;
+  };
+  Count count{hidden_in(arc_within(draw)), {}, hidden_in(kCells), std::max(counted[0].for_s, counted[1].for_s)};
+  for (const std::uint32_t distance : others) count.in_others.push_back(hidden_in(arc_within(distance)));
+  return count;
+}
+
+}  // namespace canopy::link
