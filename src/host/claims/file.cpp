@@ -22,7 +22,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Quantity, {{Quantity::kOwnSignalOffsetM, "own_signa
                                         {Quantity::kWrongPeers, "wrong_peers"},
                                         {Quantity::kWrongBeyondFifth, "wrong_beyond_fifth"},
                                         {Quantity::kNeighbours, "neighbours"},
-                                        {Quantity::kWitnesses, "witnesses"},
+                                        {Quantity::kHiddenNeighbours, "hidden_neighbours"},
+{Quantity::kWitnesses, "witnesses"},
                                         {Quantity::kReflectedSatellites, "reflected_satellites"},
                                         {Quantity::kTimeErrorS, "time_error_s"}})
 
@@ -107,6 +108,8 @@ void to_json(json& object, const Limit& limit) {
   put(object, "most", limit.most, kNoLimit);
   put(object, "least", limit.least, -kNoLimit);
   put(object, "risk", limit.risk, 0.0);
+  put(object, "for_s", limit.for_s, 0.0);
+  put(object, "ring_distance", limit.ring_distance, Limit().ring_distance);
 }
 void from_json(const json& object, Limit& limit) {
   object.get_to(static_cast<Claim&>(limit));
@@ -114,6 +117,8 @@ void from_json(const json& object, Limit& limit) {
   take(object, "most", limit.most);
   take(object, "least", limit.least);
   take(object, "risk", limit.risk);
+  take(object, "for_s", limit.for_s);
+  take(object, "ring_distance", limit.ring_distance);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Claims, peers, fix_instant, regions, limits)

@@ -63,6 +63,8 @@ enum class Quantity : std::uint8_t {
   kWrongPeers,           // among the claim's peers
   kWrongBeyondFifth,     // wrong neighbours, less the fifth that the envelope allows
   kNeighbours,           // within the link's range, heard or not
+  // The neighbours, besides any that the claim names, whose honest beacons have had a witness's link for Limit::for_s.
+  kHiddenNeighbours,
   kWitnesses,            // as the envelope counts them
   kReflectedSatellites,  // at this device or at its peers, of whom Premise::wrong_peers may be left out
   kTimeErrorS,           // of Claims::fix_instant, either way
@@ -76,6 +78,9 @@ struct Limit : Claim {
   // Zero for a claim that shares the fix's risk, so that one miss fails a run. Otherwise the bound allows for
   // a miss with this probability, and the checker holds the misses to that rate.
   double risk = 0;
+  double for_s = 0;  // or since the process started, if that is less
+  // Only neighbours within this distance on the link's ring count.
+  std::uint32_t ring_distance = std::numeric_limits<std::uint32_t>::max();
 };
 
 struct Claims {

@@ -61,6 +61,7 @@ class Census {
   Witnesses count(double link_kbit_s, const link::Sample& sample, bool knows_time);
   // After count(): how many of these peers can be wrong. It is tight for those that come first on the ring.
   WrongPeers wrong_among(std::span<const DeviceId> pool) const { return draws_.wrong_among(pool); }
+  void claim(hal::Claims& claims) const { draws_.claim(claims); }
   std::vector<DeviceId> neighbours() const;
   // From 0 to 1.
   double witness(DeviceId peer) const;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/ring.h"
+#include "hal/ring.h"
 
 namespace canopy::integrity {
 namespace {
@@ -19,11 +19,26 @@ Draws::Draws(const link::Sample& sample, std::size_t listed, std::size_t formerl
     : self_(sample.self),
       drawn_(sample.drawn),
       hidden_(sample.hidden_in_draw.value_or(sample.yet_to_find)),
+      distance_(sample.drawn_distance),
+      counted_for_s_(sample.counted_for_s),
       others_(sample.other_draws),
       crowd_(listed + sample.yet_to_find),
       wrong_(std::max(fifth_of(crowd_), formerly_wrong)),
       // The margin on the crowd's size must not thin out the wrong of a former crowd.
       wrong_of_crowd_(formerly_wrong * crowd_ / std::max<std::size_t>({listed, sample.likely_crowd, 1})) {}
+
+void Draws::claim(hal::Claims& claims) const {
+  if (!counted_for_s_) return;
+  const auto state = [&](std::string_view kind, std::size_t most, std::vector<DeviceId> besides) -> hal::Limit& {
+    hal::Limit& limit = claims.limit(kind, hal::Quantity::kHiddenNeighbours, static_cast<double>(most));
+    limit.peers = std::move(besides);
+    limit.for_s = *counted_for_s_;
+    limit.risk = link::kCountRisk;
+    return limit;
+  };
+  state("crowd", crowd_, {});
+  state("hidden", hidden_, drawn_).ring_distance = distance_;
+}
 
 WrongPeers Draws::wrong_among(std::span<const DeviceId> pool) const {
   const std::size_t limit = std::min(pool.size(), wrong_);
@@ -38,7 +53,7 @@ WrongPeers Draws::wrong_among(std::span<const DeviceId> pool) const {
   const auto cost = [](const WrongPeers& wrong) { return wrong.rungs.front().count + wrong.most(); };
   for (const link::Draw& draw : others_) {
     const std::size_t beyond = std::ranges::count_if(
-        pool, [&](DeviceId id) { return link::ring_distance(self_, id) > draw.distance; });
+        pool, [&](DeviceId id) { return hal::ring_distance(self_, id) > draw.distance; });
     if (beyond + fifth_of(draw.most) >= least.most()) continue;
     WrongPeers wrong = by_draw(draw.most, beyond, kOtherDrawsShare);
     if (cost(wrong) < cost(least)) least = std::move(wrong);

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "hal/claims.h"
 #include "integrity/threats.h"
 #include "link/sample.h"
 
@@ -17,11 +18,15 @@ class Draws {
   Draws(const link::Sample& sample, std::size_t listed, std::size_t formerly_wrong);
 
   WrongPeers wrong_among(std::span<const DeviceId> pool) const;
+  // States the counts that beacons gave.
+  void claim(hal::Claims& claims) const;
 
  private:
   DeviceId self_ = 0;
   std::vector<DeviceId> drawn_;
   std::size_t hidden_ = 0;  // that belong among `drawn_`
+  std::uint32_t distance_ = 0;
+  std::optional<double> counted_for_s_;
   std::vector<link::Draw> others_;
   std::size_t crowd_ = 0;           // at most
   std::size_t wrong_ = 0;           // at most

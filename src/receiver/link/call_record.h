@@ -10,6 +10,7 @@
 
 #include "hal/network.h"
 #include "link/meters.h"
+#include "link/sample.h"
 
 namespace canopy::link {
 
@@ -24,8 +25,8 @@ std::size_t most_failures(std::size_t successes, double odds, double tail);
 class CallRecord {
  public:
   using Cells = std::bitset<hal::kCells>;
-  // The chance that one count is too small.
-  static constexpr double kTail = 1e-3;
+  // The chance that one bound is too small. A count is the least of several, which mostly fail together.
+  static constexpr double kTail = kCountRisk / 2;
   // Stands for a count that nothing limits.
   static constexpr std::size_t kAnyNumber = 10'000;
 

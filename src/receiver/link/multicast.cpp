@@ -256,7 +256,7 @@ void Multicast::send_terms(const LinkTime& now) {
 // A beacon states no rate, and a hail offers no ranging either.
 void Multicast::send_beacon(const Beacon& beacon, const LinkTime& now) {
   const Terms terms{.ranging = beacon.is_hail ? 0 : 1, .partners = beacon.age_s};
-  send(beacon.is_to_all ? hal::kDiscoveryGroup : hal::cell_group(cell_of(end_.self)),
+  send(beacon.is_to_all ? hal::kDiscoveryGroup : hal::cell_group(hal::cell_of(end_.self)),
        end_.next_header(Cast::kMulticast, terms, now), {}, now);
 }
 

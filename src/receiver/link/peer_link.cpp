@@ -149,6 +149,7 @@ void PeerLink::State::draw(Sample& sample, LocalNs now) const {
   const RollCall::Count hidden = end.roll.count_hidden(distance_of(drawn), distances);
   sample.yet_to_find = hidden.in_all;
   sample.hidden_in_draw = hidden.in_draw;
+  sample.drawn_distance = distance_of(drawn);
   sample.counted_for_s = hidden.for_s;
   sample.likely_crowd = end.roll.likely_crowd();
   for (std::size_t i = 0; i < distances.size(); ++i) sample.other_draws[i].most += hidden.in_others[i];

@@ -7,6 +7,8 @@
 namespace canopy::link {
 namespace {
 
+using hal::cell_of;
+using hal::kCellLength;
 using hal::kCells;
 
 // A dozen beacons a second go to all, so a small group needs no call. They take at most a tenth of a budget.

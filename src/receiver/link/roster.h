@@ -5,9 +5,12 @@
 
 #include "link/meters.h"
 #include "link/replay_guard.h"
-#include "link/ring.h"
+#include "hal/ring.h"
 
 namespace canopy::link {
+
+using hal::ring_distance;
+using hal::ring_position;
 
 // A grid of ten GPS satellites and a short report, sealed. No device asks for less, so its first grant is
 // enough.

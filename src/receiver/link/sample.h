@@ -24,6 +24,9 @@ struct Voice {
   bool is_fresh = true;  // otherwise it is a replay, or its sender's clock is far off
 };
 
+// The chance that a count of hidden neighbours is too small.
+inline constexpr double kCountRisk = 1e-3;
+
 // The neighbours within a distance on the ring.
 struct Draw {
   std::uint32_t distance = 0;
@@ -52,6 +55,7 @@ struct Sample {
 
   // The most of `yet_to_find` that belong among `drawn`, if that is not all of them.
   std::optional<std::size_t> hidden_in_draw{};
+  std::uint32_t drawn_distance = 0;  // on the ring, within which those lie
   // Both counts have their whole margin for the neighbours that have had a witness's link for this long, or
   // since this process started. None if nothing is claimed.
   std::optional<double> counted_for_s{};

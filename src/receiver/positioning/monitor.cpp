@@ -293,6 +293,7 @@ void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
     const Premise premise{.own_signal = Premise::OwnSignal::kMoved};
     claims.region(kind, place.ecef, place.level_m, place.vertical_m, premise).places = {{.at_s = kMiddleS}};
   }
+  census_.claim(claims);
   // A device under a repeater that has not found the antenna's signal shows nothing, and misleads nobody.
   if (counts_peers && !repeater_.is_possible() && !strong_peers_.empty()) {
     const std::size_t most =

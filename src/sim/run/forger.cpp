@@ -5,11 +5,26 @@
 
 namespace canopy::run {
 
+std::optional<hal::GroupId> Forger::divert(hal::GroupId group, double time_s) const {
+  if (group != hal::kDiscoveryGroup && !hal::is_cell(group)) return group;
+  const std::optional<int> event = world_.device(id_).latest_event(world::EventKind::kForge, time_s);
+  const world::Beacons beacons = event ? world_.scenario().events[*event].beacons : world::Beacons::kHonest;
+  if (beacons == world::Beacons::kSilent) return std::nullopt;
+  return beacons == world::Beacons::kFast ? hal::kDiscoveryGroup : group;
+}
+
 Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
   const std::optional<int> event = world_.device(id_).latest_event(world::EventKind::kForge, time_s);
   if (!event) excess_bytes_ = 0;
   if (event && !sealer_) sealer_.emplace(id_, link::shared_keyring(network_key(world_), id_));
   const std::optional<link::Opened> opened = event ? sealer_->read(to, datagram) : std::nullopt;
+  // Each fast beacon poses as a newcomer's, whose news would stand for no others.
+  if (opened && opened->header.is_beacon && opened->header.terms.demand == 0 &&
+      world_.scenario().events[*event].beacons == world::Beacons::kFast) {
+    link::Header header = opened->header;
+    header.terms.ranging = header.terms.partners = 0;
+    return sealer_->seal(to, header, {});
+  }
   if (!opened || !opened->message) return {datagram.begin(), datagram.end()};
 
   // A multicast has one face for all, so it changes with the second.

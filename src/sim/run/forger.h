@@ -2,6 +2,7 @@
 // it, and seals it again with the device's own key, so the device's code knows nothing of it.
 #pragma once
 
+#include "hal/network.h"
 #include "link/identity/sealer.h"
 #include "world/world.h"
 
@@ -13,6 +14,8 @@ class Forger {
 
   // What goes on the air in place of `datagram`, which is for `to`, or for a group if that is 0.
   Bytes alter(DeviceId to, ByteView datagram, double time_s);
+  // The group to which a multicast for `group` goes, or none if it is withheld.
+  std::optional<hal::GroupId> divert(hal::GroupId group, double time_s) const;
   // The most by which a forgery of the present event has been longer than the honest datagram.
   std::size_t excess_bytes() const { return excess_bytes_; }
 

@@ -26,10 +26,12 @@ Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
 }
 
 Transmission Radio::send_to_group(hal::GroupId group, ByteView honest, double time_s) {
+  const std::optional<hal::GroupId> to = forger_.divert(group, time_s);
+  if (!to) return {.from = id_, .multicast = true, .sent_s = time_s, .transit = {}, .datagram = {}};
   Bytes datagram = forger_.alter(0, honest, time_s);
   const std::optional<double> leaves_s = link_.send_to_group(datagram.size(), time_s);
   return {.from = id_,
-          .to = group,
+          .to = *to,
           .multicast = true,
           .sent_s = time_s,
           .transit = leaves_s ? world::Transit{1, {*leaves_s, 0}} : world::Transit{},
@@ -76,7 +78,7 @@ std::optional<Transmission> Radio::accept(Transmission transmission) {
 }
 
 void Radio::overhear(const Transmission& transmission) {
-  if (!std::ranges::binary_search(groups_, transmission.to)) return;
+  if (transmission.size == 0 || !std::ranges::binary_search(groups_, transmission.to)) return;
   const world::Transit& sent = transmission.transit;
   const std::optional<double> leaves_s = sent.copies > 0 ? std::optional(sent.arrival_s[0]) : std::nullopt;
   const world::Transit transit =

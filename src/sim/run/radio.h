@@ -18,7 +18,7 @@ struct Transmission {
   bool multicast = false;
   double sent_s = 0;
   world::Transit transit;
-  std::size_t size = 0;  // of the datagram
+  std::size_t size = 0;  // of the datagram, or 0 if a forger withholds it
   Bytes datagram;        // empty if no copy arrives
 };
 

@@ -145,6 +145,7 @@ enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
 
 // What a `forge` makes of its devices' grids, or of their reports. docs/scenarios.md describes each.
 enum class Forgery { kHonest, kShifted, kMoved, kScattered, kLate, kNoise, kGarbage };
+enum class Beacons { kHonest, kFast, kSilent };
 
 // As scenario files spell them.
 std::string_view name_of(EventKind kind);
@@ -188,6 +189,7 @@ struct Event {
   Forgery grids = Forgery::kShifted;    // forge, which also has offset_m, time_s, db and speed_m_s
   Forgery reports = Forgery::kHonest;   // forge
   double precision = 1;                 // forge
+  Beacons beacons = Beacons::kHonest;   // forge
   bool two_faced = false;               // forge
 
   double end_s() const { return at_s + for_s; }

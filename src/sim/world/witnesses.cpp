@@ -117,6 +117,17 @@ double count_witnesses(const World& world, const Device& device, double time_s,
   return count;
 }
 
+bool is_audible(const World& world, const Device& device, const Device& other, std::size_t neighbours,
+                double for_s, double time_s) {
+  const double from_s = std::max(time_s - for_s, device.started_s(time_s));
+  return std::ranges::all_of(instants(world, from_s, time_s), [&](double at_s) {
+    const std::optional<int> forge = other.latest_event(EventKind::kForge, at_s);
+    return (!forge || world.scenario().events[*forge].beacons == Beacons::kHonest) &&
+           other.member().present(at_s) && in_reach(world, device, other, at_s) &&
+           link_carries_evidence(world, device, other, neighbours, at_s);
+  });
+}
+
 bool repeater_exposed(const World& world, const Device& device, Repeater repeater, double time_s) {
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
   std::vector<Vec3> places;

@@ -23,6 +23,11 @@ bool in_reach(const World& world, const Device& device, const Device& other, dou
 double count_witnesses(const World& world, const Device& device, double time_s,
                        const std::function<bool(const Device&)>& only = {});
 
+// Whether the other device has sent honest beacons on a witness's link for `for_s`, or since this one's
+// process started. `neighbours` share the channel.
+bool is_audible(const World& world, const Device& device, const Device& other, std::size_t neighbours,
+                double for_s, double time_s);
+
 // An event has an antenna at each venue and copy that it draws from.
 struct Repeater {
   int event = 0;

@@ -129,6 +129,7 @@ void Faults::forgers() {
   forge.db = genome_.uniform("forge gain", -10, 30);
   forge.precision = genome_.scale("forge precision", 0.5, 10);
   forge.two_faced = genome_.chance("forge is two-faced", 0.2);
+  forge.beacons = static_cast<world::Beacons>(genome_.pick("forged beacons", {3, 2, 1}));
   add(forge);
 }
 

@@ -20,6 +20,7 @@ constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "fade",          "sample_gap", "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
     "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer",
     "slow_cpu"};
+constexpr std::array<std::string_view, 3> kBeaconsNames = {"honest", "fast", "silent"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
@@ -153,6 +154,7 @@ void visit_extra_keys(Table& table, Event& event) {
       table.real("speed_m_s", event.speed_m_s, {-300, 300}, kOptional);
       table.real("db", event.db, {-100, 100}, kOptional);
       table.real("precision", event.precision, {0.01, 100}, kOptional);
+      visit_enum(table, "beacons", event.beacons, kBeaconsNames);
       table.flag("two_faced", event.two_faced);
       break;
     case EventKind::kCrowd:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "hal/ring.h"
 #include "world/envelope.h"
 
 namespace canopy::check {
@@ -208,6 +209,21 @@ int Facts::reflected_satellites(const hal::Claim& claim, double time_s) const {
   return fewest_reflected(own, std::vector<Group>(groups.begin(), groups.end()), spare);
 }
 
+// A link's past is dear to look up, so all neighbours count as audible if the limit holds even then.
+double Facts::hidden_neighbours(const hal::Limit& limit, double time_s) const {
+  std::vector<DeviceId> hidden = world_.neighbours(device_.id(), time_s);
+  const std::size_t neighbours = hidden.size();
+  std::erase_if(hidden, [&](DeviceId id) {
+    return hal::ring_distance(device_.id(), id) > limit.ring_distance || std::ranges::count(limit.peers, id) > 0;
+  });
+  if (static_cast<double>(hidden.size()) > limit.most) {
+    std::erase_if(hidden, [&](DeviceId id) {
+      return !world::is_audible(world_, device_, world_.device(id), neighbours, limit.for_s, time_s);
+    });
+  }
+  return static_cast<double>(hidden.size());
+}
+
 double Facts::value_at(const hal::Limit& limit, double time_s) const {
   const auto count = [](std::span<const DeviceId> ids, const auto& counts) {
     return static_cast<double>(std::ranges::count_if(ids, counts));
@@ -224,6 +240,8 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
     }
     case Quantity::kNeighbours:
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
+    case Quantity::kHiddenNeighbours:
+      return hidden_neighbours(limit, time_s);
     case Quantity::kWitnesses:
       return world::count_witnesses(world_, device_, time_s);
     case Quantity::kReflectedSatellites:

@@ -6,7 +6,7 @@
 
 #include "hal/network.h"
 
-namespace canopy::link {
+namespace canopy::hal {
 
 // The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
 constexpr std::uint32_t ring_position(DeviceId id) {
@@ -21,7 +21,7 @@ constexpr std::uint32_t ring_distance(DeviceId a, DeviceId b) {
 }
 
 // The ring is cut into equal cells, each of which has a multicast group.
-inline constexpr std::uint32_t kCellLength = (1ULL << 32) / hal::kCells;
+inline constexpr std::uint32_t kCellLength = (1ULL << 32) / kCells;
 constexpr std::size_t cell_of(DeviceId id) { return ring_position(id) / kCellLength; }
 
-}  // namespace canopy::link
+}  // namespace canopy::hal
