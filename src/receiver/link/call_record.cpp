@@ -6,8 +6,6 @@
 namespace canopy::link {
 namespace {
 
-// On a witness's link.
-constexpr double kMostLoss = 0.6;
 // Two beacons of each neighbour, and their transit.
 constexpr LocalNs kShortestWindowNs = 2 * kNsPerSecond + kTransitNs;
 constexpr LocalNs kMemoryNs = 64 * kNsPerSecond;

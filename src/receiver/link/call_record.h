@@ -14,7 +14,9 @@
 
 namespace canopy::link {
 
-// The longest delay on a witness's link.
+inline constexpr double kUsualTransitS = 0.3;
+// The limits of a witness's link.
+inline constexpr double kMostLoss = 0.6;
 inline constexpr LocalNs kTransitNs = 700 * kNsPerMs;
 
 // The count of failures that is passed with at most the chance `tail` before so many successes, if a trial

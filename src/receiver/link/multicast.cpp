@@ -26,7 +26,6 @@ constexpr double kLeastAgeS = 0.6;
 // A process introduces itself at this age, so that introductions stay within the first rate in any crash
 // loop.
 constexpr double kIntroductionAgeS = 0.3;
-constexpr double kUsualTransitS = 0.3;
 constexpr double kStraightAfterS = 0.25;
 // Neighbours that have yet to find the signal take at most one in so many places from peers that have it.
 // They need a few, since a peer's citation lets them trust its messages.

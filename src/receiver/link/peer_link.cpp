@@ -109,6 +109,7 @@ void PeerLink::State::call_roll(const LinkTime& now) {
   roll.tick(now.local, {.capacity = capacity,
                         .peers_load = end.budget.subscribed() + unicast.load() + kUsualMulticastBytes,
                         .beacon_bytes = beacon_bytes,
+.message_bytes = kUsualMulticastBytes,
                         .drawn = static_cast<std::size_t>(draw_for(std::max(all_places, places()))),
                         .beacon_air_s = air_s,
                         .message_air_s = end.offer.air_s(kUsualMulticastBytes)});

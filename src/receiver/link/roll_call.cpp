@@ -29,12 +29,17 @@ constexpr double kIdleShare = 0.06;
 constexpr double kUnforeseen = 320;
 // Calls are eager for only a few seconds, in which the crowd is being measured.
 constexpr double kUnforeseenIfEager = 60;
-// So many new senders in the draw within this time are more than churn brings.
+// So many new senders within this time are more than churn brings.
 constexpr int kGrowthNews = 8;
 constexpr LocalNs kGrowthNs = 2 * kNsPerSecond;
-// A call is cut short while the rate is still rising.
+// A call ends early once it has had its whole second's beacons and so many seconds of what it can afford. The
+// rate is then taken from its last moments.
+constexpr double kBurstS = 0.1;
 constexpr LocalNs kFloodNs = 200 * kNsPerMs;
-constexpr double kFloodGrowth = 1.5;
+// When a call ends, some of its beacons are still on their way.
+constexpr double kStillRising = 1.4;
+// The first call is short and half as wide, since a whole crowd may be starting.
+constexpr LocalNs kTrialNs = 350 * kNsPerMs;
 
 // Peers are chosen by distance in crowds of up to so many draws, which are therefore listed whole. Of a larger
 // crowd, the arc that holds the second number of draws is listed.
@@ -117,8 +122,12 @@ int RollCall::reserve() const {
 }
 
 double RollCall::affordable_beacons() const {
-  const int spare = link_.capacity - load_of_all() - link_.beacon_bytes - link_.peers_load;
-  return std::max(spare, reserve()) / real(link_.beacon_bytes);
+  // Once the draw is known, its messages come before any call beyond the reserve.
+  const int wanted = has_called_draw_ ? link_.message_bytes * static_cast<int>(std::min(found_.size(), link_.drawn)) : 0;
+  const int spare = link_.capacity - load_of_all() - link_.beacon_bytes - std::max(link_.peers_load, wanted);
+  const int owed = account_.repayment();
+  const int reserved = std::min(reserve(), link_.capacity - load_of_all() - owed);
+  return std::max({spare - owed, reserved, 0}) / real(link_.beacon_bytes);
 }
 
 // Beacons come all through a second and messages at its end, so peers wait a second for the room that a call
@@ -126,19 +135,25 @@ double RollCall::affordable_beacons() const {
 int RollCall::load() const {
   const auto calls = static_cast<int>(std::max(expected_, last_expected_) * link_.beacon_bytes);
   const auto own = static_cast<int>((1 - rates().to_all) * link_.beacon_bytes);
-  return load_of_all() + own + std::max(calls, reserve());
+  return std::min(load_of_all() + own + std::max(calls, reserve()) + account_.repayment(), link_.capacity);
 }
 
 bool RollCall::note_beacon(DeviceId from, LocalNs now) {
   const std::size_t place = place_of(from);
+  const auto known = found_.find(from);
+  cost_.heard_bytes += link_.beacon_bytes;
   if (call_.cells[place]) {
     ++cells_[place].beacons;
-    --allowance_;
+    allowance_ -= 1 / account_.least_delivered();
     arrivals_.add(now, 1);
-  } else if (now - cells_[place].joined_until > kTransitNs) {
-    --allowance_of_all_;
   }
-  const auto known = found_.find(from);
+  if (!call_.cells[place] && now - cells_[place].joined_until > kTransitNs) {
+    allowance_of_all_ -= found_.size() < kCrowd ? 1 : 1 / account_.delivered();
+  } else if (known != found_.end()) {
+    ++cost_.delivered;
+  } else {
+    ++news_;
+  }
   return place < tracked_ && (known == found_.end() || now - known->second.heard_at > kLeaseNs / 2);
 }
 
@@ -151,7 +166,7 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
   ++cells_[place].listed;
   found_changed_ = true;
   hear_news(now);
-  if (place < drawn_) drawn_news_.add(now, 1);
+  if (place < drawn_ || (is_called && knows_all_)) growth_.add(now, 1);
   const int age_s = beacon ? beacon->age_s : Beacon::kMostAgeS;
   record_.add_news(place, is_called, now - kTransitNs - age_s * kNsPerSecond, now);
   // In a crowd that starts at once, the first call hears many before any has hailed.
@@ -161,7 +176,7 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
 void RollCall::tick(LocalNs now, const Link& link) {
   link_ = link;
   if (!ticked_at_) {
-    ticked_at_ = now;
+    ticked_at_ = started_at_ = now;
     hear_news(now);
     allowance_of_all_ = INFINITY;
     begin_call(now, 0);
@@ -173,26 +188,34 @@ void RollCall::tick(LocalNs now, const Link& link) {
     chances_ += step_s * rates().to_all;
     allowance_ = allowance_of_all_ = INFINITY;
     arrivals_ = {};
+    cost_ = {.from = now};
   } else {
     call_.to = now;
+    cost_.room_bytes += step_s * (link.capacity - link.peers_load);
   }
   guard_group_of_all(now);
   ticked_at_ = now;
 
   const double affordable = affordable_beacons();
   const double rate = std::max(affordable, expected_) + crowd_to_all();
-  allowance_ = std::min(allowance_ + step_s * rate, expected_ + rate / 4 + kCrowd);
+  allowance_ = std::min(allowance_ + step_s * rate, expected_ + rate * kBurstS + kCrowd);
   const bool is_whole = call_.to - call_.from >= kNsPerSecond;
   const bool has_shrunk = call_.cells.count() > 1 && expected_ > 2 * affordable;
-  if (!is_whole && !was_paused && !has_shrunk && allowance_ >= 0) return;
-  const double flood = allowance_ >= 0 ? 0
-                                       : kFloodGrowth * arrivals_.since(now - kFloodNs) / to_s(kFloodNs) /
-                                             real(call_.cells.count());
+  const bool ends_trial = call_.from == started_at_ && now - started_at_ >= kTrialNs;
+  if (!is_whole && !was_paused && !has_shrunk && !ends_trial && allowance_ >= 0) return;
+  const double unlisted = unlisted_rate(now);
   end_call(now, is_whole);
   forget(now);
   size_up(now);
   choose_pace(now);
-  begin_call(now, flood);
+  begin_call(now, unlisted);
+}
+
+// The beacons a second that unlisted senders may add to each cell of the next call, by those of the open one.
+double RollCall::unlisted_rate(LocalNs now) const {
+  const double flood = allowance_ < 0 ? arrivals_.since(now - kFloodNs) / to_s(kFloodNs) : 0;
+  const double news = news_ < 2 ? 0 : (news_ + 2 * std::sqrt(news_)) / std::max(to_s(now - call_.from), 0.5);
+  return kStillRising * std::max(flood, news) / account_.least_delivered() / real(std::max<std::size_t>(call_.cells.count(), 1));
 }
 
 // Neighbours that are cut off from their crowd, or have wider links, send more to all than this device has
@@ -208,6 +231,8 @@ void RollCall::guard_group_of_all(LocalNs now) {
 
 void RollCall::end_call(LocalNs now, bool is_whole) {
   record_.add(call_);
+  cost_.due *= to_s(call_.to - call_.from);
+  account_.add(cost_, now);
   // Urgent calls leave out the far cells.
   const double share = is_urgent_ ? 0 : real(call_.cells.count()) / real(call_.tracked);
   chances_ += to_s(call_.to - call_.from) * std::lerp(call_.rates.to_all, call_.rates.in_all, share);
@@ -266,7 +291,10 @@ void RollCall::size_up(LocalNs now) {
   if (tracked_ < kCells) likely_ = std::max(likely_, real(listed_in(arc)) / real(arc) * kCells);
   knows_all_ = tracked_ == kCells && listed >= (knows_all_ ? 0.7 : 0.9) * std::max(likely_, knows_all_ ? 0 : density_ * kCells);
 
-  if (likely_ >= remembered_ || now >= remembered_until_) {
+  // Devices that are each cut off from a crowd would flood its group of all. Those with wide calls find their
+  // next neighbours without it.
+  const bool may_be_cut_off = found_.empty() && remembered_ >= kCrowd && call_.cells.count() >= kCells / 10;
+  if (likely_ >= remembered_ || (now >= remembered_until_ && !may_be_cut_off)) {
     remembered_ = likely_;
     remembered_until_ = now + to_ns(kChancesRemembered / rates().to_all);
   }
@@ -281,41 +309,59 @@ void RollCall::choose_pace(LocalNs now) {
   const double hidden = real(record_.hidden(drawn_, call_).most);
   const double listed = real(listed_in(drawn_));
   knows_few_ = !found_.empty() && hidden > listed;
-  const bool is_growing = drawn_news_.since(now - kGrowthNs) >= kGrowthNews;
-  is_eager_ = likely_ >= kCrowd && (is_growing || hidden > 0.2 * listed + kCrowd / 2.0);
-  is_urgent_ = is_eager_ && hidden > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
+  const int news = growth_.since(now - kGrowthNs);
+  if (!is_eager_) eager_since_ = now;
+  is_eager_ = likely_ >= kCrowd && (news >= kGrowthNews || hidden > 0.2 * listed + kCrowd / 2.0);
+  is_urgent_ = is_eager_ && hidden + news > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
 }
 
-// `flood` is the rate of each cell that cut the last call short.
-void RollCall::begin_call(LocalNs now, double flood) {
+// Cells take turns. Eager calls go to the draw, and start again from its nearest cell. Any other call of
+// several cells has one of the draw, so that its growth always shows.
+std::vector<std::size_t> RollCall::order_of_cells() const {
   std::vector<std::size_t> order(tracked_);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](std::size_t place) {
-    return std::pair(is_eager_ && place >= drawn_, cells_[place].called_at);
+    const LocalNs called_at = cells_[place].called_at;
+    return is_eager_ ? std::pair(place >= drawn_, std::max(called_at, eager_since_)) : std::pair(false, called_at);
   });
+  if (call_.cells.count() > 1) {
+    const auto drawn = std::ranges::find_if(order, [&](std::size_t place) { return place < drawn_; });
+    std::rotate(order.begin(), drawn, drawn + 1);
+  }
+  return order;
+}
+
+void RollCall::begin_call(LocalNs now, double unlisted) {
+  const std::vector<std::size_t> order = order_of_cells();
   const CallRecord::Rates sent = rates();
   const double to_cell = sent.in_all - sent.to_all;
-  const double each = std::max(std::max(density_, remembered_ / kCells) * to_cell, flood);
-  const double unforeseen = (is_eager_ ? kUnforeseenIfEager : kUnforeseen) / kCells;
+  const double each = std::max(density_, remembered_ / kCells) * to_cell;
+  const double unforeseen = (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? 2 : 1) / kCells;
   const double affordable = affordable_beacons();
   CallRecord::Cells cells;
   double listed = 0;
   double heard = 0;
+  double unheard = 0;
+  news_ = 0;
+  cost_ = {.from = now};
   last_expected_ = std::exchange(expected_, 0);
   for (const std::size_t place : order) {
     const double count = real(cells.count() + 1);
     listed += cells_[place].listed;
     heard += cells_[place].last_beacons;
-    const double expected = std::max({listed * to_cell, heard - listed * sent.to_all, count * each});
+    // The news of the last call is in the list of its own cells already.
+    unheard += std::max(unlisted - (call_.cells[place] ? cells_[place].listed : 0), 0.0);
+    const double expected = std::max({listed * to_cell + unheard, heard - listed * sent.to_all, count * each});
     // A crowd is worth one cell as long as that takes no more than urgent calls may.
-    const bool is_least = count == 1 && reserve() > 0 && expected * link_.beacon_bytes <= kUrgentShare * link_.capacity;
+    const bool is_least = count == 1 && reserve() > 0 && affordable > 0 && expected * link_.beacon_bytes <= kUrgentShare * link_.capacity;
     if (expected + count * unforeseen > affordable && !is_least) break;
     cells.set(place);
     expected_ = expected;
+    cost_.due = listed * sent.in_all;
   }
   groups_changed_ |= cells != call_.cells;
   call_ = {now, now, cells, tracked_, sent};
-  allowance_ = expected_ + std::max(affordable, expected_) / 4 + kCrowd;
+  allowance_ = expected_ + std::max(affordable, expected_) * kBurstS + kCrowd;
   arrivals_ = {};
 }
 

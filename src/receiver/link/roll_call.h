@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "link/announcer.h"
+#include "link/call_account.h"
 
 namespace canopy::link {
 
@@ -19,6 +20,7 @@ class RollCall {
     int capacity = 0;
     int peers_load = 0;  // what messages take of it
     int beacon_bytes = 1;
+    int message_bytes = 0;
     std::size_t drawn = 0;  // the size of the draw, if beacons took nothing
     // The time for which each holds a shared channel.
     double beacon_air_s = 0;
@@ -86,22 +88,26 @@ class RollCall {
   int reserve() const;
   double affordable_beacons() const;
 
+  double unlisted_rate(LocalNs now) const;
   void end_call(LocalNs now, bool is_whole);
   void forget(LocalNs now);
   void size_up(LocalNs now);
   void choose_pace(LocalNs now);
-  void begin_call(LocalNs now, double flood);
+  std::vector<std::size_t> order_of_cells() const;
+  void begin_call(LocalNs now, double unlisted);
   void guard_group_of_all(LocalNs now);
 
   std::array<std::uint8_t, hal::kCells> places_{};  // by the cell's number on the ring
   std::array<Cell, hal::kCells> cells_;
   std::map<DeviceId, Found> found_;
   CallRecord record_;
+  CallAccount account_;
   Link link_;
+  LocalNs started_at_ = 0;
   std::optional<LocalNs> ticked_at_;
   std::optional<LocalNs> news_at_;
   double chances_ = 0;  // how many beacons each tracked neighbour has sent to this device
-  ByteMeter<32> drawn_news_;
+  ByteMeter<32> growth_;  // news in the draw, or in cells that seemed complete
   double newcomers_ = 0;
   bool found_changed_ = false;
   bool groups_changed_ = false;
@@ -117,10 +123,13 @@ class RollCall {
   bool knows_all_ = false;
   bool has_called_draw_ = false;
   bool is_eager_ = false;   // calls take more of the spare budget
+  LocalNs eager_since_ = kLongAgo;
   bool is_urgent_ = false;  // peers make room for them
 
   // The open call. Its numbers are in beacons a second.
   CallRecord::Call call_;
+  CallAccount::Call cost_;
+  int news_ = 0;
   double expected_ = 0;
   double last_expected_ = 0;
   double allowance_ = 0;  // it ends early if more than these come

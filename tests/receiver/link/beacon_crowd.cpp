@@ -21,9 +21,12 @@ std::optional<Beacon> BeaconCrowd::step(Device& device) {
     if (roll.note_beacon(from, now)) roll.hear(from, beacon, now);
   }
   const auto peers_load = [&] {
-    return std::min(static_cast<int>(device.found + 1) * kMessageBytes, kCapacity - roll.load());
+    // As in Multicast::plan, a new process fills its places no faster than its list.
+    const double filled = std::clamp(static_cast<double>(device.ticks) / ticks_per_second_ - 0.3, 0.0, 1.0);
+    return std::min(static_cast<int>(device.found + 1) * kMessageBytes, static_cast<int>(filled * (kCapacity - roll.load())));
   };
-  roll.tick(now, {.capacity = kCapacity, .peers_load = peers_load(), .beacon_bytes = kBeaconBytes, .drawn = kDrawn});
+  roll.tick(now, {.capacity = kCapacity, .peers_load = peers_load(), .beacon_bytes = kBeaconBytes, .message_bytes = kMessageBytes, .drawn = kDrawn});
+  ++device.ticks;
   if (roll.take_found_changed()) device.found = roll.found().size();
   if (roll.take_groups_changed()) device.groups = roll.groups();
   if ((tick_ + 1) % ticks_per_second_ == 0) device.bytes[second()] += peers_load();

@@ -29,6 +29,7 @@ class BeaconCrowd {
     bool is_fast = false;  // it sends every beacon to all, as a hail, and none is lost
 
     std::vector<hal::GroupId> groups;
+    int ticks = 0;
     std::size_t found = 0;
     std::multimap<int, std::pair<DeviceId, Beacon>> arriving;  // by tick
     std::map<int, int> bytes;                                  // by second
