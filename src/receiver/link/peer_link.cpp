@@ -145,8 +145,8 @@ void PeerLink::State::draw(Sample& sample, LocalNs now) const {
     sample.other_draws.push_back({distance_of(count), count});
     distances.push_back(distance_of(count));
   }
-  // A small group has no count: it allows for any crowd while there is news.
-  if (!end.discovers() || by_ring.size() < kCrowd) return;
+  // A small group allows for any crowd while there is news, and then takes its list for complete.
+  if (!end.discovers() || (by_ring.size() < kCrowd && !end.roll.is_finding(now))) return;
   const RollCall::Count hidden = end.roll.count_hidden(distance_of(drawn), distances);
   sample.yet_to_find = hidden.in_all;
   sample.hidden_in_draw = hidden.in_draw;

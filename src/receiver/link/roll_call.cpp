@@ -38,12 +38,16 @@ constexpr double kBurstS = 0.1;
 constexpr LocalNs kFloodNs = 200 * kNsPerMs;
 // When a call ends, some of its beacons are still on their way.
 constexpr double kStillRising = 1.4;
-// The first call is short and half as wide, since a whole crowd may be starting.
-constexpr LocalNs kTrialNs = 350 * kNsPerMs;
+// A whole crowd may be starting, so the first call is a quarter as wide, and the first two are short. On a slow
+// link the first hears only the beacons of its first moments.
+constexpr LocalNs kTrialNs = 400 * kNsPerMs;
+constexpr LocalNs kStartNs = 2500 * kNsPerMs;
+constexpr double kFirstCallDivisor = 4;
+constexpr double kFirstCallHeardS = 0.14;
 
 // Peers are chosen by distance in crowds of up to so many draws, which are therefore listed whole. Of a larger
 // crowd, the arc that holds the second number of draws is listed.
-constexpr double kWholeUpToDraws = 5;
+constexpr double kWholeUpToDraws = 4.5;
 constexpr double kTrackedDraws = 1.4;
 constexpr double kLeastTracked = 64;
 // The density is taken from the latest calls that hold so many devices.
@@ -51,6 +55,7 @@ constexpr int kDensitySample = 60;
 
 // A neighbour is forgotten when so many of its beacons have failed to come, and so is a crowd.
 constexpr double kChancesRemembered = 5;
+constexpr double kUsualLoss = 0.1;
 // Calls are not counted for this long, since a lossy neighbour that is forgotten comes back as news.
 constexpr double kLeastRememberedS = 30;
 // In so many periods of the smallest crowd, the half of it that is still unknown sends ten beacons to all.
@@ -113,7 +118,7 @@ CallRecord::Rates RollCall::rates() const {
 
 int RollCall::reserve() const {
   if (likely_ < kCrowd) return 0;
-  const bool is_listing = is_eager_ || (tracked_ == kCells && !knows_all_);
+  const bool is_listing = is_eager_ || (tracked_ == kCells && !knows_all_ && !seems_too_large_);
   const double share = is_urgent_ ? kUrgentShare : is_listing ? kListingShare : kIdleShare;
   const double whole_ring = (likely_ + kUnforeseenIfEager) * link_.beacon_bytes;
   // On a thin link in a small crowd, no call would bring as much as the group of all does.
@@ -122,8 +127,8 @@ int RollCall::reserve() const {
 }
 
 double RollCall::affordable_beacons() const {
-  // Once the draw is known, its messages come before any call beyond the reserve.
-  const int wanted = has_called_draw_ ? link_.message_bytes * static_cast<int>(std::min(found_.size(), link_.drawn)) : 0;
+  // After the start, the messages of the draw come before any call beyond the reserve.
+  const int wanted = call_.to - started_at_ > kStartNs ? link_.message_bytes * static_cast<int>(std::min(found_.size(), link_.drawn)) : 0;
   const int spare = link_.capacity - load_of_all() - link_.beacon_bytes - std::max(link_.peers_load, wanted);
   const int owed = account_.repayment();
   const int reserved = std::min(reserve(), link_.capacity - load_of_all() - owed);
@@ -133,7 +138,7 @@ double RollCall::affordable_beacons() const {
 // Beacons come all through a second and messages at its end, so peers wait a second for the room that a call
 // has left.
 int RollCall::load() const {
-  const auto calls = static_cast<int>(std::max(expected_, last_expected_) * link_.beacon_bytes);
+  const auto calls = static_cast<int>(std::max(known_, last_known_) * link_.beacon_bytes);
   const auto own = static_cast<int>((1 - rates().to_all) * link_.beacon_bytes);
   return std::min(load_of_all() + own + std::max(calls, reserve()) + account_.repayment(), link_.capacity);
 }
@@ -144,7 +149,7 @@ bool RollCall::note_beacon(DeviceId from, LocalNs now) {
   cost_.heard_bytes += link_.beacon_bytes;
   if (call_.cells[place]) {
     ++cells_[place].beacons;
-    allowance_ -= 1 / account_.least_delivered();
+    --allowance_;
     arrivals_.add(now, 1);
   }
   if (!call_.cells[place] && now - cells_[place].joined_until > kTransitNs) {
@@ -186,6 +191,7 @@ void RollCall::tick(LocalNs now, const Link& link) {
   const bool was_paused = now - *ticked_at_ > kLongestStepNs;
   if (was_paused) {
     chances_ += step_s * rates().to_all;
+    remembered_until_ += now - *ticked_at_;
     allowance_ = allowance_of_all_ = INFINITY;
     arrivals_ = {};
     cost_ = {.from = now};
@@ -197,11 +203,10 @@ void RollCall::tick(LocalNs now, const Link& link) {
   ticked_at_ = now;
 
   const double affordable = affordable_beacons();
-  const double rate = std::max(affordable, expected_) + crowd_to_all();
-  allowance_ = std::min(allowance_ + step_s * rate, expected_ + rate * kBurstS + kCrowd);
+  allowance_ = std::min(allowance_ + step_s * tolerated_rate(), tolerated_burst());
   const bool is_whole = call_.to - call_.from >= kNsPerSecond;
-  const bool has_shrunk = call_.cells.count() > 1 && expected_ > 2 * affordable;
-  const bool ends_trial = call_.from == started_at_ && now - started_at_ >= kTrialNs;
+  const bool has_shrunk = call_.cells.count() > 1 && known_ > 2 * affordable;
+  const bool ends_trial = call_.from - started_at_ < 2 * kTrialNs && now - call_.from >= kTrialNs;
   if (!is_whole && !was_paused && !has_shrunk && !ends_trial && allowance_ >= 0) return;
   const double unlisted = unlisted_rate(now);
   end_call(now, is_whole);
@@ -211,11 +216,21 @@ void RollCall::tick(LocalNs now, const Link& link) {
   begin_call(now, unlisted);
 }
 
+// Of the beacons that arrive in the open call.
+double RollCall::tolerated_rate() const {
+  return account_.least_delivered() * (std::max(affordable_beacons(), expected_) + crowd_to_all());
+}
+
+double RollCall::tolerated_burst() const {
+  return account_.delivered() * (expected_ + kCrowd) + kBurstS * tolerated_rate();
+}
+
 // The beacons a second that unlisted senders may add to each cell of the next call, by those of the open one.
 double RollCall::unlisted_rate(LocalNs now) const {
   const double flood = allowance_ < 0 ? arrivals_.since(now - kFloodNs) / to_s(kFloodNs) : 0;
-  const double news = news_ < 2 ? 0 : (news_ + 2 * std::sqrt(news_)) / std::max(to_s(now - call_.from), 0.5);
-  return kStillRising * std::max(flood, news) / account_.least_delivered() / real(std::max<std::size_t>(call_.cells.count(), 1));
+  const double heard_s = call_.from == started_at_ ? kFirstCallHeardS : to_s(std::max(now - call_.from, kTrialNs));
+  const double news = news_ < 2 ? 0 : (news_ + 2 * std::sqrt(news_)) / heard_s;
+  return kStillRising * std::max(flood, news) / account_.delivered() / real(std::max<std::size_t>(call_.cells.count(), 1));
 }
 
 // Neighbours that are cut off from their crowd, or have wider links, send more to all than this device has
@@ -235,7 +250,9 @@ void RollCall::end_call(LocalNs now, bool is_whole) {
   account_.add(cost_, now);
   // Urgent calls leave out the far cells.
   const double share = is_urgent_ ? 0 : real(call_.cells.count()) / real(call_.tracked);
-  chances_ += to_s(call_.to - call_.from) * std::lerp(call_.rates.to_all, call_.rates.in_all, share);
+  // On a lossy link it takes more to show that a neighbour has gone.
+  const double lost = found_.size() < kCrowd ? 0 : std::min(1 - account_.delivered(), kMostLoss);
+  chances_ += std::log(std::max(lost, kUsualLoss)) / std::log(kUsualLoss) * to_s(call_.to - call_.from) * std::lerp(call_.rates.to_all, call_.rates.in_all, share);
   for (std::size_t place = 0; place < kCells; ++place) {
     if (!call_.cells[place]) continue;
     Cell& cell = cells_[place];
@@ -286,6 +303,7 @@ void RollCall::size_up(LocalNs now) {
   const double by_arc = std::max(real(listed_in(drawn_)) / real(drawn_), real(listed_in(arc)) / real(arc)) * kCells;
   const double most_whole = std::max(kWholeUpToDraws * draw, 2 * kLeastTracked);
   likely_ = std::max({listed, least_crowd(real(listed_in(drawn_)), drawn_), least_crowd(real(listed_in(arc)), arc)});
+  seems_too_large_ = by_arc > most_whole;
   // The lower estimate starts the tracking of an arc and the plain one ends it, so that it does not flap.
   tracked_ = (tracked_ == kCells ? likely_ : by_arc) > most_whole ? arc : kCells;
   if (tracked_ < kCells) likely_ = std::max(likely_, real(listed_in(arc)) / real(arc) * kCells);
@@ -294,13 +312,14 @@ void RollCall::size_up(LocalNs now) {
   // Devices that are each cut off from a crowd would flood its group of all. Those with wide calls find their
   // next neighbours without it.
   const bool may_be_cut_off = found_.empty() && remembered_ >= kCrowd && call_.cells.count() >= kCells / 10;
-  if (likely_ >= remembered_ || (now >= remembered_until_ && !may_be_cut_off)) {
+  if (may_be_cut_off) remembered_until_ = std::max(remembered_until_, now + kLongestFindingNs);
+  if (likely_ >= remembered_ || now >= remembered_until_) {
     remembered_ = likely_;
     remembered_until_ = now + to_ns(kChancesRemembered / rates().to_all);
   }
-  has_called_draw_ = has_called_draw_ || std::ranges::none_of(std::span(cells_).first(drawn_), [](const Cell& cell) {
-    return cell.called_at == kLongAgo;
-  });
+  std::size_t called = 0;
+  while (called < drawn_ && cells_[called].joined_until != kLongAgo) ++called;
+  has_called_draw_ = has_called_draw_ || (called == drawn_ && now - started_at_ >= 2 * kTrialNs);
 }
 
 // The margin alone hides about ten devices for some seconds after any news, which no haste would change.
@@ -336,7 +355,7 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
   const CallRecord::Rates sent = rates();
   const double to_cell = sent.in_all - sent.to_all;
   const double each = std::max(density_, remembered_ / kCells) * to_cell;
-  const double unforeseen = (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? 2 : 1) / kCells;
+  const double unforeseen = (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? kFirstCallDivisor : 1) / kCells;
   const double affordable = affordable_beacons();
   CallRecord::Cells cells;
   double listed = 0;
@@ -344,24 +363,27 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
   double unheard = 0;
   news_ = 0;
   cost_ = {.from = now};
-  last_expected_ = std::exchange(expected_, 0);
+  last_known_ = std::exchange(known_, 0);
+  expected_ = 0;
   for (const std::size_t place : order) {
     const double count = real(cells.count() + 1);
     listed += cells_[place].listed;
     heard += cells_[place].last_beacons;
     // The news of the last call is in the list of its own cells already.
     unheard += std::max(unlisted - (call_.cells[place] ? cells_[place].listed : 0), 0.0);
-    const double expected = std::max({listed * to_cell + unheard, heard - listed * sent.to_all, count * each});
+    const double known = std::max({listed * to_cell, heard - listed * sent.to_all, count * each});
+    const double expected = std::max(known, listed * to_cell + unheard);
     // A crowd is worth one cell as long as that takes no more than urgent calls may.
     const bool is_least = count == 1 && reserve() > 0 && affordable > 0 && expected * link_.beacon_bytes <= kUrgentShare * link_.capacity;
     if (expected + count * unforeseen > affordable && !is_least) break;
     cells.set(place);
     expected_ = expected;
+    known_ = known;
     cost_.due = listed * sent.in_all;
   }
   groups_changed_ |= cells != call_.cells;
   call_ = {now, now, cells, tracked_, sent};
-  allowance_ = expected_ + std::max(affordable, expected_) * kBurstS + kCrowd;
+  allowance_ = tolerated_burst();
   arrivals_ = {};
 }
 

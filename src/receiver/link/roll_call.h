@@ -88,6 +88,8 @@ class RollCall {
   int reserve() const;
   double affordable_beacons() const;
 
+  double tolerated_rate() const;
+  double tolerated_burst() const;
   double unlisted_rate(LocalNs now) const;
   void end_call(LocalNs now, bool is_whole);
   void forget(LocalNs now);
@@ -106,7 +108,7 @@ class RollCall {
   LocalNs started_at_ = 0;
   std::optional<LocalNs> ticked_at_;
   std::optional<LocalNs> news_at_;
-  double chances_ = 0;  // how many beacons each tracked neighbour has sent to this device
+  double chances_ = 0;  // how many beacons of each tracked neighbour should have arrived
   ByteMeter<32> growth_;  // news in the draw, or in cells that seemed complete
   double newcomers_ = 0;
   bool found_changed_ = false;
@@ -120,6 +122,7 @@ class RollCall {
   std::size_t drawn_ = hal::kCells;    // the arc that holds the draw
   std::size_t tracked_ = hal::kCells;  // the arc whose senders are listed
   bool knows_few_ = false;
+  bool seems_too_large_ = false;  // to be listed whole
   bool knows_all_ = false;
   bool has_called_draw_ = false;
   bool is_eager_ = false;   // calls take more of the spare budget
@@ -130,8 +133,9 @@ class RollCall {
   CallRecord::Call call_;
   CallAccount::Call cost_;
   int news_ = 0;
-  double expected_ = 0;
-  double last_expected_ = 0;
+  double known_ = 0;
+  double last_known_ = 0;
+  double expected_ = 0;  // with those of unlisted senders
   double allowance_ = 0;  // it ends early if more than these come
   ByteMeter<32> arrivals_;
 
