@@ -8,6 +8,8 @@ namespace {
 
 constexpr double kRememberedBeacons = 100;
 constexpr double kMeasuredBeacons = 25;
+// The loss is measured roughly, so an overrun is repaid with a margin.
+constexpr double kInterest = 1.25;
 constexpr double kLeastDelivered = 0.25;
 
 }  // namespace
@@ -26,7 +28,7 @@ void CallAccount::add(const Call& call, LocalNs now) {
     excess += each->heard_bytes / delivered() - each->room_bytes;
     repayment = std::max(repayment, excess / std::max(kWindowSeconds - 1 - to_s(now - each->from), 1.0));
   }
-  repayment_ = static_cast<int>(repayment);
+  repayment_ = static_cast<int>(kInterest * repayment);
 }
 
 double CallAccount::least_delivered() const {

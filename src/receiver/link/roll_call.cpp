@@ -19,8 +19,9 @@ constexpr int kToAllDivisor = 10;
 constexpr double kToAllSlack = 1.3;
 constexpr double kToAllBurstS = 2;
 
-// The shares of the budget that peers leave to calls: while much of the draw may be hidden, while a crowd
+// The shares of the budget that peers leave to calls: at the start, while much of the draw may be hidden, while a crowd
 // that is worth listing whole is not, and at other times.
+constexpr double kStartShare = 0.6;
 constexpr double kUrgentShare = 0.35;
 constexpr double kListingShare = 0.17;
 constexpr double kIdleShare = 0.06;
@@ -36,14 +37,11 @@ constexpr LocalNs kGrowthNs = 2 * kNsPerSecond;
 // rate is then taken from its last moments.
 constexpr double kBurstS = 0.1;
 constexpr LocalNs kFloodNs = 200 * kNsPerMs;
-// When a call ends, some of its beacons are still on their way.
 constexpr double kStillRising = 1.4;
-// A whole crowd may be starting, so the first call is a quarter as wide, and the first two are short. On a slow
-// link the first hears only the beacons of its first moments.
+// A whole crowd may be starting, so the first call is a quarter as wide, and the first two are short.
 constexpr LocalNs kTrialNs = 400 * kNsPerMs;
-constexpr LocalNs kStartNs = 2500 * kNsPerMs;
+constexpr LocalNs kStartNs = 2000 * kNsPerMs;
 constexpr double kFirstCallDivisor = 4;
-constexpr double kFirstCallHeardS = 0.14;
 
 // Peers are chosen by distance in crowds of up to so many draws, which are therefore listed whole. Of a larger
 // crowd, the arc that holds the second number of draws is listed.
@@ -117,12 +115,14 @@ CallRecord::Rates RollCall::rates() const {
 }
 
 int RollCall::reserve() const {
-  if (likely_ < kCrowd) return 0;
+  if (std::max(likely_, real(found_.size())) < kCrowd) return 0;
+  const double crowd = std::max({likely_, real(found_.size()), density_ * kCells});
   const bool is_listing = is_eager_ || (tracked_ == kCells && !knows_all_ && !seems_too_large_);
-  const double share = is_urgent_ ? kUrgentShare : is_listing ? kListingShare : kIdleShare;
-  const double whole_ring = (likely_ + kUnforeseenIfEager) * link_.beacon_bytes;
+  const bool is_starting = call_.to - started_at_ < kStartNs;
+  const double share = is_starting ? kStartShare : is_urgent_ ? kUrgentShare : is_listing ? kListingShare : kIdleShare;
+  const double whole_ring = (crowd + kUnforeseenIfEager) * link_.beacon_bytes;
   // On a thin link in a small crowd, no call would bring as much as the group of all does.
-  if (kUrgentShare * link_.capacity < rates().to_all * whole_ring) return 0;
+  if (kUrgentShare * link_.capacity < std::min(crowd_to_all() / crowd, 1.0) * whole_ring) return 0;
   return static_cast<int>(std::min(share * link_.capacity, whole_ring));
 }
 
@@ -156,7 +156,7 @@ bool RollCall::note_beacon(DeviceId from, LocalNs now) {
     allowance_of_all_ -= found_.size() < kCrowd ? 1 : 1 / account_.delivered();
   } else if (known != found_.end()) {
     ++cost_.delivered;
-  } else {
+  } else if (call_.cells[place]) {
     ++news_;
   }
   return place < tracked_ && (known == found_.end() || now - known->second.heard_at > kLeaseNs / 2);
@@ -174,6 +174,9 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
   if (place < drawn_ || (is_called && knows_all_)) growth_.add(now, 1);
   const int age_s = beacon ? beacon->age_s : Beacon::kMostAgeS;
   record_.add_news(place, is_called, now - kTransitNs - age_s * kNsPerSecond, now);
+  // Those that are heard first have the best links, so at the start a loss shows mostly as late news.
+  if (now - started_at_ < 3 * kStartNs && cells_[place].called_at != kLongAgo && age_s > 0)
+    cost_.due += 1;
   // In a crowd that starts at once, the first call hears many before any has hailed.
   if (age_s <= 1 && !beacon->is_hail && found_.size() > kCrowd) ++newcomers_;
 }
@@ -227,10 +230,17 @@ double RollCall::tolerated_burst() const {
 
 // The beacons a second that unlisted senders may add to each cell of the next call, by those of the open one.
 double RollCall::unlisted_rate(LocalNs now) const {
+  if (call_.cells.none()) return 0;
+  double heard_s = 0;
+  for (std::size_t place = 0; place < kCells; ++place) {
+    const LocalNs from = std::max(call_.from, cells_[place].joined_at + to_ns(kUsualTransitS));
+    heard_s += call_.cells[place] ? to_s(std::max(now - from, kFloodNs)) : 0;
+  }
+  // The window of a new process has room for an error.
+  const double deviations = now - started_at_ < kStartNs ? 1 : 3;
+  const double news = news_ < 2 ? 0 : (news_ + deviations * std::sqrt(news_)) / heard_s;
   const double flood = allowance_ < 0 ? arrivals_.since(now - kFloodNs) / to_s(kFloodNs) : 0;
-  const double heard_s = call_.from == started_at_ ? kFirstCallHeardS : to_s(std::max(now - call_.from, kTrialNs));
-  const double news = news_ < 2 ? 0 : (news_ + 2 * std::sqrt(news_)) / heard_s;
-  return kStillRising * std::max(flood, news) / account_.delivered() / real(std::max<std::size_t>(call_.cells.count(), 1));
+  return std::max(news, kStillRising * flood / real(call_.cells.count())) / account_.delivered();
 }
 
 // Neighbours that are cut off from their crowd, or have wider links, send more to all than this device has
@@ -247,6 +257,8 @@ void RollCall::guard_group_of_all(LocalNs now) {
 void RollCall::end_call(LocalNs now, bool is_whole) {
   record_.add(call_);
   cost_.due *= to_s(call_.to - call_.from);
+  // The senders that the first calls list have only just sent their beacons.
+  if (call_.from - started_at_ < kNsPerSecond) cost_.due = cost_.delivered = 0;
   account_.add(cost_, now);
   // Urgent calls leave out the far cells.
   const double share = is_urgent_ ? 0 : real(call_.cells.count()) / real(call_.tracked);
@@ -258,9 +270,8 @@ void RollCall::end_call(LocalNs now, bool is_whole) {
     Cell& cell = cells_[place];
     cell.joined_until = now;
     const int beacons = std::exchange(cell.beacons, 0);
-    if (!is_whole) continue;
-    cell.last_beacons = beacons;
-    cell.called_at = now;
+    if (is_whole) cell.last_beacons = beacons;
+    if (now - cell.joined_at >= kNsPerSecond) cell.called_at = now;
   }
   call_.from = call_.to = now;
 }
@@ -330,7 +341,10 @@ void RollCall::choose_pace(LocalNs now) {
   knows_few_ = !found_.empty() && hidden > listed;
   const int news = growth_.since(now - kGrowthNs);
   if (!is_eager_) eager_since_ = now;
-  is_eager_ = likely_ >= kCrowd && (news >= kGrowthNews || hidden > 0.2 * listed + kCrowd / 2.0);
+  const bool is_unfinished = is_eager_ && reserve() > 0 && std::ranges::any_of(std::span(cells_).first(drawn_), [&](const Cell& cell) {
+    return cell.called_at <= eager_since_;
+  });
+  is_eager_ = likely_ >= kCrowd && (is_unfinished || news >= kGrowthNews || hidden > 0.2 * listed + kCrowd / 2.0);
   is_urgent_ = is_eager_ && hidden + news > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
 }
 
@@ -369,14 +383,18 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
     const double count = real(cells.count() + 1);
     listed += cells_[place].listed;
     heard += cells_[place].last_beacons;
-    // The news of the last call is in the list of its own cells already.
-    unheard += std::max(unlisted - (call_.cells[place] ? cells_[place].listed : 0), 0.0);
+    // A cell that has just been called hides only those whose beacons were lost.
+    const Cell& cell = cells_[place];
+    unheard += now - cell.called_at < kLeaseNs      ? unlisted * (1 - account_.delivered())
+               : now - cell.joined_until < kLeaseNs ? std::max(unlisted - cell.listed, 0.0)
+                                                    : unlisted;
     const double known = std::max({listed * to_cell, heard - listed * sent.to_all, count * each});
     const double expected = std::max(known, listed * to_cell + unheard);
     // A crowd is worth one cell as long as that takes no more than urgent calls may.
-    const bool is_least = count == 1 && reserve() > 0 && affordable > 0 && expected * link_.beacon_bytes <= kUrgentShare * link_.capacity;
+    const bool is_least = count == 1 && reserve() > 0 && affordable > 0 && known * link_.beacon_bytes <= kUrgentShare * link_.capacity;
     if (expected + count * unforeseen > affordable && !is_least) break;
     cells.set(place);
+    if (!call_.cells[place]) cells_[place].joined_at = now;
     expected_ = expected;
     known_ = known;
     cost_.due = listed * sent.in_all;

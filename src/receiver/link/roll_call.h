@@ -71,7 +71,8 @@ class RollCall {
     int listed = 0;
     int beacons = 0;       // in the open call
     int last_beacons = 0;  // in its last whole call
-    LocalNs called_at = kLongAgo;  // when that ended
+    LocalNs called_at = kLongAgo;  // when it had last been joined for a whole second
+    LocalNs joined_at = kLongAgo;
     LocalNs joined_until = kLongAgo;
   };
   struct Found {
