@@ -175,8 +175,9 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
   const int age_s = beacon ? beacon->age_s : Beacon::kMostAgeS;
   record_.add_news(place, is_called, now - kTransitNs - age_s * kNsPerSecond, now);
   // Those that are heard first have the best links, so at the start a loss shows mostly as late news.
+  // Each such sender stands for others whose beacons are still being lost.
   if (now - started_at_ < 3 * kStartNs && cells_[place].called_at != kLongAgo && age_s > 0)
-    cost_.due += 1;
+    cost_.due += 1 / (1 - kMostLoss);
   // In a crowd that starts at once, the first call hears many before any has hailed.
   if (age_s <= 1 && !beacon->is_hail && found_.size() > kCrowd) ++newcomers_;
 }
