@@ -205,6 +205,7 @@ class Device::Core {
     // A device that its own work has kept from the start of a window takes the rest of it.
     const bool has_lost_start = cpu_.is_hurried() && tracker.knows_time() && now() > clock_.local_at(kHeldS);
     const Shedding& shedding = cpu_.shedding();
+    link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     table_ =
         schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
                         navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(),

@@ -176,7 +176,8 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
   record_.add_news(place, is_called, now - kTransitNs - age_s * kNsPerSecond, now);
   // Those that are heard first have the best links, so at the start a loss shows mostly as late news.
   // Each such sender stands for others whose beacons are still being lost.
-  if (now - started_at_ < 3 * kStartNs && cells_[place].called_at != kLongAgo && age_s > 0)
+  const std::optional<LocalNs> called_at = cells_[place].first_called_at;
+  if (now - started_at_ < 3 * kStartNs && called_at && to_s(now - *called_at) > kUsualTransitS)
     cost_.due += 1 / (1 - kMostLoss);
   // In a crowd that starts at once, the first call hears many before any has hailed.
   if (age_s <= 1 && !beacon->is_hail && found_.size() > kCrowd) ++newcomers_;
@@ -201,7 +202,6 @@ void RollCall::tick(LocalNs now, const Link& link) {
     cost_ = {.from = now};
   } else {
     call_.to = now;
-    cost_.room_bytes += step_s * (link.capacity - link.peers_load);
   }
   guard_group_of_all(now);
   ticked_at_ = now;
@@ -257,6 +257,8 @@ void RollCall::guard_group_of_all(LocalNs now) {
 
 void RollCall::end_call(LocalNs now, bool is_whole) {
   record_.add(call_);
+  // Messages come at the end of a second, from the peers of that moment.
+  cost_.room_bytes = to_s(now - cost_.from) * (link_.capacity - link_.peers_load);
   cost_.due *= to_s(call_.to - call_.from);
   // The senders that the first calls list have only just sent their beacons.
   if (call_.from - started_at_ < kNsPerSecond) cost_.due = cost_.delivered = 0;
@@ -272,7 +274,9 @@ void RollCall::end_call(LocalNs now, bool is_whole) {
     cell.joined_until = now;
     const int beacons = std::exchange(cell.beacons, 0);
     if (is_whole) cell.last_beacons = beacons;
-    if (now - cell.joined_at >= kNsPerSecond) cell.called_at = now;
+    if (now - cell.joined_at < kNsPerSecond) continue;
+    cell.called_at = now;
+    cell.first_called_at = cell.first_called_at.value_or(now);
   }
   call_.from = call_.to = now;
 }

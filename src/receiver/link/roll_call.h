@@ -72,6 +72,7 @@ class RollCall {
     int beacons = 0;       // in the open call
     int last_beacons = 0;  // in its last whole call
     LocalNs called_at = kLongAgo;  // when it had last been joined for a whole second
+    std::optional<LocalNs> first_called_at;
     LocalNs joined_at = kLongAgo;
     LocalNs joined_until = kLongAgo;
   };
