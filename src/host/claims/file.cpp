@@ -23,7 +23,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Quantity, {{Quantity::kOwnSignalOffsetM, "own_signa
                                         {Quantity::kWrongBeyondFifth, "wrong_beyond_fifth"},
                                         {Quantity::kNeighbours, "neighbours"},
                                         {Quantity::kHiddenNeighbours, "hidden_neighbours"},
-{Quantity::kWitnesses, "witnesses"},
+                                        {Quantity::kWitnesses, "witnesses"},
                                         {Quantity::kReflectedSatellites, "reflected_satellites"},
                                         {Quantity::kTimeErrorS, "time_error_s"}})
 

@@ -59,11 +59,12 @@ struct Region : Claim {
 
 // What a limit can be set on. Where a value changes within the window, the kindest instant counts.
 enum class Quantity : std::uint8_t {
-  kOwnSignalOffsetM,     // how far a liar or a repeater has moved the own signal; 0 if it is sound
-  kWrongPeers,           // among the claim's peers
-  kWrongBeyondFifth,     // wrong neighbours, less the fifth that the envelope allows
-  kNeighbours,           // within the link's range, heard or not
-  // The neighbours, besides any that the claim names, whose honest beacons have had a witness's link for Limit::for_s.
+  kOwnSignalOffsetM,  // how far a liar or a repeater has moved the own signal; 0 if it is sound
+  kWrongPeers,        // among the claim's peers
+  kWrongBeyondFifth,  // wrong neighbours, less the fifth that the envelope allows
+  kNeighbours,        // within the link's range, heard or not
+  // The neighbours, besides any that the claim names, whose honest beacons have had a witness's link for
+  // Limit::for_s.
   kHiddenNeighbours,
   kWitnesses,            // as the envelope counts them
   kReflectedSatellites,  // at this device or at its peers, of whom Premise::wrong_peers may be left out

@@ -29,7 +29,8 @@ Draws::Draws(const link::Sample& sample, std::size_t listed, std::size_t formerl
 
 void Draws::claim(hal::Claims& claims) const {
   if (!counted_for_s_) return;
-  const auto state = [&](std::string_view kind, std::size_t most, std::vector<DeviceId> besides) -> hal::Limit& {
+  const auto state = [&](std::string_view kind, std::size_t most,
+                         std::vector<DeviceId> besides) -> hal::Limit& {
     hal::Limit& limit = claims.limit(kind, hal::Quantity::kHiddenNeighbours, static_cast<double>(most));
     limit.peers = std::move(besides);
     limit.for_s = *counted_for_s_;

@@ -54,7 +54,8 @@ WrongPeers WrongPeers::plus(std::size_t extra, std::size_t limit) const {
   return sum;
 }
 
-WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong, double risk_share) {
+WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong,
+                            double risk_share) {
   neighbours = std::max(neighbours, drawn);
   const std::size_t among_all = std::clamp(may_be_wrong, fifth_of(neighbours), neighbours);
   WrongPeers wrong{std::vector<WrongPeers::Rung>()};

@@ -52,7 +52,8 @@ std::optional<Beacon> Announcer::tick(LocalNs now, const Setting& setting) {
   }
   has_spoken_to_all_ = has_spoken_to_all_ || beacon.is_to_all;
   first_sent_at_ = first_sent_at_.value_or(now);
-  beacon.age_s = static_cast<int>(std::min<double>(std::round(to_s(now - *first_sent_at_)), Beacon::kMostAgeS));
+  beacon.age_s =
+      static_cast<int>(std::min<double>(std::round(to_s(now - *first_sent_at_)), Beacon::kMostAgeS));
   return beacon;
 }
 

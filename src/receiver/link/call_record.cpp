@@ -49,10 +49,10 @@ std::size_t most_failures(std::size_t successes, double odds, double tail) {
 // What a time that ends at the present says of the neighbours that were unknown at its start.
 struct CallRecord::Window {
   LocalNs length = 0;
-  std::size_t news = 0;       // those of them that have been heard
-  double odds = 0;            // that one of them has not
-  bool is_whole = false;      // each cell of the arc was listened to for a beacon's time
-  double missed_young = 0;    // the expected number that began within the window, in cells that were not
+  std::size_t news = 0;     // those of them that have been heard
+  double odds = 0;          // that one of them has not
+  bool is_whole = false;    // each cell of the arc was listened to for a beacon's time
+  double missed_young = 0;  // the expected number that began within the window, in cells that were not
 };
 
 void CallRecord::add(const Call& call) {
@@ -96,8 +96,10 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
     }
     // Those that started with this device may have sent their first beacons a second later.
     const bool is_start = from <= first_call_at + kNsPerSecond;
-    const std::size_t old = std::ranges::count_if(counted, [&](const News* each) { return is_start || each->began_at < from; });
-    const std::size_t young = std::ranges::count_if(counted, [&](const News* each) { return each->is_called && each->began_at >= from; });
+    const std::size_t old =
+        std::ranges::count_if(counted, [&](const News* each) { return is_start || each->began_at < from; });
+    const std::size_t young = std::ranges::count_if(
+        counted, [&](const News* each) { return each->is_called && each->began_at >= from; });
     double lost = 0;
     double unlistened = 0;
     for (const double count : std::span(beacons).first(arc)) {

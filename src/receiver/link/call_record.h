@@ -28,7 +28,7 @@ class CallRecord {
  public:
   using Cells = std::bitset<hal::kCells>;
   // The chance that one bound is too small. A count is the least of several, which mostly fail together.
-  static constexpr double kTail = kCountRisk / 2;
+  static constexpr double kTail = kCountRisk / 4;
   // Stands for a count that nothing limits.
   static constexpr std::size_t kAnyNumber = 10'000;
 

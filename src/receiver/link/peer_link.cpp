@@ -105,11 +105,12 @@ void PeerLink::State::call_roll(const LinkTime& now) {
   const int capacity = end.budget.capacity();
   const int beacon_bytes = end.wire_bytes(Cast::kMulticast, 0);
   const double air_s = end.offer.air_s(beacon_bytes);
-  const std::size_t all_places = std::min<std::size_t>(capacity / kUsualMulticastBytes, most_peers);
+  const std::size_t all_places =
+      std::min<std::size_t>((capacity - RollCall::idle_load(capacity)) / kUsualMulticastBytes, most_peers);
   roll.tick(now.local, {.capacity = capacity,
                         .peers_load = end.budget.subscribed() + unicast.load() + kUsualMulticastBytes,
                         .beacon_bytes = beacon_bytes,
-.message_bytes = kUsualMulticastBytes,
+                        .message_bytes = kUsualMulticastBytes,
                         .drawn = static_cast<std::size_t>(draw_for(std::max(all_places, places()))),
                         .beacon_air_s = air_s,
                         .message_air_s = end.offer.air_s(kUsualMulticastBytes)});
@@ -117,14 +118,17 @@ void PeerLink::State::call_roll(const LinkTime& now) {
   if (roll.take_groups_changed()) multicast.replan();
   Announcer::Setting setting = roll.announcing();
   setting.is_air_free = multicast.is_air_free(now.local, static_cast<double>(roll.likely_crowd()) * air_s);
-  if (const std::optional<Beacon> beacon = announcer.tick(now.local, setting)) multicast.send_beacon(*beacon, now);
+  if (const std::optional<Beacon> beacon = announcer.tick(now.local, setting))
+    multicast.send_beacon(*beacon, now);
 }
 
 void PeerLink::State::draw(Sample& sample, LocalNs now) const {
   std::vector<const Contact*> by_ring(end.roster.listed().size());
   for (const Contact* contact : end.roster.listed()) by_ring[contact->ring_rank] = contact;
   const double wanted = draw_for(sample.places);
-  const auto first = [&](double count) { return std::min(static_cast<std::size_t>(std::ceil(count)), by_ring.size()); };
+  const auto first = [&](double count) {
+    return std::min(static_cast<std::size_t>(std::ceil(count)), by_ring.size());
+  };
   const auto distance_of = [&](std::size_t count) {
     return count < by_ring.size() ? ring_distance(end.self, by_ring[count]->id) - 1 : ~0U;
   };
@@ -164,19 +168,20 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int whole =
-      end.budget.capacity() - herald.load() - (end.discovers() ? end.roll.load() : 0);
+  const int whole = end.budget.capacity() - herald.load() - (end.discovers() ? end.roll.load() : 0);
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int capacity = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting = multicast.works(now.local);
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
   if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();
-  unicast.allow({capacity - kept, std::min(end.offer.multicast ? kMaxPeers / 2 : kMaxPeers, most_peers), multicasting});
+  unicast.allow(
+      {capacity - kept, std::min(end.offer.multicast ? kMaxPeers / 2 : kMaxPeers, most_peers), multicasting});
   bool changed = unicast.plan(now.local);
   if (changed) multicast.replan();
   // What unicast has yet to grant counts too, or multicast would never make room for it.
   const int unicast_load = std::max(unicast.load(), capacity - kept - end.roster.spare_bytes_s());
-  const std::size_t most_groups = multicasting ? most_peers - std::min(end.roster.chosen().size(), most_peers) : kGroupsOnTrial;
+  const std::size_t most_groups =
+      multicasting ? most_peers - std::min(end.roster.chosen().size(), most_peers) : kGroupsOnTrial;
   changed |= multicast.plan(now.local, capacity - unicast_load, most_groups);
   if (!changed) return;
   end.counters.multicast = multicasting;
@@ -239,7 +244,8 @@ void PeerLink::State::list_peers(LocalNs now) {
   peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
   const int offered = std::max((steps + kRangingSteps / 2) / kRangingSteps, 1);
   // In a crowd that starts at once, all would ask the few that have spoken.
-  const bool unknown = end.discovers() && !announcer.has_spoken_to_all() && !end.roll.has_called_draw() && end.roster.chosen().empty();
+  const bool unknown = end.discovers() && !announcer.has_spoken_to_all() && !end.roll.has_called_draw() &&
+                       end.roster.chosen().empty();
   rangings_per_second = peers.empty() || unknown ? 0 : std::min(offered, end.budget.rangings_per_second());
 }
 
@@ -379,7 +385,8 @@ void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach
   // The choice by distance depends on the fifth of the whole crowd.
   const bool knows_crowd = !state.end.discovers() || state.end.roll.knows_all();
   const std::span<Contact* const> crowd = knows_crowd ? roster.listed() : std::span<Contact* const>();
-  if (roster.prefer(state.nearness.choose(crowd, state.places(), distance_m, ranging_reach_m))) state.replan();
+  if (roster.prefer(state.nearness.choose(crowd, state.places(), distance_m, ranging_reach_m)))
+    state.replan();
 }
 
 Sample PeerLink::sample(LocalNs now) {

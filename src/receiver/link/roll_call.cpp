@@ -19,14 +19,14 @@ constexpr int kToAllDivisor = 10;
 constexpr double kToAllSlack = 1.3;
 constexpr double kToAllBurstS = 2;
 
-// The shares of the budget that peers leave to calls: at the start, while much of the draw may be hidden, while a crowd
-// that is worth listing whole is not, and at other times.
+// The shares of the budget that peers leave to calls: at the start, while much of the draw may be hidden,
+// while a crowd that is worth listing whole is not, and at other times.
 constexpr double kStartShare = 0.6;
 constexpr double kUrgentShare = 0.35;
 constexpr double kListingShare = 0.17;
 constexpr double kIdleShare = 0.06;
-// A call leaves room for so many unknown devices. Over the budget's five seconds that also pays for 2,000 that
-// come into reach at once, in the 0.8 s that it can take to notice them.
+// A call leaves room for so many unknown devices. Over the budget's five seconds that also pays for 2,000
+// that come into reach at once, in the 0.8 s that it can take to notice them.
 constexpr double kUnforeseen = 320;
 // Calls are eager for only a few seconds, in which the crowd is being measured.
 constexpr double kUnforeseenIfEager = 60;
@@ -43,8 +43,8 @@ constexpr LocalNs kTrialNs = 400 * kNsPerMs;
 constexpr LocalNs kStartNs = 2000 * kNsPerMs;
 constexpr double kFirstCallDivisor = 4;
 
-// Peers are chosen by distance in crowds of up to so many draws, which are therefore listed whole. Of a larger
-// crowd, the arc that holds the second number of draws is listed.
+// Peers are chosen by distance in crowds of up to so many draws, which are therefore listed whole. Of a
+// larger crowd, the arc that holds the second number of draws is listed.
 constexpr double kWholeUpToDraws = 4.5;
 constexpr double kTrackedDraws = 1.4;
 constexpr double kLeastTracked = 64;
@@ -67,6 +67,8 @@ constexpr double kAirShare = 0.6;
 constexpr double kLeastRate = 0.125;
 
 double real(std::size_t count) { return static_cast<double>(count); }
+
+int to_all_of(int capacity) { return std::min(kToAllBytesS, capacity / kToAllDivisor); }
 
 // The crowd that has `listed` in so many cells, less two deviations.
 double least_crowd(double listed, std::size_t cells) {
@@ -103,7 +105,10 @@ std::size_t RollCall::listed_in(std::size_t arc) const {
   return listed;
 }
 
-int RollCall::load_of_all() const { return std::min(kToAllBytesS, link_.capacity / kToAllDivisor); }
+int RollCall::idle_load(int capacity) {
+  return to_all_of(capacity) + static_cast<int>(kIdleShare * capacity);
+}
+int RollCall::load_of_all() const { return to_all_of(link_.capacity); }
 double RollCall::crowd_to_all() const { return std::max(load_of_all(), 1) / real(link_.beacon_bytes); }
 
 CallRecord::Rates RollCall::rates() const {
@@ -119,7 +124,10 @@ int RollCall::reserve() const {
   const double crowd = std::max({likely_, real(found_.size()), density_ * kCells});
   const bool is_listing = is_eager_ || (tracked_ == kCells && !knows_all_ && !seems_too_large_);
   const bool is_starting = call_.to - started_at_ < kStartNs;
-  const double share = is_starting ? kStartShare : is_urgent_ ? kUrgentShare : is_listing ? kListingShare : kIdleShare;
+  const double share = is_starting  ? kStartShare
+                       : is_urgent_ ? kUrgentShare
+                       : is_listing ? kListingShare
+                                    : kIdleShare;
   const double whole_ring = (crowd + kUnforeseenIfEager) * link_.beacon_bytes;
   // On a thin link in a small crowd, no call would bring as much as the group of all does.
   if (kUrgentShare * link_.capacity < std::min(crowd_to_all() / crowd, 1.0) * whole_ring) return 0;
@@ -128,7 +136,9 @@ int RollCall::reserve() const {
 
 double RollCall::affordable_beacons() const {
   // After the start, the messages of the draw come before any call beyond the reserve.
-  const int wanted = call_.to - started_at_ > kStartNs ? link_.message_bytes * static_cast<int>(std::min(found_.size(), link_.drawn)) : 0;
+  const int wanted = call_.to - started_at_ > kStartNs
+                         ? link_.message_bytes * static_cast<int>(std::min(found_.size(), link_.drawn))
+                         : 0;
   const int spare = link_.capacity - load_of_all() - link_.beacon_bytes - std::max(link_.peers_load, wanted);
   const int owed = account_.repayment();
   const int reserved = std::min(reserve(), link_.capacity - load_of_all() - owed);
@@ -267,7 +277,8 @@ void RollCall::end_call(LocalNs now, bool is_whole) {
   const double share = is_urgent_ ? 0 : real(call_.cells.count()) / real(call_.tracked);
   // On a lossy link it takes more to show that a neighbour has gone.
   const double lost = found_.size() < kCrowd ? 0 : std::min(1 - account_.delivered(), kMostLoss);
-  chances_ += std::log(std::max(lost, kUsualLoss)) / std::log(kUsualLoss) * to_s(call_.to - call_.from) * std::lerp(call_.rates.to_all, call_.rates.in_all, share);
+  chances_ += std::log(std::max(lost, kUsualLoss)) / std::log(kUsualLoss) * to_s(call_.to - call_.from) *
+              std::lerp(call_.rates.to_all, call_.rates.in_all, share);
   for (std::size_t place = 0; place < kCells; ++place) {
     if (!call_.cells[place]) continue;
     Cell& cell = cells_[place];
@@ -284,11 +295,12 @@ void RollCall::end_call(LocalNs now, bool is_whole) {
 void RollCall::forget(LocalNs now) {
   const LocalNs kept_ns = to_ns(std::min(kChancesRemembered / rates().to_all, kLeastRememberedS));
   found_changed_ |= 0 < std::erase_if(found_, [&](const auto& entry) {
-    const auto& [id, found] = entry;
-    const bool is_gone = now - found.heard_at > kept_ns && chances_ - found.chances > kChancesRemembered;
-    cells_[place_of(id)].listed -= is_gone ? 1 : 0;
-    return is_gone;
-  });
+                      const auto& [id, found] = entry;
+                      const bool is_gone =
+                          now - found.heard_at > kept_ns && chances_ - found.chances > kChancesRemembered;
+                      cells_[place_of(id)].listed -= is_gone ? 1 : 0;
+                      return is_gone;
+                    });
 }
 
 void RollCall::size_up(LocalNs now) {
@@ -316,14 +328,17 @@ void RollCall::size_up(LocalNs now) {
   const double draw = real(link_.drawn);
   drawn_ = arc_of(draw);
   const std::size_t arc = arc_of(std::max(kTrackedDraws * draw, kLeastTracked));
-  const double by_arc = std::max(real(listed_in(drawn_)) / real(drawn_), real(listed_in(arc)) / real(arc)) * kCells;
+  const double by_arc =
+      std::max(real(listed_in(drawn_)) / real(drawn_), real(listed_in(arc)) / real(arc)) * kCells;
   const double most_whole = std::max(kWholeUpToDraws * draw, 2 * kLeastTracked);
-  likely_ = std::max({listed, least_crowd(real(listed_in(drawn_)), drawn_), least_crowd(real(listed_in(arc)), arc)});
+  likely_ = std::max(
+      {listed, least_crowd(real(listed_in(drawn_)), drawn_), least_crowd(real(listed_in(arc)), arc)});
   seems_too_large_ = by_arc > most_whole;
   // The lower estimate starts the tracking of an arc and the plain one ends it, so that it does not flap.
   tracked_ = (tracked_ == kCells ? likely_ : by_arc) > most_whole ? arc : kCells;
   if (tracked_ < kCells) likely_ = std::max(likely_, real(listed_in(arc)) / real(arc) * kCells);
-  knows_all_ = tracked_ == kCells && listed >= (knows_all_ ? 0.7 : 0.9) * std::max(likely_, knows_all_ ? 0 : density_ * kCells);
+  knows_all_ = tracked_ == kCells &&
+               listed >= (knows_all_ ? 0.7 : 0.9) * std::max(likely_, knows_all_ ? 0 : density_ * kCells);
 
   // Devices that are each cut off from a crowd would flood its group of all. Those with wide calls find their
   // next neighbours without it.
@@ -346,10 +361,12 @@ void RollCall::choose_pace(LocalNs now) {
   knows_few_ = !found_.empty() && hidden > listed;
   const int news = growth_.since(now - kGrowthNs);
   if (!is_eager_) eager_since_ = now;
-  const bool is_unfinished = is_eager_ && reserve() > 0 && std::ranges::any_of(std::span(cells_).first(drawn_), [&](const Cell& cell) {
-    return cell.called_at <= eager_since_;
-  });
-  is_eager_ = likely_ >= kCrowd && (is_unfinished || news >= kGrowthNews || hidden > 0.2 * listed + kCrowd / 2.0);
+  const bool is_unfinished = is_eager_ && reserve() > 0 &&
+                             std::ranges::any_of(std::span(cells_).first(drawn_), [&](const Cell& cell) {
+                               return cell.called_at <= eager_since_;
+                             });
+  is_eager_ =
+      likely_ >= kCrowd && (is_unfinished || news >= kGrowthNews || hidden > 0.2 * listed + kCrowd / 2.0);
   is_urgent_ = is_eager_ && hidden + news > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
 }
 
@@ -360,7 +377,8 @@ std::vector<std::size_t> RollCall::order_of_cells() const {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](std::size_t place) {
     const LocalNs called_at = cells_[place].called_at;
-    return is_eager_ ? std::pair(place >= drawn_, std::max(called_at, eager_since_)) : std::pair(false, called_at);
+    return is_eager_ ? std::pair(place >= drawn_, std::max(called_at, eager_since_))
+                     : std::pair(false, called_at);
   });
   if (call_.cells.count() > 1) {
     const auto drawn = std::ranges::find_if(order, [&](std::size_t place) { return place < drawn_; });
@@ -374,7 +392,8 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
   const CallRecord::Rates sent = rates();
   const double to_cell = sent.in_all - sent.to_all;
   const double each = std::max(density_, remembered_ / kCells) * to_cell;
-  const double unforeseen = (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? kFirstCallDivisor : 1) / kCells;
+  const double unforeseen =
+      (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? kFirstCallDivisor : 1) / kCells;
   const double affordable = affordable_beacons();
   CallRecord::Cells cells;
   double listed = 0;
@@ -396,7 +415,8 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
     const double known = std::max({listed * to_cell, heard - listed * sent.to_all, count * each});
     const double expected = std::max(known, listed * to_cell + unheard);
     // A crowd is worth one cell as long as that takes no more than urgent calls may.
-    const bool is_least = count == 1 && reserve() > 0 && affordable > 0 && known * link_.beacon_bytes <= kUrgentShare * link_.capacity;
+    const bool is_least = count == 1 && reserve() > 0 && affordable > 0 &&
+                          known * link_.beacon_bytes <= kUrgentShare * link_.capacity;
     if (expected + count * unforeseen > affordable && !is_least) break;
     cells.set(place);
     if (!call_.cells[place]) cells_[place].joined_at = now;
@@ -451,7 +471,8 @@ RollCall::Count RollCall::count_hidden(std::uint32_t draw, std::span<const std::
     }
     return least;
   };
-  Count count{hidden_in(arc_within(draw)), {}, hidden_in(kCells), std::max(counted[0].for_s, counted[1].for_s)};
+  Count count{
+      hidden_in(arc_within(draw)), {}, hidden_in(kCells), std::max(counted[0].for_s, counted[1].for_s)};
   for (const std::uint32_t distance : others) count.in_others.push_back(hidden_in(arc_within(distance)));
   return count;
 }

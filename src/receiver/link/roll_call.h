@@ -1,6 +1,6 @@
 // Finds neighbours on a link whose hardware lists none, in a time and at a cost that do not grow with the
-// crowd. A fair draw needs only the arc of the ring round this device. Every device sends a beacon a second to
-// its cell's group, and a *call* joins as many cells for a second as the listener can afford.
+// crowd. A fair draw needs only the arc of the ring round this device. Every device sends a beacon a second
+// to its cell's group, and a *call* joins as many cells for a second as the listener can afford.
 #pragma once
 
 #include <map>
@@ -21,7 +21,7 @@ class RollCall {
     int peers_load = 0;  // what messages take of it
     int beacon_bytes = 1;
     int message_bytes = 0;
-    std::size_t drawn = 0;  // the size of the draw, if beacons took nothing
+    std::size_t drawn = 0;  // the size of the draw, once calls are idle
     // The time for which each holds a shared channel.
     double beacon_air_s = 0;
     double message_air_s = 0;
@@ -36,6 +36,8 @@ class RollCall {
   // A sender that is not known yet may be there.
   void hear_news(LocalNs now) { news_at_ = now; }
 
+  // What load() comes to once a crowd is known.
+  static int idle_load(int capacity);
   // To set aside for the beacons that are sent and received.
   int load() const;
   std::vector<hal::GroupId> groups() const;
@@ -69,8 +71,8 @@ class RollCall {
   struct Cell {
     std::uint32_t distance = 0;  // of its nearest point
     int listed = 0;
-    int beacons = 0;       // in the open call
-    int last_beacons = 0;  // in its last whole call
+    int beacons = 0;               // in the open call
+    int last_beacons = 0;          // in its last whole call
     LocalNs called_at = kLongAgo;  // when it had last been joined for a whole second
     std::optional<LocalNs> first_called_at;
     LocalNs joined_at = kLongAgo;
@@ -110,7 +112,7 @@ class RollCall {
   LocalNs started_at_ = 0;
   std::optional<LocalNs> ticked_at_;
   std::optional<LocalNs> news_at_;
-  double chances_ = 0;  // how many beacons of each tracked neighbour should have arrived
+  double chances_ = 0;    // how many beacons of each tracked neighbour should have arrived
   ByteMeter<32> growth_;  // news in the draw, or in cells that seemed complete
   double newcomers_ = 0;
   bool found_changed_ = false;
@@ -127,7 +129,7 @@ class RollCall {
   bool seems_too_large_ = false;  // to be listed whole
   bool knows_all_ = false;
   bool has_called_draw_ = false;
-  bool is_eager_ = false;   // calls take more of the spare budget
+  bool is_eager_ = false;  // calls take more of the spare budget
   LocalNs eager_since_ = kLongAgo;
   bool is_urgent_ = false;  // peers make room for them
 
@@ -137,7 +139,7 @@ class RollCall {
   int news_ = 0;
   double known_ = 0;
   double last_known_ = 0;
-  double expected_ = 0;  // with those of unlisted senders
+  double expected_ = 0;   // with those of unlisted senders
   double allowance_ = 0;  // it ends early if more than these come
   ByteMeter<32> arrivals_;
 

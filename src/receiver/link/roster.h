@@ -3,9 +3,9 @@
 
 #include <unordered_map>
 
+#include "hal/ring.h"
 #include "link/meters.h"
 #include "link/replay_guard.h"
-#include "hal/ring.h"
 
 namespace canopy::link {
 
@@ -72,7 +72,7 @@ struct Contact {
   LocalNs message_at = kLongAgo;          // when its last message was handed on
   std::size_t message_hash = 0;           // of the last that was handed on
   Subscription group;
-  bool has_signal = false;       // as it last said
+  bool has_signal = false;  // as it last said
   bool has_had_signal = false;
   LocalNs warned_at = kLongAgo;  // when its warning last counted
 

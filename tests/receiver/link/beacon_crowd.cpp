@@ -23,9 +23,14 @@ std::optional<Beacon> BeaconCrowd::step(Device& device) {
   const auto peers_load = [&] {
     // As in Multicast::plan, a new process fills its places no faster than its list.
     const double filled = std::clamp(static_cast<double>(device.ticks) / ticks_per_second_ - 0.3, 0.0, 1.0);
-    return std::min(static_cast<int>(device.found + 1) * kMessageBytes, static_cast<int>(filled * (kCapacity - roll.load())));
+    return std::min(static_cast<int>(device.found + 1) * kMessageBytes,
+                    static_cast<int>(filled * (kCapacity - roll.load())));
   };
-  roll.tick(now, {.capacity = kCapacity, .peers_load = peers_load(), .beacon_bytes = kBeaconBytes, .message_bytes = kMessageBytes, .drawn = kDrawn});
+  roll.tick(now, {.capacity = kCapacity,
+                  .peers_load = peers_load(),
+                  .beacon_bytes = kBeaconBytes,
+                  .message_bytes = kMessageBytes,
+                  .drawn = kDrawn});
   ++device.ticks;
   if (roll.take_found_changed()) device.found = roll.found().size();
   if (roll.take_groups_changed()) device.groups = roll.groups();
@@ -39,7 +44,8 @@ void BeaconCrowd::send(const Device& from, const Beacon& beacon, std::span<Devic
   for (Device* to : members) {
     if (to == &from || to->place != from.place) continue;
     to->bytes[second()] += kBeaconBytes;
-    if (to->is_paused || to->side != from.side || (!from.is_fast && std::bernoulli_distribution(loss)(random_)))
+    if (to->is_paused || to->side != from.side ||
+        (!from.is_fast && std::bernoulli_distribution(loss)(random_)))
       continue;
     const int delay = std::uniform_int_distribution(least_delay_ticks, most_delay_ticks)(random_);
     to->arriving.emplace(tick_ + delay, std::pair(from.id, beacon));
@@ -51,7 +57,8 @@ void BeaconCrowd::run(double seconds) {
     std::vector<std::pair<const Device*, Beacon>> sent;
     std::array<std::vector<Device*>, hal::kCells + 1> members;  // of each cell, and of the group of all
     for (Device& device : devices) {
-      if (const auto beacon = device.is_paused ? std::nullopt : step(device)) sent.emplace_back(&device, *beacon);
+      if (const auto beacon = device.is_paused ? std::nullopt : step(device))
+        sent.emplace_back(&device, *beacon);
       for (const hal::GroupId group : device.groups) members[group - hal::cell_group(0)].push_back(&device);
     }
     for (const auto& [from, beacon] : sent) {
@@ -70,7 +77,8 @@ BeaconCrowd::Counts BeaconCrowd::counts(const Device& device) const {
   drawn.resize(std::min(drawn.size(), kDrawn));
   Counts counts{.most = device.roll.count_hidden(edge, {}), .drawn = drawn};
   for (const Device& other : devices) {
-    if (&other == &device || other.place != device.place || std::ranges::binary_search(found, other.id)) continue;
+    if (&other == &device || other.place != device.place || std::ranges::binary_search(found, other.id))
+      continue;
     ++counts.hidden_in_all;
     counts.hidden_in_draw += distance(other.id) <= edge ? 1 : 0;
   }
@@ -82,7 +90,8 @@ double BeaconCrowd::peak_load() const {
   for (const Device& device : devices) {
     for (auto first = device.bytes.begin(); first != device.bytes.end(); ++first) {
       int sum = 0;
-      for (auto each = first; each != device.bytes.end() && each->first < first->first + 5; ++each) sum += each->second;
+      for (auto each = first; each != device.bytes.end() && each->first < first->first + 5; ++each)
+        sum += each->second;
       most = std::max(most, sum);
     }
   }

@@ -1,5 +1,5 @@
-// The roll calls of a crowd, without keys or messages, so that thousands of devices take seconds. Peers take all
-// the budget that the calls leave.
+// The roll calls of a crowd, without keys or messages, so that thousands of devices take seconds. Peers take
+// all the budget that the calls leave.
 #pragma once
 
 #include <deque>
@@ -51,7 +51,7 @@ class BeaconCrowd {
   // The largest mean over five seconds at any device, as a share of the capacity and the margin.
   double peak_load() const;
 
-  std::deque<Device> devices;  // device n has the id n + 1
+  std::deque<Device> devices;      // device n has the id n + 1
   std::map<int, int> sent_to_all;  // by second
   double loss = 0.02;
   int least_delay_ticks = 1;

@@ -20,7 +20,8 @@ struct Tally {
     for (int i = 0; i < devices; ++i) {
       const BeaconCrowd::Counts each = crowd.counts(crowd.devices[i]);
       counts += 2;
-      too_small += (each.hidden_in_draw > each.most.in_draw ? 1 : 0) + (each.hidden_in_all > each.most.in_all ? 1 : 0);
+      too_small +=
+          (each.hidden_in_draw > each.most.in_draw ? 1 : 0) + (each.hidden_in_all > each.most.in_all ? 1 : 0);
       hidden_in_draw += static_cast<double>(each.hidden_in_draw) / devices;
       most_in_draw += static_cast<double>(each.most.in_draw) / devices;
     }
@@ -88,7 +89,8 @@ TEST(RollCall, AFifthThatBeaconsFastGainsNoPlaceThatIsNotCountedAsHidden) {
   EXPECT_LE(sum.too_small, kCountRisk * sum.counts);
   double fast = 0;
   for (const Device& device : crowd.devices)
-    fast += static_cast<double>(std::ranges::count_if(crowd.counts(device).drawn, [](DeviceId id) { return id % 5 == 0; }));
+    fast += static_cast<double>(
+        std::ranges::count_if(crowd.counts(device).drawn, [](DeviceId id) { return id % 5 == 0; }));
   EXPECT_LT(fast / 300 / BeaconCrowd::kDrawn, 0.22);
   EXPECT_LE(crowd.peak_load(), 1);
 }

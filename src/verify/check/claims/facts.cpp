@@ -214,7 +214,8 @@ double Facts::hidden_neighbours(const hal::Limit& limit, double time_s) const {
   std::vector<DeviceId> hidden = world_.neighbours(device_.id(), time_s);
   const std::size_t neighbours = hidden.size();
   std::erase_if(hidden, [&](DeviceId id) {
-    return hal::ring_distance(device_.id(), id) > limit.ring_distance || std::ranges::count(limit.peers, id) > 0;
+    return hal::ring_distance(device_.id(), id) > limit.ring_distance ||
+           std::ranges::count(limit.peers, id) > 0;
   });
   if (static_cast<double>(hidden.size()) > limit.most) {
     std::erase_if(hidden, [&](DeviceId id) {
