@@ -200,6 +200,13 @@ void PullIn::judge() {
                 (sigmas_ < kLeastSigmas + kLeastSigmasPerEpoch * epochs_ || looks_.size() == kMostLooks);
 }
 
+bool PullIn::still_shows() const {
+  if (looks_.empty()) return false;
+  double excess = 0;
+  for (const Edges& edges : looks_.back()) excess += edges[edge_].at(fit_.mean) - edges[edge_].blocks * power_ / 2;
+  return excess > 0;
+}
+
 Reference PullIn::reference_of(const PeakFit& fit) const {
   Correction correction = fit.mean;
   const double run_m_s = correction[term::kRunMS];

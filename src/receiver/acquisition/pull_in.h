@@ -24,6 +24,8 @@ class PullIn {
   bool is_confirmed() const { return is_confirmed_; }
   // Whether three quarters of the satellites show it.
   bool shows_most() const { return shows_most_; }
+  // Whether the last epoch had half its usual power.
+  bool still_shows() const;
   // Of the signal since the round.
   double sigmas() const { return sigmas_; }
   double power() const { return power_; }

@@ -31,6 +31,8 @@ bool is_same_signal(const Reference& a, const Reference& b) {
 
 bool beats(const Hit& hit, const PullIn& held) {
   if (is_same_signal(hit.base, held.reference())) return hit.power > kStronger * held.power();
+  // One more unknown always lines up one more peak, which may be a reflection.
+  if (hit.unknowns > held.hit().unknowns) return hit.margin > held.hit().margin + 1;
   // The strongest satellites have most of the power, and may be the very ones that line up at a false place.
   return hit.power > kStrongerElsewhere * held.power() ||
          (!held.shows_most() && hit.margin > held.hit().margin + 1);
@@ -180,6 +182,13 @@ std::optional<Reference> CodeSearch::partial_find() const {
   const bool is_due = held != nullptr && !held->shows_most() &&
                       (held->epochs() < kNewEpochs || held->epochs() % kNewEpochs == 0);
   return is_due ? std::optional(held->reference()) : std::nullopt;
+}
+
+bool CodeSearch::rules_out(const Vec2& velocity_m_s) const {
+  // This takes most satellites out of a block's 50 Hz.
+  constexpr double kApartMS = 20;
+  const PullIn* const held = pulls_in_ ? confirmed() : nullptr;
+  return held != nullptr && held->still_shows() && (held->reference().velocity_m_s - velocity_m_s).norm() > kApartMS;
 }
 
 bool CodeSearch::has_new_find() const {

@@ -37,6 +37,8 @@ class CodeSearch {
   bool has_new_find() const;
   // A signal that has just been confirmed, though many satellites do not show it.
   std::optional<Reference> partial_find() const;
+  // Whether a pull-in shows the own signal at a velocity that is far from this one.
+  bool rules_out(const Vec2& velocity_m_s) const;
   // Whether a round that tried few frequencies gave that, so that it may be a Doppler sidelobe.
   bool may_be_sidelobe() const { return clear_hit_ && !clear_hit_->saw_sidelobes; }
   const std::optional<Shortlist>& shortlist() const { return shortlist_; }

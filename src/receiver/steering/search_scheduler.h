@@ -35,6 +35,9 @@ class SearchScheduler {
   Bytes finish();
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
 
+  // As in CodeSearch.
+  bool rules_out(const Vec2& velocity_m_s) const { return finder_.rules_out(velocity_m_s); }
+
   LikelyCarrier& likely_carrier() { return finder_.likely_carrier(); }
   const LikelyCarrier& likely_carrier() const { return finder_.likely_carrier(); }
 

@@ -57,6 +57,7 @@ class SignalFinder {
   bool has_peers_place() const { return hints_.place.has_value(); }
   // What the rounds have found. A Doppler sidelobe may pass for that.
   std::optional<Find> find(const Tracker& tracker) const { return code_.find(tracker, has_neighbours_); }
+  bool rules_out(const Vec2& velocity_m_s) const { return code_.rules_out(velocity_m_s); }
   bool may_be_sidelobe() const { return code_.may_be_sidelobe(); }
   const std::optional<Reference>& pilot_find() const { return pilot_find_; }
   // Failing those, what the long search or everyone's shortlists suggest.

@@ -31,7 +31,8 @@ class Steering {
     tracker_.expect_tuner(searches_.likely_carrier().tuner_hz());
     return rest;
   }
-  void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
+  // Most peers ride at this velocity. They may be on a passing train.
+  void carry(const Vec2& velocity_m_s) { if (!searches_.rules_out(velocity_m_s)) tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
   const Sky& sky(const Reference& reference) const;

@@ -328,7 +328,11 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
       assistance().tuner_limit_hz > 0, *reference_);
   join_common_rate();
   const Epoch shown_in = time_.shown_in();
-  retime(time_.observe_motion(coarse_time(solution, proves_lock, !knows_time()), reference_->epoch));
+  CoarseTime coarse = coarse_time(solution, proves_lock, !knows_time());
+  // Four satellites fit any reflection as a time, so they do not overrule the assistance.
+  if (solution.used.size() < kLeastSatellites && !knows_time() && assisted_range().holds(0, kSameWindowS))
+    coarse.sigma_s = std::max(coarse.sigma_s, std::abs(coarse.error_s));
+  retime(time_.observe_motion(coarse, reference_->epoch));
   date_time_evidence(shown_in);
 
   ride_.correct(solution.velocity_m_s, proven_, quiet_epochs_ == 0);
