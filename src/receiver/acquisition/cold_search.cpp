@@ -116,13 +116,13 @@ void SearchRound::judge_motion() {
   const auto motion = peaks_.fit(sky_, detector, detection, blocks_);
   if (!motion || motion->velocity_m_s.norm() < kLeastMotionMS ||
       std::ranges::any_of(result_.hits, [&](const Hit& at_rest) {
-        return at_rest.is_clear() && motion->power <= kMotionLead * at_rest.power;
+        return at_rest.margin > Hit::kClearMargin / 2 && motion->power <= kMotionLead * at_rest.power;
       }))
     return;
   hit->base.clock_rate += motion->oscillator_hz / gnss::kCarrierHz;
   hit->base.velocity_m_s += motion->velocity_m_s;
   hit->belief.sigma.tail<2>().setConstant(kLeastMotionMS / 2);
-  hit->power = motion->power;
+  hit->power = motion->power / kMotionLead;
   result_.hits.push_back(std::move(*hit));
 }
 

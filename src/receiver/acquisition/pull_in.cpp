@@ -196,14 +196,18 @@ void PullIn::judge() {
   shows_most_ =
       4 * std::ranges::count_if(scores, [](double score) { return score > 1.5; }) >= 3 * std::ssize(scores);
   is_confirmed_ = sigmas_ > kConfirmedSigmas && has_witness(std::move(scores), hit_.unknowns);
-  has_failed_ = !is_confirmed_ &&
-                (sigmas_ < kLeastSigmas + kLeastSigmasPerEpoch * epochs_ || looks_.size() == kMostLooks);
+  // A strong signal that has just gone, as after a change of velocity, would stay in the sums for seconds.
+  const bool has_gone = sigmas_ > 2 * kConfirmedSigmas && !still_shows();
+  const bool is_too_slow =
+      sigmas_ < kLeastSigmas + kLeastSigmasPerEpoch * epochs_ || looks_.size() == kMostLooks;
+  has_failed_ = has_gone || (!is_confirmed_ && is_too_slow);
 }
 
 bool PullIn::still_shows() const {
   if (looks_.empty()) return false;
   double excess = 0;
-  for (const Edges& edges : looks_.back()) excess += edges[edge_].at(fit_.mean) - edges[edge_].blocks * power_ / 2;
+  for (const Edges& edges : looks_.back())
+    excess += edges[edge_].at(fit_.mean) - edges[edge_].blocks * power_ / 2;
   return excess > 0;
 }
 

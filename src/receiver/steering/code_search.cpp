@@ -188,7 +188,8 @@ bool CodeSearch::rules_out(const Vec2& velocity_m_s) const {
   // This takes most satellites out of a block's 50 Hz.
   constexpr double kApartMS = 20;
   const PullIn* const held = pulls_in_ ? confirmed() : nullptr;
-  return held != nullptr && held->still_shows() && (held->reference().velocity_m_s - velocity_m_s).norm() > kApartMS;
+  return held != nullptr && held->still_shows() &&
+         (held->reference().velocity_m_s - velocity_m_s).norm() > kApartMS;
 }
 
 bool CodeSearch::has_new_find() const {

@@ -32,7 +32,9 @@ class Steering {
     return rest;
   }
   // Most peers ride at this velocity. They may be on a passing train.
-  void carry(const Vec2& velocity_m_s) { if (!searches_.rules_out(velocity_m_s)) tracker_.carry(velocity_m_s); }
+  void carry(const Vec2& velocity_m_s) {
+    if (!searches_.rules_out(velocity_m_s)) tracker_.carry(velocity_m_s);
+  }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
   const Sky& sky(const Reference& reference) const;
