@@ -137,10 +137,13 @@ TEST(FewPartners, ANewcomerIsPlacedWithinSeconds) {
       run_trial({.scenario = scenario, .sky_sigma_m = 7, .observers = 16, .partners = 8});
   std::erase_if(outcomes, [](const Outcome& o) { return o.device <= 14 || o.age_s < 10; });
   ASSERT_GE(outcomes.size(), 6);
+  std::vector<double> bounds_m;
   for (const Outcome& outcome : outcomes) {
+    bounds_m.push_back(outcome.bound_m);
     EXPECT_GE(outcome.pooled.size(), 10);
     EXPECT_LT(outcome.horizontal_m(), std::min(15.0, outcome.bound_m));
   }
+  EXPECT_LT(quantile(bounds_m, 0.5), 45);
 }
 
 }  // namespace

@@ -5,18 +5,18 @@
 namespace canopy::relative_nav {
 namespace {
 
-constexpr int kSignalBackS = 33;
+constexpr int kSignalBackS = 74;
 
 // The first seconds after a tunnel. The platform that the riders left at 14 s still counts towards the wrong
 // fifth.
 Outcomes after_a_tunnel(const std::string& riders, const std::string& events, std::uint64_t seed) {
-  const std::string scenario = "duration_s = 38\n[ranging]\ntimestamps = false\n" + riders +
+  const std::string scenario = "duration_s = 79\n[ranging]\ntimestamps = false\n" + riders +
                                venue(30, "name = 'platform'\nradius_m = 80\nfloors = 1\nchurn_per_min = 0") +
-                               "[[event]]\nat_s = 14\nfor_s = 40\nkind = 'kill'\nvenue = 'platform'\n"
-                               "[[event]]\nat_s = 14\nfor_s = 19\nkind = 'fade'\ndb = 99\n" +
+                               "[[event]]\nat_s = 14\nfor_s = 90\nkind = 'kill'\nvenue = 'platform'\n"
+                               "[[event]]\nat_s = 14\nfor_s = 60\nkind = 'fade'\ndb = 99\n" +
                                events;
   Outcomes outcomes = run_trial(
-      {.scenario = scenario, .seed = seed, .sky_sigma_m = 8, .observers = 12, .least_wrong_peers = 11});
+      {.scenario = scenario, .seed = seed, .sky_sigma_m = 11, .observers = 12, .least_wrong_peers = 11});
   std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < kSignalBackS; });
   return outcomes;
 }
