@@ -1,5 +1,7 @@
 #include "relative_nav/neighbourhood.h"
 
+#include <utility>
+
 #include "base/work.h"
 #include "relative_nav/bound/geometry_error.h"
 #include "relative_nav/bound/site.h"
@@ -9,6 +11,7 @@
 #include "relative_nav/layout/sky_means.h"
 #include "relative_nav/measurements/partners.h"
 #include "relative_nav/measurements/schedule.h"
+#include "relative_nav/measurements/silences.h"
 #include "relative_nav/proximity.h"
 
 namespace canopy::relative_nav {
@@ -45,6 +48,7 @@ struct Neighbourhood::State {
   StampCheck stamp_check;
   RangingSchedule schedule;
   Partners partners;
+  Silences silences;
   int session_places = 0;  // of the radio, or 0 if it needs no sessions
   LocalNs read_at = 0;     // of the last readings
   std::shared_ptr<const hal::Site> site;
@@ -58,6 +62,7 @@ struct Neighbourhood::State {
   BySlot<std::optional<Relative>> relatives;
   OwnMotion motion;
   double travel_s = 0;
+  bool is_bounded = false;
 };
 
 Vec2 Neighbourhood::State::velocity_m_s(int slot, LocalNs instant) const {
@@ -121,6 +126,7 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   for (const hal::RangingResult& result : readings.ranging) {
     if (!to_ranging(result)) continue;
     state_->schedule.note_answer(result.peer);
+    state_->silences.note_answer(result.peer, now);
     if (state_->session_places > 0) state_->partners.note_answer(result.peer, now);
   }
   state_->read_at = now;
@@ -136,10 +142,12 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
 DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers) {
   State& state = *state_;
   const auto reach_share = [&](DeviceId peer) { return state.reach_share(peer); };
-  if (state.session_places > 0 && std::ssize(peers) > state.session_places)
-    return state.partners.next(peers, state.session_places, reach_share, state.read_at);
-  return state.schedule.next(state.survey.node(kSelf).id, peers,
-                             [&](DeviceId peer) { return reach_share(peer).value_or(2) <= 1; });
+  const auto is_near = [&](DeviceId peer) { return reach_share(peer).value_or(2) <= 1; };
+  const DeviceId target = state.session_places > 0 && std::ssize(peers) > state.session_places
+      ? state.partners.next(peers, state.session_places, reach_share, state.read_at)
+      : state.schedule.next(state.survey.node(kSelf).id, peers, is_near);
+  state.silences.note_request(target, state.read_at);
+  return target;
 }
 
 Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }
@@ -168,9 +176,10 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
+  const bool is_deserted = state.silences.is_deserted([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
   state.tracker.solve(state.survey,
                       {renewed.devices, state.clocks, state.heights.heights_m(),
-                       state.orientation.rotation().mean.transpose(), mean_sky},
+                       state.orientation.rotation().mean.transpose(), mean_sky, is_deserted},
                       instant);
   state.orientation.solve(state.survey, state.tracker, latest_sky, sky, renewed.devices, instant);
   state.proximity.update(state.survey, state.tracker);
@@ -181,6 +190,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   }
   const Node& self = state.survey.node(kSelf);
   const Vec2 drift_m_s = state.orientation.rotation().mean * state.tracker.plain_drift_m_s(kSelf);
+  state.is_bounded = false;
   state.travel_s = seconds(fix_instant - instant);
   state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
   state.motion.travel_m.head<2>() =
@@ -253,7 +263,7 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
                       state_->link_range_m},
                      effort);
-  if (const std::optional<double> level_rad = errors.back().proven_angle_rad)
+  if (const std::optional<double> level_rad = errors.back().proven_angle_rad; !std::exchange(state_->is_bounded, true) && level_rad)
     state_->orientation.note_proof(*level_rad);
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,

@@ -35,10 +35,17 @@ bool is_on_main_peak(const Problem& problem, const Vec2& residual_m) {
          residual_m.norm() + kSigmas * std::sqrt(kSkyOverbound * own->variance_m2) < kSidePeakM;
 }
 
+bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b) {
+  constexpr double kApartSigmas = 3;
+  return (a.position_m - b.position_m).squaredNorm() <=
+         square(kApartSigmas) * (a.usual_share * a.variance_m2 + b.usual_share * b.variance_m2);
+}
+
 void read_sky(const Problem& problem, Doubts& doubts) {
   const Mat2& turn = problem.rotation.best;
   const MatchGroup matches = matches_of(problem.evidence.latest_sky, problem.layout());
   const Vec2 shift_m = median_shift_m(matches, turn);
+  const std::optional<SkyPlace>& own = problem.evidence.latest_sky[kSelf];
   doubts.sky_residuals_m.fill(Vec2::Zero());
   for (const Match& match : matches) {
     const SkyPlace seen{turn.transpose() * (match.target_m - shift_m),
@@ -50,6 +57,7 @@ void read_sky(const Problem& problem, Doubts& doubts) {
     usual.variance_m2 -= kSkyOverbound * (1 - latest.usual_share) * match.variance_m2;
     doubts.elsewhere[match.slot] = seen.is_elsewhere(match.source_m);
     doubts.confirmed[match.slot] = !usual.is_elsewhere(match.source_m) && !latest.has_lost_signal;
+    doubts.at_own_antenna[match.slot] = problem.faults.own_signal && problem.tracker.is_deserted() && own && may_be_one_antenna(*own, latest);
     doubts.sky_residuals_m[match.slot] = seen.position_m - match.source_m;
   }
   if (!is_on_main_peak(problem, doubts.sky_residuals_m[kSelf])) doubts.confirmed.reset(kSelf);

@@ -12,7 +12,9 @@ struct Doubts {
 
   SlotSet confirmed;             // their grids hold their signal, and clearly agree with their places
   SlotSet elsewhere;             // their sky positions contradict their places
-  BySlot<Vec2> sky_residuals_m;  // of those devices, in the frame
+  // This device may have ridden under a repeater, whose antenna stays where it is, and these may share that signal.
+  SlotSet at_own_antenna;
+  BySlot<Vec2> sky_residuals_m;  // in the frame
 };
 
 Doubts doubts_of(const Problem& problem);

@@ -173,7 +173,7 @@ Ties::Partings Ties::with_sky_m() const {
   const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
   Parting from_sky_m = Parting::Constant(untied_m_);
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (!doubts_.confirmed[slot]) continue;
+    if (!doubts_.confirmed[slot] || doubts_.at_own_antenna[slot]) continue;
     const SkyPlace& seen = *problem_.evidence.latest_sky[slot];
     const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(seen.usual_share * seen.variance_m2));
     Parting through_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();

@@ -89,6 +89,7 @@ int wanted_rank(const Layout& layout) {
 void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant) {
   to_frame_ = inputs.to_frame;
   sky_ = inputs.sky;
+  is_deserted_ = inputs.is_deserted;
   noise_ = inputs.clocks.noise();
   framed_sky_ = {};
   const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
@@ -177,7 +178,9 @@ void LayoutTracker::assess() {
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
-    if (place.placed && (confirms(framed_sky_[slot], place) || ranges_with_all(slot, graph_)))
+    // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
+    const bool is_seen_there = !(slot == kSelf && is_deserted_) && confirms(framed_sky_[slot], place);
+    if (place.placed && (is_seen_there || ranges_with_all(slot, graph_)))
       confirmed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);

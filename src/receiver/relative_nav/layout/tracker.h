@@ -36,6 +36,7 @@ class LayoutTracker {
     // Turns a step east and north into the frame, and shrinks it as far as that rotation is unknown.
     Mat2 to_frame;
     const SkyPlaces& sky;  // east and north
+    bool is_deserted = false;  // as in Silences
   };
 
   LayoutTracker() { walked_m_.fill(Vec2::Zero()); }
@@ -61,6 +62,8 @@ class LayoutTracker {
   const Adjustment* adjustment() const { return adjustment_ ? &*adjustment_ : nullptr; }
   // False if the ranges themselves show that the layout is wrong.
   bool fits() const { return fits_; }
+  // Whether partners that should be within reach have stopped answering this device.
+  bool is_deserted() const { return is_deserted_; }
   // The devices whose ranges fit no place, or are all too long.
   SlotSet misplaced() const;
   // The longest distance over which a pair has lately been ranged.
@@ -95,6 +98,7 @@ class LayoutTracker {
   BySlot<LocalNs> confirmed_at_{};  // when it last showed that it has made no unseen ride
   BySlot<int> drifting_epochs_{};   // in a row
   int most_rank_ = 0;               // of the edges in the graph
+  bool is_deserted_ = false;
   bool new_misfit_ = false;
   bool fits_ = false;
   bool is_guided_ = false;  // sky places count as measurements in this epoch
