@@ -263,8 +263,8 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
                       state_->link_range_m},
                      effort);
-  if (const std::optional<double> level_rad = errors.back().proven_angle_rad; !std::exchange(state_->is_bounded, true) && level_rad)
-    state_->orientation.note_proof(*level_rad);
+  if (const std::optional<AngleError> angle = errors.back().proven_angle; !std::exchange(state_->is_bounded, true) && angle)
+    state_->orientation.note_proof(*angle);
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,
                                   ladder[rung], [this](DeviceId peer) { return relative(peer); });

@@ -114,6 +114,12 @@ enum class GeometryCause : std::uint8_t {
 };
 std::string_view name_of(GeometryCause cause);
 
+// An error of the layout's rotation that is within the offset of a Gaussian.
+struct AngleError {
+  double offset_rad = kPi;
+  double variance_rad2 = 0;
+};
+
 // The error that relative geometry adds to a fix pooled with given shares: that of
 // travel_m - sum(weight * offset_m). The bounds also hold for the pool without any devices that can be wrong.
 struct GeometryError {
@@ -131,9 +137,9 @@ struct GeometryError {
   // The part of that which the own signal cannot date: a ride of the peers, or one that has ended.
   double peers_ride_m = 0;
   GeometryCause cause = GeometryCause::kRanges;
-  // The level of the rotation's error, if the mirror image is ruled out so firmly that later epochs may rest
+  // The rotation's error, if the mirror image is ruled out so firmly that later epochs may rest
   // on that. Only the last of a ladder has it.
-  std::optional<double> proven_angle_rad{};
+  std::optional<AngleError> proven_angle{};
 };
 
 enum class RangingState : std::uint8_t {

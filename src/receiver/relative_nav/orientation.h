@@ -37,7 +37,7 @@ class Orientation {
              std::span<const SkyPosition> positions, const SlotSet& renewed, LocalNs instant);
   // The bound of the last solve has ruled the mirror image out, and limited the angle. This changes nothing
   // until the next solve.
-  void note_proof(double angle_level_rad) { shape_.keep_latest(angle_level_rad); }
+  void note_proof(const AngleError& angle) { shape_.keep_latest(angle); }
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }
 

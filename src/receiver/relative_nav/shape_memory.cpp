@@ -10,6 +10,8 @@ constexpr double kLongestPathM = 60;
 // A ride may have changed the shape, so an old one gives way to a vaguer new one in time.
 constexpr double kKeptEachProof = 0.98;
 
+double level_rad(const AngleError& angle) { return angle.offset_rad + kSigmas * std::sqrt(angle.variance_rad2); }
+
 }  // namespace
 
 ProvenShape ShapeMemory::update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
@@ -35,20 +37,20 @@ ProvenShape ShapeMemory::update(const Survey& survey, const LayoutTracker& track
           {place.position_m, point->ground_m, kRangeOverbound * variance_m2 + point->present_m2(), slot});
     }
   }
-  return {std::move(matches), angle_level_rad_};
+  return {std::move(matches), angle_};
 }
 
 // A layout is at its vaguest while a train leaves, which is just when the last proofs come.
-void ShapeMemory::keep_latest(double angle_level_rad) {
+void ShapeMemory::keep_latest(const AngleError& angle) {
   const auto sharpness = [](const BySlot<std::optional<Point>>& points) {
     double sum = 0;
     for (const std::optional<Point>& point : points) sum += point ? 1 / (point->present_m2() + 1e-3) : 0;
     return sum;
   };
   freshness_ *= kKeptEachProof;
-  if (!(sharpness(latest_) / angle_level_rad >= freshness_ * sharpness(proven_) / angle_level_rad_)) return;
+  if (!(sharpness(latest_) / level_rad(angle) >= freshness_ * sharpness(proven_) / level_rad(angle_))) return;
   proven_ = latest_;
-  angle_level_rad_ = angle_level_rad;
+  angle_ = angle;
   freshness_ = 1;
 }
 

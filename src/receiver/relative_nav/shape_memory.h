@@ -7,13 +7,14 @@
 
 #include "relative_nav/layout/tracker.h"
 #include "relative_nav/math/rotation_fit.h"
+#include "relative_nav/neighbourhood.h"
 
 namespace canopy::relative_nav {
 
 struct ProvenShape {
   // Each remembered device's place in the layout, beside its remembered place moved on by its steps.
   MatchGroup matches;
-  double angle_level_rad = kPi;  // by which the remembered places may be turned
+  AngleError angle;  // by which the remembered places may be turned
 };
 
 class ShapeMemory {
@@ -22,7 +23,7 @@ class ShapeMemory {
   ProvenShape update(const Survey& survey, const LayoutTracker& tracker, const Mat2& to_ground,
                      const SlotSet& renewed, LocalNs instant);
   // The last update's layout has its hand proven. It replaces the remembered shape if it is sharper.
-  void keep_latest(double angle_level_rad);
+  void keep_latest(const AngleError& angle);
 
  private:
   struct Point {
@@ -36,7 +37,7 @@ class ShapeMemory {
 
   BySlot<std::optional<Point>> latest_;
   BySlot<std::optional<Point>> proven_;
-  double angle_level_rad_ = kPi;
+  AngleError angle_;
   double freshness_ = 1;
 };
 

@@ -19,7 +19,7 @@ std::array<MatchGroup, 2> overbounded(const Handedness& hands) {
 
 AveragedRotation::AveragedRotation(const Problem& whole)
     : hands_(whole, {whole.evidence.groups.begin(), whole.evidence.groups.end()}),
-      turn_(whole, overbounded(hands_), whole.evidence.slip_rad) {}
+      turn_(whole, overbounded(hands_), {whole.evidence.slip_rad}) {}
 
 Mirror AveragedRotation::mirror(const Problem& problem) const {
   return problem.evidence.keeps_hand() ? hands_.mirror(problem) : Mirror{0, 2 * problem.lever_m.norm()};

@@ -13,7 +13,7 @@ class AveragedRotation {
 
   // The first is with no peer wrong.
   std::vector<Swing> swings(int wrong_peers) const { return turn_.swings(wrong_peers); }
-  double angle_level_rad(int wrong_peers) const { return turn_.angle_level_rad(wrong_peers); }
+  AngleError angle_error(int wrong_peers) const { return turn_.angle_error(wrong_peers); }
   // It has no loss if the layout may have turned over since.
   Mirror mirror(const Problem& problem) const;
   double lead() const { return hands_.lead(); }

@@ -138,9 +138,9 @@ Bound LayoutBound::bound(const Problem& longest) {
           std::ranges::max(causes).second};
 }
 
-std::optional<double> LayoutBound::proven_angle_rad(const Problem& longest) const {
+std::optional<AngleError> LayoutBound::proven_angle(const Problem& longest) const {
   if (!assessment_ || !assessment_->proves_hand || sky_.contradiction_m(longest) > 0) return std::nullopt;
-  return remembered_.angle_level_rad(longest.faults.peers);
+  return remembered_.angle_error(longest.faults.peers);
 }
 
 }  // namespace canopy::relative_nav

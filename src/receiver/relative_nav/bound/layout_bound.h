@@ -21,7 +21,7 @@ class LayoutBound {
   // the call before, so that an earlier answer still holds.
   Bound bound(const Problem& longest);
   // As in GeometryError, after bound() of the same problem.
-  std::optional<double> proven_angle_rad(const Problem& longest) const;
+  std::optional<AngleError> proven_angle(const Problem& longest) const;
 
  private:
   // What the remembered rotation leaves, and what holds without it.

@@ -23,9 +23,9 @@ std::vector<Swing> ShapeCheck::swings(const Problem& whole) const {
   // Like steps, remembered places share no error of a venue.
   std::array<MatchGroup, 2> groups;
   const MatchGroup& shape = groups[RotationEvidence::kSteps] = hands_->groups().front();
-  const double unseen_rad =
-      whole.evidence.shape.angle_level_rad + slip_rad(whole.layout(), shape, hands_->best().matrix);
-  return WorstTurn(whole, groups, unseen_rad).swings(problem_.faults.peers);
+  AngleError unseen = whole.evidence.shape.angle;
+  unseen.offset_rad += slip_rad(whole.layout(), shape, hands_->best().matrix);
+  return WorstTurn(whole, groups, unseen).swings(problem_.faults.peers);
 }
 
 }  // namespace canopy::relative_nav

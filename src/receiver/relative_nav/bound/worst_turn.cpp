@@ -45,8 +45,8 @@ void WorstTurn::Sums::add(const Sums& other, double sign) {
   lever_m += sign * other.lever_m;
 }
 
-WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, double unseen_rad)
-    : problem_(problem), unseen_rad_(unseen_rad) {
+WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, const AngleError& unseen)
+    : problem_(problem), unseen_(unseen) {
   const Mat2& turn = problem.rotation.best;
   for (std::size_t g = 0; g < groups.size(); ++g) {
     MatchMoments sums;
@@ -95,8 +95,8 @@ Term WorstTurn::angle_of(const Sums& rest, double sky_variance, double sky_share
   const double pull = std::abs(sky_share * sky.pull() + steps.pull());
   const double shared = square(sky_share) * sky_variance - sky_share * std::max(sky.leverage(), 0.0);
   // The tangent is no less than the angle.
-  return {std::min(pull / concentration, kPi) + unseen_rad_,
-          1 / concentration + shared / square(concentration)};
+  return {std::min(pull / concentration, kPi) + unseen_.offset_rad,
+          1 / concentration + shared / square(concentration) + unseen_.variance_rad2};
 }
 
 // The estimate weighs the sky as if its errors were independent. Where they are mostly shared, the steps
@@ -239,10 +239,13 @@ std::vector<Swing> WorstTurn::swings(int wrong_peers) const {
   return found;
 }
 
-double WorstTurn::angle_level_rad(int wrong_peers) const {
+AngleError WorstTurn::angle_error(int wrong_peers) const {
   WorstTurn unit = *this;
   unit.has_unit_lever_ = true;
-  return widest_level_m(unit.swings(wrong_peers));
+  AngleError error{0, 0};
+  for (const Swing& swing : unit.swings(wrong_peers))
+    error = {std::max(error.offset_rad, swing.term.offset_m), std::max(error.variance_rad2, swing.term.variance_m2)};
+  return error;
 }
 
 double widest_level_m(std::span<const Swing> swings) {

@@ -19,15 +19,15 @@ double widest_level_m(std::span<const Swing> swings);
 
 class WorstTurn {
  public:
-  // The matches' variances cover their tails. `unseen_rad` limits the error of the angle that they cannot
+  // The matches' variances cover their tails. `unseen` limits the error of the angle that they cannot
   // show.
-  WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, double unseen_rad);
+  WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, const AngleError& unseen);
 
   // For the sets of at most `wrong_peers` that a search finds worst, after the empty set. The angle is about
   // `Rotation::best`.
   std::vector<Swing> swings(int wrong_peers) const;
-  // The level of the angle's own error, for the worst such set.
-  double angle_level_rad(int wrong_peers) const;
+  // The angle's own error, for any such set.
+  AngleError angle_error(int wrong_peers) const;
 
  private:
   // Weighted sums over matches. Arms and residuals are on the ground, about the middle of all.
@@ -67,7 +67,7 @@ class WorstTurn {
   void climb(Candidate& candidate, int wrong_peers) const;
 
   const Problem& problem_;
-  double unseen_rad_;
+  AngleError unseen_;
   bool has_unit_lever_ = false;  // whichever peers are wrong
   BySlot<Sums> parts_;
   Sums all_;
