@@ -131,6 +131,23 @@ TEST(ShortRanging, RangesFromBeforeAShortRideDoNotHoldTheOldPlace) {
   }
 }
 
+// Their sky positions are the antenna's, and so stay at the old place. Only the first rider solves.
+TEST(ShortRanging, ARepeatersAntennaDoesNotHideAShortRide) {
+  const std::string scenario =
+      "duration_s = 42\n[ranging]\ntimestamps = false\nrange_m = 40\n" +
+      venue(3, "name = 'riders'\nradius_m = 15\nwalking = 0\nchurn_per_min = 0") +
+      venue(30, "name = 'crowd'\nradius_m = 80\nchurn_per_min = 0") +
+      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 5\n"
+      "[[event]]\nat_s = 30\nfor_s = 1\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 55\n";
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Outcomes outcomes = run_trial({.scenario = scenario, .seed = seed, .sky_sigma_m = 7, .observers = 1});
+    std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 31 || outcome.pooled.empty(); });
+    ASSERT_FALSE(outcomes.empty()) << seed;
+    const auto share = [](const Outcome& o) { return o.horizontal_m() / (o.bound_m + o.peers_ride_m); };
+    EXPECT_LT(of_fixes(outcomes, share, 1), 1) << seed;
+  }
+}
+
 // The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.
 TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   const Outcomes outcomes = run("loose_room", 1, 8, 14);

@@ -31,7 +31,6 @@ TEST(ProvenShape, KeepsATrainsBoundsNarrowAfterItHasLeftItsCrowd) {
     const Outcomes outcomes = after_a_tunnel(
         venue(25, "name = 'train'\nradius_m = 35\nfloors = 1\nwalking = 0.1\nchurn_per_min = 0"), "", seed);
     ASSERT_GE(outcomes.size(), 20);
-    printf("b50 %g\n", of_fixes(outcomes, &Outcome::bound_m, 0.5));  // TRACE
     EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 45) << seed;
     EXPECT_LT(worst_share_of_bound(outcomes), 1) << seed;
   }
