@@ -113,7 +113,7 @@ void Ties::add(const Range& range) {
     const ByDirection inner_m2 = root_m2(hole_m);
     const ByDirection half_chord_m = inner_m2.max(0).sqrt();
     near_m = (along_m < 0 && inner_m2 > 0).select(tie_m(range, -along_m - half_chord_m), outer_m);
-    far_m = tie_m(range, half_chord_m - along_m);
+    far_m = half_chord_m - along_m;  // a ride may have ended there, so this does not grow with time
   }
   const int blocked = range.pair % kGroups;
   const int forged = can_forge(range.from) ? range.from % kGroups : kGroups;
