@@ -144,8 +144,8 @@ DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers) {
   const auto reach_share = [&](DeviceId peer) { return state.reach_share(peer); };
   const auto is_near = [&](DeviceId peer) { return reach_share(peer).value_or(2) <= 1; };
   const DeviceId target = state.session_places > 0 && std::ssize(peers) > state.session_places
-      ? state.partners.next(peers, state.session_places, reach_share, state.read_at)
-      : state.schedule.next(state.survey.node(kSelf).id, peers, is_near);
+                              ? state.partners.next(peers, state.session_places, reach_share, state.read_at)
+                              : state.schedule.next(state.survey.node(kSelf).id, peers, is_near);
   state.silences.note_request(target, state.read_at);
   return target;
 }
@@ -176,7 +176,8 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
-  const bool is_deserted = state.silences.is_deserted([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
+  const bool is_deserted =
+      state.silences.is_deserted([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
   state.tracker.solve(state.survey,
                       {renewed.devices, state.clocks, state.heights.heights_m(),
                        state.orientation.rotation().mean.transpose(), mean_sky, is_deserted},
@@ -263,7 +264,8 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
                       state_->link_range_m},
                      effort);
-  if (const std::optional<AngleError> angle = errors.back().proven_angle; !std::exchange(state_->is_bounded, true) && angle)
+  if (const std::optional<AngleError> angle = errors.back().proven_angle;
+      !std::exchange(state_->is_bounded, true) && angle)
     state_->orientation.note_proof(*angle);
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,

@@ -192,8 +192,9 @@ class Neighbourhood {
   RangingState ranging_state() const;
   // As in Survey.
   std::uint64_t undated_rangings() const;
-  // One error for each of `ladder`, whose members differ only in their rising counts of peers. The first call after a
-  // solve() must allow for all that can be wrong, since later epochs rest on the shape that it proves.
+  // One error for each of `ladder`, whose members differ only in their rising counts of peers. The first call
+  // after a solve() must allow for all that can be wrong, since later epochs rest on the shape that it
+  // proves.
   std::vector<GeometryError> geometry_errors(std::span<const Share> shares, std::span<const Faults> ladder,
                                              const Effort& effort = {}) const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {

@@ -10,7 +10,9 @@ constexpr double kLongestPathM = 60;
 // A ride may have changed the shape, so an old one gives way to a vaguer new one in time.
 constexpr double kKeptEachProof = 0.98;
 
-double level_rad(const AngleError& angle) { return angle.offset_rad + kSigmas * std::sqrt(angle.variance_rad2); }
+double level_rad(const AngleError& angle) {
+  return angle.offset_rad + kSigmas * std::sqrt(angle.variance_rad2);
+}
 
 }  // namespace
 

@@ -141,7 +141,8 @@ TEST(ShortRanging, ARepeatersAntennaDoesNotHideAShortRide) {
       "[[event]]\nat_s = 30\nfor_s = 1\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 55\n";
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     Outcomes outcomes = run_trial({.scenario = scenario, .seed = seed, .sky_sigma_m = 7, .observers = 1});
-    std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 31 || outcome.pooled.empty(); });
+    std::erase_if(outcomes,
+                  [](const Outcome& outcome) { return outcome.second < 31 || outcome.pooled.empty(); });
     ASSERT_FALSE(outcomes.empty()) << seed;
     const auto share = [](const Outcome& o) { return o.horizontal_m() / (o.bound_m + o.peers_ride_m); };
     EXPECT_LT(of_fixes(outcomes, share, 1), 1) << seed;

@@ -10,9 +10,10 @@ struct Doubts {
   SlotSet unsettled;    // their places may have followed a ride that they took no part in
   double excess_m = 0;  // few blocked paths are longer than the layout by more
 
-  SlotSet confirmed;             // their grids hold their signal, and clearly agree with their places
-  SlotSet elsewhere;             // their sky positions contradict their places
-  // This device may have ridden under a repeater, whose antenna stays where it is, and these may share that signal.
+  SlotSet confirmed;  // their grids hold their signal, and clearly agree with their places
+  SlotSet elsewhere;  // their sky positions contradict their places
+  // This device may have ridden under a repeater, whose antenna stays where it is, and these may share that
+  // signal.
   SlotSet at_own_antenna;
   BySlot<Vec2> sky_residuals_m;  // in the frame
 };

@@ -113,7 +113,13 @@ void Ties::add(const Range& range) {
     const ByDirection inner_m2 = root_m2(hole_m);
     const ByDirection half_chord_m = inner_m2.max(0).sqrt();
     near_m = (along_m < 0 && inner_m2 > 0).select(tie_m(range, -along_m - half_chord_m), outer_m);
-    far_m = half_chord_m - along_m;  // a ride may have ended there, so this does not grow with time
+    // A ride may have ended at the hole's far side, so that side does not recede with time. It is taken where
+    // it is nearest within half a step of each direction, since all rings may meet between two directions.
+    constexpr double kHalfStepRad = kPi / kDirections;
+    const ByDirection aside_m =
+        static_cast<float>(std::cos(kHalfStepRad)) * along_m +
+        static_cast<float>(std::sin(kHalfStepRad)) * along(perpendicular(away_m)).abs();
+    far_m = (inner_m2 - along_m.square() + aside_m.square()).max(0).sqrt() - aside_m;
   }
   const int blocked = range.pair % kGroups;
   const int forged = can_forge(range.from) ? range.from % kGroups : kGroups;

@@ -45,7 +45,8 @@ void WorstTurn::Sums::add(const Sums& other, double sign) {
   lever_m += sign * other.lever_m;
 }
 
-WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups, const AngleError& unseen)
+WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups,
+                     const AngleError& unseen)
     : problem_(problem), unseen_(unseen) {
   const Mat2& turn = problem.rotation.best;
   for (std::size_t g = 0; g < groups.size(); ++g) {
@@ -244,7 +245,8 @@ AngleError WorstTurn::angle_error(int wrong_peers) const {
   unit.has_unit_lever_ = true;
   AngleError error{0, 0};
   for (const Swing& swing : unit.swings(wrong_peers))
-    error = {std::max(error.offset_rad, swing.term.offset_m), std::max(error.variance_rad2, swing.term.variance_m2)};
+    error = {std::max(error.offset_rad, swing.term.offset_m),
+             std::max(error.variance_rad2, swing.term.variance_m2)};
   return error;
 }
 

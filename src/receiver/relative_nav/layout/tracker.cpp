@@ -180,8 +180,7 @@ void LayoutTracker::assess() {
                         steady_since_[slot] > instant_ - kChangeNs};
     // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
     const bool is_seen_there = !(slot == kSelf && is_deserted_) && confirms(framed_sky_[slot], place);
-    if (place.placed && (is_seen_there || ranges_with_all(slot, graph_)))
-      confirmed_at_[slot] = instant_;
+    if (place.placed && (is_seen_there || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }

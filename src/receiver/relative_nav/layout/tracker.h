@@ -35,7 +35,7 @@ class LayoutTracker {
     const BySlot<std::optional<double>>& heights_m;
     // Turns a step east and north into the frame, and shrinks it as far as that rotation is unknown.
     Mat2 to_frame;
-    const SkyPlaces& sky;  // east and north
+    const SkyPlaces& sky;      // east and north
     bool is_deserted = false;  // as in Silences
   };
 

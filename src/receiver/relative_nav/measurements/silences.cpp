@@ -18,12 +18,14 @@ constexpr int kFewPartners = 4;
 void Silences::note_request(DeviceId peer, LocalNs now) {
   const auto found = partners_.find(peer);
   // A later request may have to open a session, and so get no answer.
-  if (found != partners_.end() && !found->second.unanswered_since && now - found->second.answered_at < hal::kSessionIdleNs)
+  if (found != partners_.end() && !found->second.unanswered_since &&
+      now - found->second.answered_at < hal::kSessionIdleNs)
     found->second.unanswered_since = now;
 }
 
 bool Silences::is_deserted(const ReachShare& reach_share, LocalNs now) {
-  std::erase_if(partners_, [&](const auto& entry) { return std::abs(now - entry.second.answered_at) > kMemoryNs; });
+  std::erase_if(partners_,
+                [&](const auto& entry) { return std::abs(now - entry.second.answered_at) > kMemoryNs; });
   int within_reach = 0;
   int silent = 0;
   for (const auto& [peer, partner] : partners_) {

@@ -1,7 +1,7 @@
 // Notices when partners that the layout has within reach stop answering.
 //
-// A short ride takes a device out of reach of the very partners whose ranges would show it. Their silence is no proof of
-// a ride, since a wall can silence a pair too. It is a reason not to take the old place on trust.
+// A short ride takes a device out of reach of the very partners whose ranges would show it. Their silence is
+// no proof of a ride, since a wall can silence a pair too. It is a reason not to take the old place on trust.
 #pragma once
 
 #include "relative_nav/measurements/partners.h"
