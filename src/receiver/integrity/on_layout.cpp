@@ -51,13 +51,16 @@ bool are_drawn_together(const LayoutFit& fit, const Group& devices) {
 double log_odds_of_sound(const Group& devices) { return fit_layout(pairs_of(devices)).log_odds; }
 
 double weighted_log_odds(const Group& devices) {
+  // A lighter place adds less freedom to the odds, which costs more than it gains among like places.
+  constexpr double kFarVaguer = 2;
   const auto sigma_of = [](const Observed* device) { return sigma_m(*device, *device->signal); };
   std::vector<double> sigmas_m(devices.size());
   std::ranges::transform(devices, sigmas_m.begin(), sigma_of);
   const double median_m = ranked(sigmas_m, sigmas_m.size() / 2);
   std::vector<PlacePair> pairs = pairs_of(devices);
   for (std::size_t i = 0; i < pairs.size(); ++i) {
-    if (sigma_of(devices[i]) > median_m) pairs[i].weight = square(median_m / sigma_of(devices[i]));
+    const double ratio = sigma_of(devices[i]) / median_m;
+    if (ratio > kFarVaguer) pairs[i].weight = 1 / square(ratio);
   }
   return fit_layout(pairs).log_odds;
 }

@@ -14,7 +14,7 @@ inline constexpr double kLikelyOdds = 6;
 
 // The log odds for the layout, against one place. It takes two devices.
 double log_odds_of_sound(const Group& devices);
-// The same with less weight for the vaguer places, one of which would otherwise drown what the rest show.
+// The same with less weight for far vaguer places, one of which would otherwise drown what the rest show.
 // None weighs more than the median one, so a few that claim a strong signal cannot speak for the group.
 double weighted_log_odds(const Group& devices);
 

@@ -50,6 +50,12 @@ TEST(WeightedOdds, ClearOneAntennaInUnderOneEpochOf200WhateverItsEchoes) {
     EXPECT_LT((Carriage{20, echo_m}.share_cleared(weighted_log_odds)), 0.005) << echo_m;
 }
 
+TEST(WeightedOdds, AreThePlainOnesAmongLikePlaces) {
+  const Carriage like{.sound_sigma_m = 17};
+  EXPECT_GT(like.share_cleared(log_odds_of_sound), 0.1);
+  EXPECT_EQ(like.share_cleared(weighted_log_odds), like.share_cleared(log_odds_of_sound));
+}
+
 TEST(WeightedOdds, LetNoSharpFifthSpeakForTheRest) {
   EXPECT_LT((Carriage{.under_antenna = 16, .sound_sigma_m = 1}.share_cleared(weighted_log_odds)), 0.005);
 }
