@@ -46,7 +46,6 @@ class TimeSolver {
   // Whether pilots show at this time.
   bool is_exact() const { return pilots_.is_locked(); }
   // Whether the pilots behind this vote are worth sending: at a wrong time they hold only noise.
-  // After an outage the time is still theirs, though a braking train keeps them from passing the test.
   bool shows_pilots(const TimeVote& vote) const { return is_exact() || PilotLock::shows(vote); }
   // How far the secondary codes should be searched in this epoch, or zero.
   int pilot_search_reach_ms() const;
