@@ -16,6 +16,7 @@ constexpr unsigned kLooksBits = 8;
 constexpr unsigned kBlocksBits = 6;
 // A trend goes in steps of one deviation, and zero has a code, so that a pool adds up no bias.
 constexpr unsigned kTrendBits = 3;
+constexpr double kMostTrend = 3;
 // About one number in three is in view, and the orders of the codes suit that.
 constexpr unsigned kCountOrder = 4;
 constexpr unsigned kFirstPrnOrder = 3;

@@ -59,7 +59,6 @@ struct Basis {
 };
 
 using Trend = std::array<double, 2>;
-inline constexpr double kMostTrend = 3;  // that a grid can state
 
 // The vote on the time and the two requests are not in its payload. They travel beside it, and are not
 // logged.

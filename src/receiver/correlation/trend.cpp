@@ -7,10 +7,6 @@ namespace {
 constexpr double kFading = 0.5;
 constexpr std::size_t kThirds = 3;
 
-double power_variance(double level, double looks) {
-  return (1 + 2 * level) / looks + square(kFading * level);
-}
-
 // The mean power of some blocks' prompts, and its variance.
 struct MeanPower {
   explicit MeanPower(std::span<const Block> blocks) {
@@ -20,17 +16,13 @@ struct MeanPower {
     }
   }
   double value() const { return sum / looks; }
-  double variance(double level) const { return power_variance(level, looks); }
+  double variance(double level) const { return (1 + 2 * level) / looks + square(kFading * level); }
 
   double sum = 0;
   double looks = 0;
 };
 
 }  // namespace
-
-double squared_trend_if_lost(double level, double looks) {
-  return square(level) / (2 * power_variance(level, looks / kThirds));
-}
 
 Trend trend_of(std::span<const BlockSeries> tracks, const Grid& grid) {
   Trend sums{};

@@ -9,8 +9,4 @@ namespace canopy::device {
 // Of all the tracks' blocks so far. `grid` has the tracks' levels.
 Trend trend_of(std::span<const BlockSeries> tracks, const Grid& grid);
 
-// One satellite's part of the square of the trend that a grid would state if all its signal ended between two
-// thirds. `looks` is the number of its blocks.
-double squared_trend_if_lost(double level, double looks);
-
 }  // namespace canopy::device

@@ -46,11 +46,6 @@ Ratio ratio_of(std::span<const Power> powers, double devices) {
 
 // The two changes share the middle third, so their sum and their difference are independent, with these
 // variances.
-double unsteady_sigmas(double slope, double bend, double squared_shares) {
-  constexpr double kRounding = 2.0 / 12;
-  return std::sqrt((square(slope) / (1 + kRounding) + square(bend) / (3 + kRounding)) / squared_shares);
-}
-
 bool is_steady(std::span<const Span> grids, double squared_shares) {
   double slope = 0;
   double bend = 0;
@@ -58,20 +53,9 @@ bool is_steady(std::span<const Span> grids, double squared_shares) {
     slope += grid.share * (grid.trend[1] + grid.trend[0]);
     bend += grid.share * (grid.trend[1] - grid.trend[0]);
   }
-  return unsteady_sigmas(slope, bend, squared_shares) < kUnsteadySigmas;
-}
-
-// The share of a steady pool's signal that must have come before a ride, by its trends alone. A ride that
-// took more of the last third would have made the pool unsteady, as would any earlier one but for those at
-// the window's very start, which the test for an older ride covers. It is 0 if the trends could miss them
-// all.
-double share_before_by_trends(std::span<const Span> grids, double squared_shares, double power_ratio) {
-  double change = 0;
-  for (const Span& grid : grids) change += grid.share * grid.trend_if_lost;
-  change *= (1 - kKeptShare) * std::clamp(power_ratio, 0.0, 1.0);
-  const double sigmas = unsteady_sigmas(change, change, squared_shares);
-  constexpr double kSureSigmas = kUnsteadySigmas + kSigmas;
-  return sigmas > kSureSigmas ? 1 - kSureSigmas / sigmas / 3 : 0;
+  constexpr double kRounding = 2.0 / 12;
+  return square(slope) / (1 + kRounding) + square(bend) / (3 + kRounding) <
+         square(kUnsteadySigmas) * squared_shares;
 }
 
 }  // namespace
@@ -90,13 +74,8 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   const Ratio ratio = ratio_of(powers, 1 / squared_shares);
   // A fade that has just ended can make up for any loss, so a window that is not steady shows nothing.
   if (!is_steady(grids, squared_shares)) return change_m_s;
-  // A device that has just joined cannot tell whether its peers' levels are older than this window, and
-  // levels that are not show no loss. The power then counts only as far as the trends bear it out.
-  const bool has_history = std::isfinite(usual);
-  const double share = (ratio.value - kSigmas * ratio.sigma) / (has_history ? usual : 1);
-  const double before =
-      std::min((share - kKeptShare) / (1 - kKeptShare),
-               has_history ? kMostBefore : share_before_by_trends(grids, squared_shares, ratio.value));
+  const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
+  const double before = std::min((share - kKeptShare) / (1 - kKeptShare), kMostBefore);
   const auto taken_by = [&](double time_s) {
     double taken = 0;
     for (const Span& grid : grids)

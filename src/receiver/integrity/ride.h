@@ -57,8 +57,8 @@ struct Power {
 class PowerMonitor {
  public:
   // The found power over the expected, which hidden satellites keep under 1.
-  // The expectation lags a recovery, so the last epoch counts in full if it was higher. Infinite in the first
-  // epochs, when the expectation may be only the window's own power.
+  // The expectation lags a recovery, so the last epoch counts in full if it was higher. In the first epochs
+  // it is only the window's own power, which can show no loss.
   double usual() const;
   void learn(std::span<const Power> powers);
 
@@ -74,8 +74,7 @@ struct Span {
   double from_s = 0;
   double to_s = 0;
   std::array<double, 2>
-      trend{};               // the change of its power from each third of the span to the next, in deviations
-  double trend_if_lost = 0;  // the size of the change that it would state if it lost all its power
+      trend{};  // the change of its power from each third of the span to the next, in deviations
 };
 
 // How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the

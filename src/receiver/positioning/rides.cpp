@@ -1,7 +1,5 @@
 #include "positioning/rides.h"
 
-#include "correlation/trend.h"
-
 namespace canopy::device {
 namespace {
 
@@ -32,14 +30,6 @@ double carrier_power(std::span<const Block> track) {
 double older_reach_m(double older_m_s, const Vec2& reference_m_s) {
   const bool is_open = older_m_s == integrity::kEnvelope.ride_m_s;
   return (older_m_s + (is_open ? reference_m_s.norm() : 0)) * kMiddleToFixS;
-}
-
-double trend_if_lost(const Contribution& grid) {
-  double squares = 0;
-  for (const ShiftedSlice& slice : grid.slices) {
-    if (slice.usable) squares += squared_trend_if_lost(slice.level, grid.looks);
-  }
-  return std::min(std::sqrt(squares), kMostTrend);
 }
 
 // A ride began either in the window or before it. What an accelerometer feels may come on top of an older
@@ -130,8 +120,7 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
     const Contribution& grid = *pool.grids[i];
     if (grid.id.device == setting.self) own_share = pool.joint.shares[i];
     spans.push_back({pool.joint.shares[i], grid.from_s,
-                     std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend,
-                     trend_if_lost(grid)});
+                     std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
   const double reach_m = any_ride_m(
       integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans, setting.velocity_m_s),

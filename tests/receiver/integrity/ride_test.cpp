@@ -141,29 +141,6 @@ TEST(PoolRide, AWindowThatIsNotSteadyShowsNothing) {
   EXPECT_LT(reach_m(0.2, -0.2), 25);
 }
 
-// Each level is the window's own power, as after a cold start, so the power shows no loss. Each grid would
-// state a trend of 3 if it lost all. The ride takes nine tenths from `start_s` on, and the noise of each
-// pooled change hides three deviations of it.
-double first_reach_m(int devices, double start_s) {
-  constexpr double kThirdS = 0.28;
-  const auto power = [&](int third) { return 0.1 + 0.9 * std::clamp(start_s / kThirdS - third, 0.0, 1.0); };
-  const double level = (power(0) + power(1) + power(2)) / 3;
-  const auto trend = [&](int third) {
-    return std::clamp(3 * (power(third + 1) - power(third)) / level + 3 / std::sqrt(devices), -3.0, 0.0);
-  };
-  return pool_ride_m(std::vector<Power>(25, {level, level, 0.02}), PowerMonitor().usual(),
-                     std::vector<Span>(devices, {1.0 / devices, 0, 3 * kThirdS, {trend(0), trend(1)}, 3}));
-}
-
-TEST(PoolRide, TheTrendsDateARideForADeviceThatHasNoHistory) {
-  for (const int devices : {2, 5, 8, 15, 40, 100}) {
-    for (int ms = 60; ms <= 840; ms += 10)
-      EXPECT_GE(first_reach_m(devices, ms * 1e-3), 100 - ms * 0.1) << devices << " from " << ms;
-  }
-  EXPECT_LT(first_reach_m(15, 1), 40);
-  EXPECT_EQ(first_reach_m(5, 1), 100);
-}
-
 TEST(PoolRide, SidelobesBesideOneStrongSatelliteDoNotHideAnOlderRide) {
   std::vector<Vec2> directions{Vec2::Zero()};
   for (int s = 0; s < 8; ++s) directions.emplace_back(0.8 * std::cos(2.4 * s), 0.8 * std::sin(2.4 * s));
