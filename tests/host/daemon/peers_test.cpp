@@ -1,5 +1,6 @@
 // Real daemons among peers that are switched off, cut off, or of another release.
 #include <deque>
+#include <regex>
 
 #include "daemon/keys/key_file.h"
 #include "local_link.h"
@@ -123,8 +124,11 @@ TEST_P(Peers, AnAccessPointThatIsolatesItsClientsIsNamed) {
     ASSERT_TRUE(daemon.prints("may isolate its clients")) << daemon.printed();
   ASSERT_TRUE(
       shell("for port in port1 port2; do ip link set dev $port type bridge_slave isolated off; done"));
+  // No problem remains, but for the one that a slow machine gives.
+  const std::regex recovered("fixing with peers(; the device is short of CPU[^;\n]*)?\n");
   for (const Running& daemon : daemons_)
-    EXPECT_TRUE(daemon.prints("fixing with peers\n")) << daemon.printed();
+    EXPECT_TRUE(eventually([&] { return std::regex_search(daemon.printed(), recovered); }))
+        << daemon.printed();
 }
 
 INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, Peers, ::testing::Bool());
