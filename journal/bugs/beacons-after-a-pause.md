@@ -15,7 +15,7 @@ Half of the crowd is paused. The load is that of the busiest 5 s after it, over 
 | 1,000, 20 s | 6.85 | | 1.08 |
 | 200, 100 s | 1.78 | 1.73 | 1.23 |
 
-**Test.** `Discovery.DevicesThatWakeTogetherKeepTheBeaconsWithinTheMargin`.
+**Test.** `RollCall.DevicesThatWakeTogetherKeepTheBeaconsWithinTheMargin`.
 
 **Cost.** A device that wakes sends its beacon up to a period and a half later. Its messages go out at once, as before.
 

@@ -12,4 +12,4 @@
 Letting two lossy neighbours count too, as they do in a crowd, would have done that to every small group on a lossy link.
 
 **Left:** If no datagram arrives at all, the device has the inputs of one that is alone. `BriefWitnesses.OpenByBeacons…` puts that chance at 8e-3 where the ten already know one another.
-On about one seed in eleven the ten also pass the device's budget, by 3% on the one that is kept as `open/brief_witnesses_by_beacons_as_written`. That was not traced.
+On about one seed in eleven the ten also pass the device's budget, by 8% on the one that is kept as `open/ten_on_thin_links_find_one`. They do not hear one another, so each sends every beacon to all, and ranges with this device alone. Room for their beacons mended one seed, and left 2 of 20 others.

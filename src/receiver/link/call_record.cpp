@@ -1,7 +1,7 @@
 #include "link/call_record.h"
 
 #include <cmath>
-#include <ranges>
+#include <span>
 
 namespace canopy::link {
 namespace {
@@ -121,13 +121,13 @@ CallRecord::Hidden CallRecord::hidden(std::size_t arc, const Call& open) const {
   const std::vector<Window> all = windows(arc, open);
   const auto whole = std::ranges::find_if(all.begin(), all.end() - 1, &Window::is_whole);
   std::size_t arrivals = 0;
-  for (const Window& window : std::ranges::subrange(all.begin(), whole + 1)) {
+  for (const Window& window : std::span(all.begin(), whole + 1)) {
     const double tail = std::max(std::exp2(-static_cast<double>(window.news)), kTail);
     const auto young = static_cast<std::size_t>(std::min<double>(window.missed_young, kAnyNumber));
     arrivals = std::max(arrivals, most_failures(window.news, window.odds, tail) + young);
   }
   Hidden least;
-  for (const Window& window : std::ranges::subrange(whole, all.end())) {
+  for (const Window& window : std::span(whole, all.end())) {
     const std::size_t most = std::max(most_failures(window.news + 1, window.odds, kTail), arrivals);
     // A neighbour's first beacon leaves within a second of its start.
     if (most < least.most) least = {most, to_s(window.length) + 1};

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "beacon_crowd.h"
+#include "support/expected_failure.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -74,6 +75,18 @@ TEST(RollCall, TheCountsKeepTheirRiskOnAWitnesssWorstLink) {
   }
   RecordProperty("too_small", sum.too_small);
   EXPECT_LE(sum.too_small, kCountRisk * sum.counts);
+}
+
+// The first calls cannot know how many beacons are being lost, or are still on their way.
+TEST(RollCall, OpenAVeryLargeCrowdThatStartsOnTheWorstLinkKeepsTheBudget) {
+  BeaconCrowd crowd(1);
+  crowd.loss = kMostLoss;
+  crowd.most_delay_ticks = 7;
+  crowd.add(2000);
+  crowd.run(6);
+  RecordProperty("peak_load", std::to_string(crowd.peak_load()));
+  EXPECT_LE(crowd.peak_load(), 1.6);
+  canopy::testing::expect_failure("peak_load", [&] { EXPECT_LE(crowd.peak_load(), 1); });
 }
 
 TEST(RollCall, AFifthThatBeaconsFastGainsNoPlaceThatIsNotCountedAsHidden) {
