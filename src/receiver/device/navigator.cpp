@@ -83,9 +83,9 @@ hal::SleepPlan Navigator::sleep_plan() const {
 
 bool Navigator::needs_ranges() const { return tracker().knows_time() && usual_reach_m_ > kBurstAboveReachM; }
 
-void Navigator::advance(hal::Correlator& correlator) {
-  parts_.advance(correlator);
-  steering_.advance(correlator);
+void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches) {
+  parts_.advance(for_window);
+  steering_.advance(for_searches);
 }
 
 std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {

@@ -1,6 +1,7 @@
 #include "device/publisher.h"
 
 #include "sharing/remarks.h"
+#include "device/timed_correlator.h"
 
 namespace canopy::device {
 namespace {
@@ -9,6 +10,8 @@ constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // For making a part, and for a sync that is slower than the last ones.
 constexpr double kCutMarginS = 0.025;
+// Of one step. The correlator holds its samples for no longer.
+constexpr LocalNs kLongestSearchNs = 300 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 
 }  // namespace
@@ -23,7 +26,13 @@ void Publisher::begin(const Reference& clock, const Timetable& table) {
   phase_ = Phase::kCorrelating;
 }
 
+void Publisher::correlate() {
+  TimedCorrelator for_searches(context_.ports.correlator, [this] { return now() - step_began_ <= kLongestSearchNs; });
+  context_.navigator.advance(context_.ports.correlator, for_searches);
+}
+
 void Publisher::step() {
+  step_began_ = now();
   writer_.poll(now());
   const bool was_correlating = phase_ == Phase::kCorrelating;
   while (phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_])) cut_sent_part();
@@ -33,7 +42,7 @@ void Publisher::step() {
   // wait.
   if (was_correlating && phase_ == Phase::kLogging && table_.sync_wait_s > 0) return;
   if (phase_ == Phase::kOwnPart && has_reached(table_.own_s)) cut_own_part();
-  context_.navigator.advance(context_.ports.correlator);
+  correlate();
 }
 
 std::optional<LocalNs> Publisher::next_step(LocalNs present) const {
@@ -65,7 +74,7 @@ bool Publisher::has_reached(double to_s) const {
 
 void Publisher::cut_sent_part() {
   Navigator& navigator = context_.navigator;
-  navigator.advance(context_.ports.correlator);
+  correlate();
   const double to_s = table_.sent_s[cuts_++];
   const bool is_last = cuts_ == table_.sent_s.size();
   if (is_last) {
@@ -84,7 +93,7 @@ void Publisher::cut_sent_part() {
 // it, and it serves only to steer and to watch the own signal.
 void Publisher::cut_own_part() {
   Navigator& navigator = context_.navigator;
-  navigator.advance(context_.ports.correlator);
+  correlate();
   phase_ = Phase::kDone;
   const auto part = navigator.cut(Navigator::Part::kOwn, table_.own_s);
   navigator.extend_part(table_.end_s);

@@ -48,6 +48,7 @@ class Publisher {
 
   LocalNs now() const { return context_.guard.read(context_.ports.hardware); }
   bool has_reached(double to_s) const;
+  void correlate();
   void cut_sent_part();
   void cut_own_part();
   bool submit(const hal::GridRecord& part);
@@ -57,6 +58,7 @@ class Publisher {
 
   Context context_;
   GridWriter writer_;
+  LocalNs step_began_ = 0;
   std::uint64_t published_ = 0;
   std::uint64_t withheld_ = 0;
 

@@ -1,0 +1,43 @@
+// The correlator as the searches see it. Once a step has taken too long, their samples count as lost and cost
+// nothing. The real correlator has dropped them by then, and a search that ground on would keep the device from its
+// link for seconds. Neighbours that find one another by beacons would take it for absent.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "hal/correlator.h"
+
+namespace canopy::device {
+
+class TimedCorrelator final : public hal::Correlator {
+ public:
+  TimedCorrelator(hal::Correlator& inner, std::function<bool()> has_time)
+      : inner_(inner), has_time_(std::move(has_time)) {}
+
+  hal::Capabilities capabilities() const override { return inner_.capabilities(); }
+  std::int64_t end_sample() override { return inner_.end_sample(); }
+
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
+    if (has_time_()) return inner_.correlate(replicas, grids);
+    std::ranges::fill(grids, hal::BlockGrid{});
+  }
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts, std::span<std::complex<float>> prompts,
+                        std::span<float> fills) override {
+    if (has_time_()) return inner_.correlate_shifts(pilots, shifts, prompts, fills);
+    std::ranges::fill(prompts, 0);
+    std::ranges::fill(fills, 0);
+  }
+  void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override {
+    if (has_time_()) inner_.scan(replicas, sum);
+  }
+  void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) override {
+    if (has_time_()) inner_.scan_shifts(pilots, sums);
+  }
+
+ private:
+  hal::Correlator& inner_;
+  std::function<bool()> has_time_;
+};
+
+}  // namespace canopy::device
