@@ -10,8 +10,8 @@ constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // For making a part, and for a sync that is slower than the last ones.
 constexpr double kCutMarginS = 0.025;
-// Of one step. The correlator holds its samples for no longer.
-constexpr LocalNs kLongestSearchNs = 300 * kNsPerMs;
+// Of one step. The correlator holds its samples for no longer, so a search loses none that it could still use.
+constexpr LocalNs kLongestSearchNs = 400 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 
 }  // namespace

@@ -48,6 +48,22 @@ TEST_F(VirtualRun, ASeedGivesTheSameFolderWhateverTheThreads) {
   EXPECT_TRUE(one == run(kFaults, {"--signal", "correlator", "--audit", "--jobs", "5"}));
 }
 
+TEST_F(VirtualRun, ASlowCpuMissesTheSameDeadlinesWhateverTheThreads) {
+  constexpr std::string_view kSlow = R"(
+    duration_s = 16
+    venue = [{devices = 4, cn0_dbhz = [30, 34], churn_per_min = 0}]
+    event = [{kind = "slow_cpu", at_s = 9, for_s = 5, share = 0.5, factor = 400},
+             {kind = "pause", at_s = 13.4, for_s = 0.2}])";
+  auto one = run(kSlow, {"--signal", "correlator", "--audit", "--jobs", "1"});
+  int missing = 0;
+  for (const auto& [path, text] : one) {
+    const bool is_output = path.starts_with("outputs/");
+    missing += is_output && text.find(R"("missed")", text.find(R"("status":"fix")")) != std::string::npos ? 1 : 0;
+  }
+  EXPECT_EQ(missing, 2);
+  EXPECT_TRUE(one == run(kSlow, {"--signal", "correlator", "--audit", "--jobs", "3"}));
+}
+
 TEST_F(VirtualRun, TheSeedOptionReplacesTheScenarios) {
   constexpr std::string_view kShort = "seed = 5\nduration_s = 3\nvenue = [{devices = 1}]";
   auto own = run(kShort, {});
