@@ -35,6 +35,7 @@ constexpr int kHurriedEpochs = 30;
 // With fewer, the bound is mostly too wide to be of use, and the answer is hardly quicker.
 constexpr std::array<std::optional<std::size_t>, 3> kMostPeers{std::nullopt, 48, 32};
 
+constexpr int kShortestTurnEpochs = 3;
 constexpr double kLeastSearchChance = 1.0 / 32;
 constexpr double kSearchChanceFall = 1.0 / 3;
 // It rises more slowly than it falls, since every device on the machine raises it at once.
@@ -100,14 +101,16 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
   busy_ns_ = longest_step_ns_ = answer_ns_ = 0;
 }
 
-// A search that loses its samples finds nothing, so devices that share a machine would keep one another
-// searching for good. Each lowers its chance to search when it is behind, and they then find the signal a few
-// at a time. A find takes some epochs to become a fix, so a device keeps its turn for as long as it keeps up.
+// A search that loses its samples finds nothing, so devices that share a machine would keep one another searching
+// for good. Each lowers its chance to search when it is behind, and they then find the signal a few at a time. A
+// find takes some epochs to confirm, so a turn lasts that long, and then for as long as the device keeps up.
 void LoadShedder::choose_searches(bool is_behind) {
-  search_chance_ = std::clamp(search_chance_ * (is_behind ? kSearchChanceFall : kSearchChanceRise),
-                              kLeastSearchChance, 1.0);
-  shedding_.searches =
-      (is_behind || shedding_.searches) && !std::bernoulli_distribution(search_chance_)(random_);
+  if (turn_epochs_ > 0 && --turn_epochs_ > 0) return;
+  search_chance_ =
+      std::clamp(search_chance_ * (is_behind ? kSearchChanceFall : kSearchChanceRise), kLeastSearchChance, 1.0);
+  const bool was_waiting = shedding_.searches;
+  shedding_.searches = (is_behind || was_waiting) && !std::bernoulli_distribution(search_chance_)(random_);
+  if (was_waiting && !shedding_.searches) turn_epochs_ = kShortestTurnEpochs;
 }
 
 }  // namespace canopy::device

@@ -53,6 +53,7 @@ class LoadShedder {
   std::mt19937_64 random_;
   Shedding shedding_;
   double search_chance_ = 1;
+  int turn_epochs_ = 0;  // for which it may still search, however far behind
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
   Remedy peers_{2, 5};      // they take seconds to win back
