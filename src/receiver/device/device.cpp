@@ -204,12 +204,14 @@ class Device::Core {
     link_.set_needs({kLongestRoundS, has_clocks ? kSoundPeers : kSoundPeersWithoutClocks});
     // A device that its own work has kept from the start of a window takes the rest of it.
     const bool has_lost_start = cpu_.is_hurried() && tracker.knows_time() && now() > clock_.local_at(kHeldS);
+    // An early answer would cut short the search for a reference, or the subframe that gives a lone device its time.
+    const bool hurries = cpu_.is_hurried() && tracker.reference() && (tracker.knows_time() || !is_alone(epoch));
     const Shedding& shedding = cpu_.shedding();
     link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     table_ =
         schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
                         navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(),
-                        cpu_.is_hurried(), has_lost_start || (shedding.signal && tracker.knows_time())});
+                        hurries, has_lost_start || (shedding.signal && tracker.knows_time())});
     // A device that holds a clear signal needs only an epoch or two of searching for the time.
     const bool lacks_only_time =
         !tracker.knows_time() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
