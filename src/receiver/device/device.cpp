@@ -204,8 +204,10 @@ class Device::Core {
     link_.set_needs({kLongestRoundS, has_clocks ? kSoundPeers : kSoundPeersWithoutClocks});
     // A device that its own work has kept from the start of a window takes the rest of it.
     const bool has_lost_start = cpu_.is_hurried() && tracker.knows_time() && now() > clock_.local_at(kHeldS);
-    // An early answer would cut short the search for a reference, or the subframe that gives a lone device its time.
-    const bool hurries = cpu_.is_hurried() && tracker.reference() && (tracker.knows_time() || !is_alone(epoch));
+    // An early answer would cut short the search for a reference, or the subframe that gives a lone device
+    // its time.
+    const bool hurries =
+        cpu_.is_hurried() && tracker.reference() && (tracker.knows_time() || !is_alone(epoch));
     const Shedding& shedding = cpu_.shedding();
     link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     table_ =

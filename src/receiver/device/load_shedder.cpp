@@ -101,13 +101,14 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
   busy_ns_ = longest_step_ns_ = answer_ns_ = 0;
 }
 
-// A search that loses its samples finds nothing, so devices that share a machine would keep one another searching
-// for good. Each lowers its chance to search when it is behind, and they then find the signal a few at a time. A
-// find takes some epochs to confirm, so a turn lasts that long, and then for as long as the device keeps up.
+// A search that loses its samples finds nothing, so devices that share a machine would keep one another
+// searching for good. Each lowers its chance to search when it is behind, and they then find the signal a few
+// at a time. A find takes some epochs to confirm, so a turn lasts that long, and then for as long as the
+// device keeps up.
 void LoadShedder::choose_searches(bool is_behind) {
   if (turn_epochs_ > 0 && --turn_epochs_ > 0) return;
-  search_chance_ =
-      std::clamp(search_chance_ * (is_behind ? kSearchChanceFall : kSearchChanceRise), kLeastSearchChance, 1.0);
+  search_chance_ = std::clamp(search_chance_ * (is_behind ? kSearchChanceFall : kSearchChanceRise),
+                              kLeastSearchChance, 1.0);
   const bool was_waiting = shedding_.searches;
   shedding_.searches = (is_behind || was_waiting) && !std::bernoulli_distribution(search_chance_)(random_);
   if (was_waiting && !shedding_.searches) turn_epochs_ = kShortestTurnEpochs;

@@ -1,7 +1,7 @@
 #include "device/publisher.h"
 
-#include "sharing/remarks.h"
 #include "device/timed_correlator.h"
+#include "sharing/remarks.h"
 
 namespace canopy::device {
 namespace {
@@ -10,8 +10,10 @@ constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // For making a part, and for a sync that is slower than the last ones.
 constexpr double kCutMarginS = 0.025;
-// Of one step. The correlator holds its samples for no longer, so a search loses none that it could still use.
+// Of one step. The correlator holds its samples for no longer, so a search loses none that it could still
+// use.
 constexpr LocalNs kLongestSearchNs = 400 * kNsPerMs;
+constexpr double kLatestSearchS = 1.2;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 
 }  // namespace
@@ -27,7 +29,10 @@ void Publisher::begin(const Reference& clock, const Timetable& table) {
 }
 
 void Publisher::correlate() {
-  TimedCorrelator for_searches(context_.ports.correlator, [this] { return now() - step_began_ <= kLongestSearchNs; });
+  // A search that ran on past the answer's time would cost the next window, in which its find is tried.
+  const LocalNs until =
+      std::clamp(clock_.local_at(kLatestSearchS), step_began_, step_began_ + kLongestSearchNs);
+  TimedCorrelator for_searches(context_.ports.correlator, [&] { return now() <= until; });
   context_.navigator.advance(context_.ports.correlator, for_searches);
 }
 

@@ -1,6 +1,6 @@
 // The correlator as the searches see it. Once a step has taken too long, their samples count as lost and cost
-// nothing. The real correlator has dropped them by then, and a search that ground on would keep the device from its
-// link for seconds. Neighbours that find one another by beacons would take it for absent.
+// nothing. The real correlator has dropped them by then, and a search that ground on would keep the device
+// from its link for seconds. Neighbours that find one another by beacons would take it for absent.
 #pragma once
 
 #include <algorithm>
@@ -22,8 +22,8 @@ class TimedCorrelator final : public hal::Correlator {
     if (has_time_()) return inner_.correlate(replicas, grids);
     std::ranges::fill(grids, hal::BlockGrid{});
   }
-  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts, std::span<std::complex<float>> prompts,
-                        std::span<float> fills) override {
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills) override {
     if (has_time_()) return inner_.correlate_shifts(pilots, shifts, prompts, fills);
     std::ranges::fill(prompts, 0);
     std::ranges::fill(fills, 0);

@@ -13,8 +13,8 @@ TEST(SlowCpu, ACrowdWhoseAnswersTakeTwiceTheirMarginKeepsItsPooledFixes) {
     venue = [{devices = 14, cn0_dbhz = [24, 28], churn_per_min = 0}]
     event = [{kind = "slow_cpu", at_s = 10, for_s = 20, factor = 70}])"));
   sweep::SecondsByDevice devices;
-  const check::Summary summary = sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true},
-                                                       sweep::keep_in(devices));
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
   EXPECT_EQ(summary.tally.breaches(), 0U);
   int pooled = 0;
   for (const auto& [id, seconds] : devices) {

@@ -58,7 +58,8 @@ TEST_F(VirtualRun, ASlowCpuMissesTheSameDeadlinesWhateverTheThreads) {
   int missing = 0;
   for (const auto& [path, text] : one) {
     const bool is_output = path.starts_with("outputs/");
-    missing += is_output && text.find(R"("missed")", text.find(R"("status":"fix")")) != std::string::npos ? 1 : 0;
+    missing +=
+        is_output && text.find(R"("missed")", text.find(R"("status":"fix")")) != std::string::npos ? 1 : 0;
   }
   EXPECT_EQ(missing, 2);
   EXPECT_TRUE(one == run(kSlow, {"--signal", "correlator", "--audit", "--jobs", "3"}));
