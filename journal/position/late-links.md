@@ -40,3 +40,16 @@ One more cause stays. A weak device that doubts its time forgets which datagrams
 Where the sound bound was over 2.5 times the solo one, the fix had used no peer. Nearly every such leap had one of two causes, and the solo run had more of them, in other seconds: 38 against 22.
 A level that passes 250 m grows by the width of an image. And in these strong echoes a device loses its lock now and then, and its first fix after that is by GPS alone, with about 1,100 m. Each run had three of those.
 So the comparison had met noise, and the peers had widened nothing.
+
+## Why the regressions change sides
+
+`late_unicasts` and `late_links_widen_the_bound` were run on 18 and 12 new seeds, a third of them with GPS alone. All 20 runs with two systems pass. Of the 10 with GPS alone, 4 have a device with 1.3 to 1.5 times its solo bound.
+The first such device of each was looked at. Two had their first fix after 10 s, and two had gaps in their fixes. Each must then allow for a jump, and its bound of about 1,300 m comes from the doubt of its own signal.
+That is the known cost of a late find or a tunnel, and the late link only keeps witnesses from ending it. So a run with GPS alone passes or fails by when its weakest device finds the signal.
+
+In those 30 runs the census doubted the time in 8 device-seconds after the start, and none of them made a breach. One commit also gave a single `unconfirmed` in `late_unicasts` with GPS alone, which these runs did not repeat as a breach.
+
+## A breach that the checker missed
+
+The device that is cut off in `timely_by_chance_other_seed` stated 10 km for 25 s, and the run passed. Four missing solo fixes left it no steady second, and only 19 seconds had a fix in both runs, where the median needs 20.
+The checker now also counts the seconds, steady or not, whose bound is three times every solo bound about them.

@@ -128,7 +128,7 @@ Step 4 now weighs such places down.
 | Equal weights | 5.7, where 6 are needed | |
 | Weights by the stated variances | 15.6 | A forger states its own variance, and a few such could speak for a group |
 | Those, with the rest of the crowd's variance in place of a free one | 21.3 | It also assumes that an antenna's places scatter no more than sound ones |
-| Weights by the variances, but none over the median's (chosen) | Not printed | One antenna still passes in under one epoch of 200, with echoes of up to 48 m and beside a sharp, sound fifth |
+| Weights by the variances, but none over the median's (chosen) | Not printed | A sharp, sound fifth cannot speak for a group. It needed the two corrections below |
 
 | | Peers counted near an antenna | Bounds within 75 m |
 |---|---|---|
@@ -139,6 +139,20 @@ Step 4 now weighs such places down.
 `canopy hunt --threats faint_repeater repeater --size 700 --steps 2`, from seed 52000, then found no violation or false claim in 10 scenarios with 42,318 covered fixes. Under 1% of their seconds had a bound within 250 m, so that says little.
 
 The gain is small, and only the train's is beyond the noise. In a quarter of `corridor`'s seconds a device has too few places to test, but it then also has no more peers than may be wrong.
+
+**Two corrections to the weights.** The figures above predate them. Where echoes scatter all places alike, a light place adds little to the sums, yet the odds counted it whole. It now counts by its weight.
+That alone cost availability, since half of every group was weighed down. So only places over twice as vague as the median are.
+
+| Odds of step 4 | Epochs in which one antenna passes, with echoes of 22 m | Availability of 25 devices at 13 to 17 dB-Hz with GPS, seeds 11 to 22 |
+|---|---|---|
+| Equal weights | Not measured | 97.0%; 96.8% at commit 08e03ce5 |
+| The vaguer half is lighter, and counts whole | 1.35%, where the test allows 0.5% | Not measured |
+| It counts by its weights | 0.10% | 94.3% |
+| It counts by Kish's effective number | 0.13% | 96.6% |
+| Only far vaguer places are lighter, and count by their weights (chosen) | Under 0.5% | 97.0% |
+
+The worst of those seeds has 86 to 88% by every rule. `WideRepeater.IsNotSuspectedInACrowdThatFades` fails at step 2, which has no weights: in one second of its third seed, five devices have odds of 18.5 to 21.5, and need 21.0 to 23.8.
+Of twelve other seeds one falls under that test's 99%, and two do at commit 08e03ce5. Weights do not raise those odds enough, and a lower threshold would spend more than the risk.
 
 **Not won back: the fifteen faint devices.** Their places have deviations of 43 m in a hall of 120 m. Over 41 sampled epochs, all their places together gave odds of 4 to 21 with equal weights, 5 to 28 by their variances, and 7 to 46 with those variances taken as known, where about 22 are needed.
 So the best of those tests would pass in about half of the seconds, with bounds of 165 m and so no good fix. A sum of their grids holds little more than their weighted places. And a place that vague is its aim plus noise, unless its power shows that the signal is there, which one such grid cannot.
