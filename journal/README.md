@@ -29,6 +29,13 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Snapshots with three systems](signal/snapshots-three-systems.md)
 - [Our RINEX reader and orbits, or RTKLIB's](signal/rtklib.md)
 - [Sleeping through the middle of the window](signal/duty-cycle.md)
+- [Handing a find to a crowd whose tuners are off](signal/handing-a-find-to-the-crowd.md)
+- [Only the own signal proves a clock](signal/only-the-own-signal-proves-a-clock.md)
+- [Following a hit before trying it](signal/pull-in.md)
+- [What a device brings to a start: its last fix, and a rough position](signal/remembered-oscillator-and-rough-position.md)
+- [Searching around the last fix](signal/search-after-a-loss.md)
+- [Holding the time through a tunnel (rejected)](signal/time-through-a-tunnel.md)
+- [Searching every place within the limit](signal/wide-search.md)
 
 ## Geometry, fusion and the bounds
 
@@ -78,6 +85,13 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Steeper slopes for a storm that shows](position/steep-storms.md)
 - [Which velocities a fix states](position/unknown-velocity.md)
 - [What the redesigns cost together](position/cost-of-the-redesigns.md)
+- [An accelerometer that remembers nothing](position/accelerometer.md)
+- [Partners for a radio with few sessions](position/few-sessions.md)
+- [Fifty seconds of ranges](position/fifty-seconds-of-ranges.md)
+- [A pulse on late links](position/late-links.md)
+- [Remembering a proven shape](position/proven-shape.md)
+- [A fallback that an app can use](position/sound-bound.md)
+- [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 
 ## The link, the daemon and the source
 
@@ -101,6 +115,10 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A live sensor line names its run](system/live-line-names-its-run.md)
 - [One keeper of time](system/one-keeper-of-time.md)
 - [A range echoes its request](system/range-echoes-its-request.md)
+- [A wire that can change](system/a-wire-that-can-change.md)
+- [An epoch whose cost is bounded](system/bounded-epoch.md)
+- [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
+- [What an outsider can follow](system/what-an-outsider-can-follow.md)
 
 ## The simulator and the checks
 
@@ -132,3 +150,4 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Twins of the wrong answers that stay](testing/twins-of-open-bugs.md)
 - [Changed tests, from b367a66 to 303875db](testing/fourth-review-of-changed-tests.md)
 - [The known bugs' reproducers, after the redesigns](testing/reproducers-after-the-redesigns.md)
+- [Changed tests, from 08e03ce5 to ac0d7a91](testing/fifth-review-of-changed-tests.md)
