@@ -25,8 +25,8 @@ These come from `canopy plan --signal correlator --no-solo --skies 4`. No run ha
 | `commute`: any-age rate from 30 s | 69% | 88% | 88.5%, and 82.7% under the worst sky | a13cd83c |
 | `late-night`: the riders' sound rate from 100 s | 50% | 75% | 65.3% | 8ba12400 |
 
-**Both commits still [held the time through a tunnel](time-through-a-tunnel.md), which was later removed.** Without it, 19 of 25 riders lacked the time for 1 to 5 s after their find.
-Both are also older than the roll call.
+**Both commits still [held the time through a tunnel](time-through-a-tunnel.md), which was later removed.** Both are also older than the roll call.
+Only the cut of the train was measured without the held time, at c80d654e. Under four skies its waits at one stop are 3, 4; 4, 5; 4, 5; and 3, 5 s. Those skies were also used in development.
 
 ## Where the other seconds go
 
