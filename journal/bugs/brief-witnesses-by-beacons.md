@@ -12,4 +12,6 @@
 Letting two lossy neighbours count too, as they do in a crowd, would have done that to every small group on a lossy link.
 
 **Left:** If no datagram arrives at all, the device has the inputs of one that is alone. `BriefWitnesses.OpenByBeacons…` puts that chance at 8e-3 where the ten already know one another.
-On about one seed in eleven the ten also pass the device's budget, by 8% on the one that is kept as `open/ten_on_thin_links_find_one`. They do not hear one another, so each sends every beacon to all, and ranges with this device alone. Room for their beacons mended one seed, and left 2 of 20 others.
+On about one seed in eleven the ten also passed the device's budget, and on 13 of 24 once the roll call found them sooner. They do not hear one another, so each sends every beacon to all, and ranges with this device alone.
+Room for their beacons left 2 of 20 seeds over. With room for their ranging too, while a small group on a thin link has news, none of 36 is, and the worst is 28.9 kbit/s. That costs such a group about half of its peers for 8 s after an arrival.
+The test is `link/ten_on_thin_links_find_one`.

@@ -150,10 +150,12 @@ double RollCall::affordable_beacons() const {
 int RollCall::load() const {
   const auto calls = static_cast<int>(std::max(known_, last_known_) * link_.beacon_bytes);
   const auto own = static_cast<int>((1 - rates().to_all) * link_.beacon_bytes);
-  // Ten that do not hear one another each send every beacon to all, and the first of them may just have come.
-  const bool may_meet_ten = !found_.empty() && found_.size() < kCrowd && is_finding(call_.to);
-  const int of_ten = std::min(static_cast<int>(kCrowd) * link_.beacon_bytes,
-                              static_cast<int>(kUrgentShare * link_.capacity));
+  // Ten that do not hear one another each send every beacon to all, and range with this device alone. The
+  // first of them may just have come, and the margin of a thin link cannot pay for them.
+  const bool may_meet_ten =
+      load_of_all() < kToAllBytesS && !found_.empty() && found_.size() <= kCrowd && is_finding(call_.to);
+  const int of_ten =
+      std::min(static_cast<int>(kCrowd * (link_.beacon_bytes + hal::kRangingBytes)), link_.capacity / 2);
   const int to_all = std::max(load_of_all(), may_meet_ten ? of_ten : 0);
   return std::min(to_all + own + std::max(calls, reserve()) + account_.repayment(), link_.capacity);
 }

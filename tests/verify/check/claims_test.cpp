@@ -6,6 +6,7 @@
 #include "check/checker.h"
 #include "check/claims/judge.h"
 #include "gnss/geodesy.h"
+#include "hal/ring.h"
 #include "support/scratch.h"
 
 namespace canopy::check {
@@ -73,6 +74,27 @@ TEST(Claims, ARegionMustHoldThePlaceAtTheFixsInstant) {
   EXPECT_EQ(off_by({3, 4.1, 0}), Outcome::kFalse);
   EXPECT_EQ(off_by({0, 0, -20.1}), Outcome::kFalse);
   EXPECT_EQ(off_by({0, 0, 0}, kDuring + 0.5), Outcome::kFalse);
+}
+
+TEST(Claims, TheHiddenAreThoseNotNamedWhoseBeaconsHaveHadAWitnesssLink) {
+  const auto expect_hidden = [](const std::string& event, double truth, std::uint32_t distance = ~0U) {
+    const world::World world = world_with(event);
+    for (const double most : {truth, truth - 0.5}) {
+      const Outcome judged = outcome(world, kInHall, kDuring, [&](hal::Claims& claims) {
+        hal::Limit& limit = claims.limit("made", Quantity::kHiddenNeighbours, most);
+        limit.peers = {2, 3, 4};
+        limit.for_s = 4;
+        limit.ring_distance = distance;
+      });
+      EXPECT_EQ(judged, most == truth ? Outcome::kTrue : Outcome::kFalse) << event;
+    }
+  };
+  expect_hidden("kind = 'link'\nloss = 0.6", 10);
+  expect_hidden("kind = 'link'\nloss = 0.7", 8);
+  expect_hidden("kind = 'forge'\noffset_m = 9\nbeacons = 'silent'", 8);
+  std::uint32_t nearest = ~0U;
+  for (DeviceId id = 5; id <= 14; ++id) nearest = std::min(nearest, hal::ring_distance(kInHall, id));
+  expect_hidden(kLiar, 1, nearest);
 }
 
 TEST(Claims, ARegionOfTheSignalIsWhereALiarPutsIt) {

@@ -258,6 +258,17 @@ TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
 INSTANTIATE_TEST_SUITE_P(Sweep, OwnSeedRegression, ::testing::ValuesIn(regression_files()),
                          [](const auto& run) { return name_of(run.param); });
 
+// The open scenario on a seed on which beacons list the fifth in time. Most other seeds cover no fix.
+TEST(UnlistedFifth, ThatBeaconsListInTimeBreaksNoPromise) {
+  const fs::path file = kFolder / "open/unlisted_fifth_under_a_repeater.toml";
+  world::Scenario scenario = world::load_scenario(file);
+  scenario.seed = 48;
+  scenario.duration_s = 32;
+  const check::Tally tally = run_file(file, scenario);
+  EXPECT_EQ(tally.breaches(), 0);
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoi(kLeastFixes));
+}
+
 using Open = ::testing::TestWithParam<fs::path>;
 GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Open);
 
