@@ -1,11 +1,15 @@
 # A faint group after a ride has fewer fixes than with the old search
 
-**Found by:** The regression `faint_witnesses_after_a_ride_other_systems`, which has 12 fixes and must have 14. It breaks no promise.
-Six seeds gave 26, 25, 50, 37, 41 and 28 fixes with the old search, and give 12, 18, 31, 24, 39 and 33 now.
+**Found by:** The regression `faint_witnesses_after_a_ride_other_systems`, which had 12 fixes and must have 14. It breaks no promise.
+Six seeds gave 26, 25, 50, 37, 41 and 28 fixes with the old search, and 12, 18, 31, 24, 39 and 33 with the new one.
 
 **Cause:** The first find comes from a quick round, with a false velocity of 14 m/s. Only three to six satellites show at that velocity.
 Their motion then moves the time by 290 ms, and the time is established late.
 
-**Fix:** **Open.** Three rules were not enough. A moving hit must beat the hits of every round, four satellites may not move an assisted time, and a pull-in whose signal has gone is dropped.
+**Fix:** Three rules were not enough. A moving hit must beat the hits of every round, four satellites may not move an assisted time, and a pull-in whose signal has gone is dropped.
+A trace then showed that the pull-in had the true velocity after one epoch. The tracker kept the false one for four, because the satellites across it held over 65% of the power.
+A device without a fix now takes the pull-in's reference if its solution has under five satellites and the two velocities are 8 m/s apart.
 
-**Test:** That regression, unchanged. It fails.
+Of twelve seeds, that changes two: from 12 fixes to 16, and from 1 to 26. Their mean is 20, where the old search had 28. **The rest of that gap is not traced.**
+
+**Test:** That regression, unchanged.

@@ -60,6 +60,14 @@ constexpr int patience_epochs(Aid aid) {
   return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
 }
 
+// At a false velocity the satellites across it can keep most of the power, so the reference seems to hold the
+// signal. They are too few to correct that velocity, which the pull-in has fitted to all satellites.
+bool has_false_velocity(const Solution& solution, const Reference& steered, const Find& find) {
+  constexpr double kApartMS = 8;  // 42 Hz along the way
+  return solution.used.size() < kLeastSatellites &&
+         (find.reference.velocity_m_s - steered.velocity_m_s).norm() > kApartMS;
+}
+
 }  // namespace
 
 void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
@@ -216,7 +224,8 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   // A faint pool's solution that gives no fix can be hundreds of metres off. A pull-in has summed all the own
   // satellites over seconds, and needs no geometry.
   const bool lacks_fix = tracker.lock_state() != LockState::kConfirmed;
-  if (lacks_fix && find && find->is_on_trial && !find->is_held) {
+  if (lacks_fix && find && find->is_on_trial &&
+      (!find->is_held || has_false_velocity(solution, steered, *find))) {
     hold_ = Hold::kMisled;
     return tracker.try_found(find->reference);
   }
