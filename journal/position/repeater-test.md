@@ -154,9 +154,7 @@ That alone cost availability, since half of every group was weighed down. So onl
 The worst of those seeds has 86 to 88% by every rule. `WideRepeater.IsNotSuspectedInACrowdThatFades` fails at step 2, which has no weights: in one second of its third seed, five devices have odds of 18.5 to 21.5, and need 21.0 to 23.8.
 Of twelve other seeds one falls under that test's 99%, and two do at commit 08e03ce5. Weights do not raise those odds enough, and a lower threshold would spend more than the risk.
 A bisection ends at 29c47d99, "Scan every place at a partial find's carrier, and hold a sweep's middle still". That changes the cold search, and the run's noise from its first fix on. One of the twelve seeds fails before it, and one after.
-At e5252fe1 none of the twelve fails, but the test's first and third seeds do.
-In that second of the third seed the places miss the layout by 14 m on each axis. By hand, on its traced places, three sound changes fall short: leaving out a place whose pilots and GPS disagree gives 18.2, and leaving out the two vaguest too gives 19.2 against 21.7.
-A threshold that uses the layout's known scale is only 0.8 lower. So the floor for each seed became an expected failure, which weakens that test, and the same floor now holds for the mean of eight seeds.
+At e5252fe1 none of the twelve fails, but the test's first and third seeds do. [The cause](../bugs/levels-that-lag-a-fade.md) was found later.
 
 **Not won back: the fifteen faint devices.** Their places have deviations of 43 m in a hall of 120 m. Over 41 sampled epochs, all their places together gave odds of 4 to 21 with equal weights, 5 to 28 by their variances, and 7 to 46 with those variances taken as known, where about 22 are needed.
 So the best of those tests would pass in about half of the seconds, with bounds of 165 m and so no good fix. A sum of their grids holds little more than their weighted places. And a place that vague is its aim plus noise, unless its power shows that the signal is there, which one such grid cannot.

@@ -28,19 +28,38 @@ bool is_locked(const Grid& grid) {
          have_most(grid, [](const Slice& slice) { return slice.taps[hal::kPromptTap]; });
 }
 
-// A grid gives no place while it has under half of the power that its levels expect, and they take seconds to
-// follow a fade. This gives the levels the power that the grid has.
-NamedGrid with_present_levels(NamedGrid named) {
+// The power that a grid has, over what its levels expect.
+double share_of_levels(const Grid& grid) {
   double power = 0;
   double expected = 0;
-  for (const Slice& slice : named.grid.slices) {
+  for (const Slice& slice : grid.slices) {
     power += slice.level * slice.taps[hal::kPromptTap];
     expected += square(slice.level);
   }
-  if (power > 0 && power < expected) {
-    for (Slice& slice : named.grid.slices) slice.level *= static_cast<float>(power / expected);
+  return expected > 0 ? power / expected : 1;
+}
+
+// A grid gives no place while it has under half of the power that its levels expect, and they take seconds to
+// follow a fade. This gives the levels the power that the grid has.
+NamedGrid with_present_levels(NamedGrid named) {
+  if (const double share = share_of_levels(named.grid); share > 0 && share < 1) {
+    for (Slice& slice : named.grid.slices) slice.level *= static_cast<float>(share);
   }
   return named;
+}
+
+// Whether the levels of most grids still lag a fade. Near half of its expected power a grid does give a
+// place, but by GPS alone or by a part of its satellites, and so a needlessly vague one.
+bool have_most_faded(std::span<const NamedGrid* const> grids, Epoch epoch) {
+  constexpr double kFollowedShare = 2.0 / 3;
+  std::size_t timely = 0;
+  std::size_t faded = 0;
+  for (const NamedGrid* named : grids) {
+    if (named->provisional || named->id.epoch < epoch) continue;
+    ++timely;
+    faded += share_of_levels(named->grid) < kFollowedShare && is_locked(named->grid) ? 1 : 0;
+  }
+  return 2 * faded > timely;
 }
 
 std::optional<integrity::SignalPlace> place_in(std::span<const relative_nav::SkyPosition> positions,
@@ -112,10 +131,12 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
   std::vector<const NamedGrid*> read;
   std::vector<const NamedGrid*> further;
   std::deque<NamedGrid> faded;
+  const bool in_fade = have_most_faded(grids, origin.epoch);
   for (const NamedGrid* named : grids) {
     const bool is_late = named->id.epoch < origin.epoch;
     if (named->provisional || (is_late && !is_strong(*named))) continue;
-    const bool has_faded = !is_late && !place_in(timely, named->id.device) && is_locked(named->grid);
+    const bool has_faded =
+        !is_late && (in_fade || !place_in(timely, named->id.device)) && is_locked(named->grid);
     read.push_back(has_faded ? &faded.emplace_back(with_present_levels(*named)) : named);
     if (is_late || has_faded) further.push_back(read.back());
   }
