@@ -55,8 +55,12 @@ bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const
   if (own != nullptr && setting.has_barometer && own->contradicts_climb(0) &&
       own->contradicts_climb(sensed_climb_m_s(setting)))
     return false;
-  if (own != nullptr && measures_level(*own))
-    return (level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS;
+  if (own != nullptr && measures_level(*own)) {
+    if (!((level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS)) return false;
+    // A rider that looks at its pool's velocity keeps a few satellites, and they seem to confirm that
+    // velocity.
+    if (!sums.pool || 2 * own->used.size() > sums.pool->solution.used.size()) return true;
+  }
   const bool is_of_pool = sums.pool && &sum == &*sums.pool && !velocity.is_outrun;
   return is_of_pool && measures_level(sum.solution) && moves_with_pool(setting) &&
          has_lasted(setting, velocity.enu_m_s.head<2>());
