@@ -119,6 +119,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [An epoch whose cost is bounded](system/bounded-epoch.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)
+- [Finding a fair draw of any crowd: the roll call](system/roll-call.md)
 
 ## The simulator and the checks
 
