@@ -1,8 +1,8 @@
 # Trying to break a rider's day
 
 A model that had written none of the code read the new arguments, and aimed small random scenarios at each: the held time, the proven shape, older ranges, the first fix's ride,
-shedding, the new searches and the roll call. It made 643 audited runs on correlator signal in virtual time, and six runs of real daemons. They were of several commits, from
-93a9b529 to 048ece51. Three wrong answers came out.
+shedding, the new searches and the roll call. It made 652 audited runs on correlator signal in virtual time, and eight runs of real daemons. They were of several commits, from
+93a9b529 to 8ea807cc. Three wrong answers came out.
 
 ## What broke
 
@@ -35,13 +35,13 @@ Three smaller things are not mended:
 | Abrupt rides as fades end, while newcomers come | 37 | 0 |
 | A small group's sound bound after a lie has ended | 43 | 1, by `no_coasting` |
 | A spoofer that starts in a tunnel, a pause or a restart | 80 | 1, by slow witnesses |
-| Cold starts and returns, with strong satellites, reflections and rides | 47 | 0 |
+| Cold starts and returns, with strong satellites, reflections and rides | 56 | 0 |
 | The roll call: witnesses that vanish, on thin, late or lossy links | 42 | 0 |
 | The roll call: the budget under arriving crowds, healed cuts and restarts | 50 | 0 |
 | The roll call: witnesses that stay for 4 to 7 s | 14 | 3, by the stated limit |
 | Wide repeaters with a gain of -3 to 0 dB, 30 to 150 m off | 35 | 0 |
 
-`canopy hunt` ran only 17 scenarios and `tools/edge_scenarios.py` 19, on a loaded machine. None failed. In 67 of the aimed runs, each stated velocity in steady motion was also held against the truth, and none was 6 m/s off.
+`canopy hunt` ran only 17 scenarios and `tools/edge_scenarios.py` 19, on a loaded machine. None failed. In 111 of the aimed runs, each stated velocity in steady motion was also held against the truth, and none was 6 m/s off.
 
 ## Real daemons
 
@@ -53,11 +53,13 @@ What clients received was held against the promises: true bounds, epochs in orde
 | `field_bench` | 93a9b529 | 15 | 938 | 0.24 | 57 | Held |
 | `field_bench` | The roll call, before it landed | 15 | 963 | 0.15 | 66 | Held |
 | `field_bench` | 048ece51 | 15 | 939 | 0.15 | 59 | Held |
+| `field_bench` | 8ea807cc | 15 | 947 | 0.13 | 59 | Held |
 | `audit_promises.py` | 93a9b529 | 14 | 891 | 0.18 | 61 | Held. It had too few devices to try `canopy watch` |
 | `audit_promises.py` | 048ece51 | 22 | 1,298 | 0.16 | 88 | All 51 checks held, with 17,938 claims |
+| `audit_promises.py` | 8ea807cc | 22 | 1,325 | 0.24 | 86 | All 51 checks held, with 18,563 claims |
 | `audit_promises.py`, a crowd that arrives at 60 kbit/s, with no tunnel and none of those added faults | 6decbaf1 | 24 | 1,007 | 0.13 | 53 | Two daemons never started, by the tool's port, so `no_crash` and `recovers` failed, and `canopy watch` and NMEA went untried. The rest held |
 
-A seventh run gave that last scenario to `field_bench`, and passed the budget. It shows nothing: the bench does not tell its daemons a scenario's `link.kbit_s`, and does not refuse it.
+A ninth run gave that last scenario to `field_bench`, and went over the budget. It shows nothing: the bench does not tell its daemons a scenario's `link.kbit_s`, and does not refuse it.
 
 The bounds held, but were mostly wide. With a fault every few seconds, the last `field_bench` run had an any-age rate of 27% and a sound rate of 77%. In virtual time, one neighbour's replacement
 by a newcomer gave all 14 devices bounds of over 250 m for 9 s, as it did at 08e03ce5.
