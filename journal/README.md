@@ -151,5 +151,5 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Twins of the wrong answers that stay](testing/twins-of-open-bugs.md)
 - [Changed tests, from b367a66 to 303875db](testing/fourth-review-of-changed-tests.md)
 - [The known bugs' reproducers, after the redesigns](testing/reproducers-after-the-redesigns.md)
-- [Changed tests, from 08e03ce5 to ac0d7a91](testing/fifth-review-of-changed-tests.md)
+- [Changed tests, from 08e03ce5 to 8ea807cc](testing/fifth-review-of-changed-tests.md)
 - [Trying to break a rider's day](testing/breaking-the-riders-day.md)
