@@ -8,7 +8,8 @@ Their motion then moves the time by 290 ms, and the time is established late.
 
 **Fix:** Three rules were not enough. A moving hit must beat the hits of every round, four satellites may not move an assisted time, and a pull-in whose signal has gone is dropped.
 A trace then showed that the pull-in had the true velocity after one epoch. The tracker kept the false one for four, because the satellites across it held over 65% of the power.
-A device without a fix now takes the pull-in's reference if its solution has under five satellites and the two velocities are 8 m/s apart.
+A device without a fix now takes the pull-in's reference if its solution has under five satellites and the two velocities are 10 m/s apart. At 8 m/s the rule also restarted a
+reference that the tracker would have corrected, and `lever_with_split_skies` fell from 25 fixes to 17. The figures below are for 8 m/s.
 
 Of twelve seeds, that changes two: from 12 fixes to 16, and from 1 to 26. Their mean is 20, where the old search had 28. **The rest of that gap is not traced.**
 

@@ -60,7 +60,7 @@ def main() -> int:
               f"simulator {describe(virtual['riders_by_venue'][venue]['wait_s'])}")
     start = datetime.datetime.fromisoformat(run["scenario"]["start"])
     for ours, theirs in zip(real["waits_by_start"], virtual["waits_by_start"], strict=True):
-        if ours["cause"] != "signal" and ours["at_s"] > 0:
+        if ours["at_s"] is None or ours["cause"] == "return":
             continue
         shown = [min((time - ours["at_s"] for time in times if time > ours["at_s"]), default=math.inf)
                  for times in gpsd_seconds(field, ours["venue"], start)]

@@ -63,7 +63,8 @@ constexpr int patience_epochs(Aid aid) {
 // At a false velocity the satellites across it can keep most of the power, so the reference seems to hold the
 // signal. They are too few to correct that velocity, which the pull-in has fitted to all satellites.
 bool has_false_velocity(const Solution& solution, const Reference& steered, const Find& find) {
-  constexpr double kApartMS = 8;  // 42 Hz along the way
+  // A smaller error takes no satellite out of the 50 Hz in which a solution reads its frequency.
+  constexpr double kApartMS = 10;
   return solution.used.size() < kLeastSatellites &&
          (find.reference.velocity_m_s - steered.velocity_m_s).norm() > kApartMS;
 }
