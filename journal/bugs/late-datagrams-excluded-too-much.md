@@ -20,4 +20,4 @@ Two datagrams may share a window, so the newest one is still of use. The three `
 **Cost:** A delay of over about 3 s now excludes no one from that test. Seven sound devices that stand far apart on links of 3.4 s state 10 km in all 166 of their fixes after 20 s, where 24 did: `open/links_later_than_three_seconds`.
 Five such links may have recovered 4 s ago and lost their 20 datagrams since. That has a chance of 4e-5, which is far over the risk of a fix.
 
-**Left:** `Latecomers` still dates a late datagram by its arrival, so the same two errors may touch the count of neighbours that beacons have not listed. No scenario for that was tried.
+`Latecomers`, which counts the neighbours that beacons may not have listed, had its own copy of both rules. It now uses `LateSpells` too, and two unit tests fail without that. We wrote no scenario for the copy.

@@ -19,20 +19,20 @@ const int kSteadyEpochs = static_cast<int>(std::ceil(std::log(kRareRisk) / std::
 
 std::size_t Latecomers::count(const link::Sample& sample) {
   since_arrival_ = std::min(since_arrival_, kMostLost) + 1;
-  for (auto& [id, heard] : heard_) {
-    ++heard.quiet_epochs;
-    heard.late_epochs = std::max(heard.late_epochs - 1, 0);
-  }
+  for (auto& [id, heard] : heard_) ++heard.quiet_epochs;
   for (const link::Voice& voice : sample.voices) {
-    // Anyone can replay an old datagram, so that excludes no one.
+    // Anyone can replay an old datagram, so that shows no one.
     if (is_late(voice) && !voice.is_fresh) continue;
-    const auto [entry, is_new] = heard_.try_emplace(voice.from);
-    Heard& heard = entry->second;
-    const bool was_away = is_new || heard.was_late || heard.quiet_epochs > kEnvelope.later_inquiry_s;
+    Heard& heard = heard_[voice.from];
+    heard.was_away = heard.was_away || heard.quiet_epochs > kEnvelope.later_inquiry_s;
     heard.quiet_epochs = 0;
-    if (is_late(voice)) heard.late_epochs = kEnvelope.later_inquiry_s;
-    heard.was_late = heard.late_epochs > 0;
-    if (was_away && !heard.was_late) since_arrival_ = 0;
+    heard.late.hear(voice);
+  }
+  for (auto& [id, heard] : heard_) {
+    heard.late.advance_to(sample.age_s);
+    const bool is_excluded = heard.late.excludes_for_window();
+    if (heard.was_away && !is_excluded) since_arrival_ = 0;
+    heard.was_away = is_excluded;
   }
   std::erase_if(heard_, [](const auto& entry) { return entry.second.quiet_epochs > kMostLost; });
   // A delay alone can leave one epoch without a datagram.

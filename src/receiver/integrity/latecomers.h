@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 
+#include "integrity/late_spells.h"
 #include "link/sample.h"
 
 namespace canopy::integrity {
@@ -17,8 +18,8 @@ class Latecomers {
  private:
   struct Heard {
     int quiet_epochs = 0;
-    int late_epochs = 0;    // for which a late datagram shows that it is no witness
-    bool was_late = false;  // that held when it was last heard
+    LateSpells late;
+    bool was_away = true;  // it has been silent or late, and has not been counted as arriving since
   };
   std::map<DeviceId, Heard> heard_;
   int since_arrival_ = std::numeric_limits<int>::max() / 2;  // in epochs

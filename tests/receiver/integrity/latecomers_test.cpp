@@ -90,5 +90,29 @@ TEST(Latecomers, ALateVoiceBringsNone) {
   EXPECT_EQ(latecomers.count(sample), 0) << "nor does one that then comes in time by chance";
 }
 
+// How many may have come in each of `epochs`, after one datagram that took `transit_s`.
+std::vector<std::size_t> after_a_late_voice(double transit_s, int epochs) {
+  link::Sample sample = hearing({});
+  sample.age_s = 100;
+  sample.voices.push_back(
+      {.from = 2, .read_s = 100, .age_s = transit_s, .least_transit_s = transit_s, .is_dated = true});
+  Latecomers latecomers;
+  std::vector<std::size_t> counts;
+  for (int epoch = 0; epoch < epochs; ++epoch, ++sample.age_s) {
+    counts.push_back(latecomers.count(sample));
+    sample.voices.clear();
+  }
+  return counts;
+}
+
+TEST(Latecomers, ALateVoiceExcludesThemForFourSecondsFromItsSending) {
+  EXPECT_EQ(after_a_late_voice(2.5, 3), (std::vector<std::size_t>{0, 0, 4}));
+  EXPECT_EQ(after_a_late_voice(5, 1).front(), 4);
+}
+
+TEST(Latecomers, ALinkThatTurnedLateWithinTheWindowExcludesNoOne) {
+  EXPECT_EQ(after_a_late_voice(0.8, 1).front(), 4);
+}
+
 }  // namespace
 }  // namespace canopy::integrity
