@@ -1,0 +1,1 @@
+canopy_library(bulletin canopy_base canopy_gnss)
