@@ -9,15 +9,16 @@
 namespace canopy::gnss {
 
 inline constexpr int kLnavWordBits = 30;
+inline constexpr int kLnavDataBits = 24;
+// What each parity bit covers of the previous word's last two bits, then the 24 data bits, then six zeros.
+inline constexpr std::array<std::uint32_t, 6> kLnavParityMasks{0xBB1F3480, 0x5D8F9A40, 0xAEC7CD00,
+                                                               0x5763E680, 0x6BB1F340, 0x8B7A89C0};
 
 // The 30 bits on the air for 24 bits of data, given the word sent before.
 constexpr std::uint32_t lnav_word(std::uint32_t data, std::uint32_t previous) {
-  // Over the previous word's last two bits, then the 24 data bits, then six zeros.
-  constexpr std::array<std::uint32_t, 6> kParityMasks{0xBB1F3480, 0x5D8F9A40, 0xAEC7CD00,
-                                                      0x5763E680, 0x6BB1F340, 0x8B7A89C0};
   const std::uint32_t covered = previous << kLnavWordBits | data << 6;
   std::uint32_t word = (previous & 1) != 0 ? data ^ 0xFFFFFF : data;
-  for (const std::uint32_t mask : kParityMasks) word = word << 1 | (std::popcount(covered & mask) & 1);
+  for (const std::uint32_t mask : kLnavParityMasks) word = word << 1 | (std::popcount(covered & mask) & 1);
   return word;
 }
 

@@ -3,6 +3,7 @@
 
 #include "correlation/reference.h"
 #include "gnss/geodesy.h"
+#include "gnss/known_bits.h"
 #include "gnss/navigation.h"
 #include "hal/correlator.h"
 #include "hal/output.h"
@@ -22,6 +23,7 @@ struct Satellite {
   double rate_m_s = 0;
   Vec3 ionosphere_errors_m = Vec3::Zero();  // as gnss::ionosphere_errors_m() gives them
   double excess_sigma_m = 0;  // of its range, where its record predicts a worse error than is usual
+  gnss::KnownBits bits{};     // only in the sky of a window
 };
 
 // A reference's place and middle instant.

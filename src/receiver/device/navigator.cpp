@@ -67,8 +67,14 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   const double first_part_s = timetable.sent_s.front();
   sleeps_ = !steering_.is_searching() && (timetable.skips_start || duty_cycle_.sleeps(first_part_s));
   std::optional<Window> window;
-  if (const auto& reference = tracker().reference(); reference && !is_too_late)
-    window.emplace(*reference, steering_.sky(*reference), sleeps_ ? kGapS : 0, first_part_s, end_s_);
+  if (const auto& reference = tracker().reference(); reference && !is_too_late) {
+    Sky sky = steering_.sky(*reference);
+    for (Satellite& satellite : sky) {
+      if (tracker().knows_time() && satellite.id.system == gnss::System::kGps)
+        satellite.bits = gnss::known_bits(records().navigation(), satellite.id.prn, reference->epoch);
+    }
+    window.emplace(*reference, sky, sleeps_ ? kGapS : 0, first_part_s, end_s_);
+  }
   parts_.begin(std::move(window));
 }
 

@@ -1,184 +1,120 @@
 #include "generator/lnav.h"
 
-#include "gnss/parity.h"
-#include "world/random.h"
+#include "gnss/orbit.h"
 
 namespace canopy::generator {
 namespace {
 
-constexpr int kWords = 10;
-constexpr int kDataBits = 24;
-constexpr int kWordBits = gnss::kLnavWordBits;
-constexpr int kSubframesPerFrame = 5;
+using gnss::LnavData;
+
 constexpr int kPages = 25;
-constexpr double kEarthGravity = 3.986005e14;
+constexpr std::int64_t kSecondsPerFrame = std::int64_t{gnss::kSubframesPerFrame} * gnss::kSecondsPerSubframe;
+// Page ids (IS-GPS-200, table 20-V). Those up to 32 are the almanacs of those satellites.
+constexpr std::array<int, kPages> kIdsOfSubframe4{57, 25, 26, 27, 28, 57, 29, 30, 31, 32, 57, 62, 52,
+                                                  53, 54, 57, 55, 56, 58, 59, 57, 60, 61, 62, 63};
+constexpr int kLastAlmanacId = 32;
+constexpr int kHealthId = 51;
+constexpr int kIonosphereId = 56;
+// Real satellites are uploaded one by one, so those in view send about three editions of each page.
+constexpr std::uint64_t kEditions = 3;
+// Real telemetry words and pages last for a day or more. Here they change with the ephemeris.
+constexpr std::int64_t kEditionS = 7200;
 
-// The 24 data bits of each word, filled field by field. What is not filled alternates, as dummy pages do.
-class Fields {
- public:
-  Fields() { words_.fill(0xAAAAAA); }
-
-  void put(std::int64_t value, int bits) {
-    for (int bit = bits - 1; bit >= 0; --bit, ++used_) {
-      const std::uint32_t mask = 1U << (kDataBits - 1 - used_ % kDataBits);
-      std::uint32_t& word = words_.at(used_ / kDataBits);
-      word = ((value >> bit) & 1) != 0 ? word | mask : word & ~mask;
-    }
-  }
-  // In units of 2 ^ exponent.
-  void scaled(double value, int bits, int exponent) { put(std::llround(std::ldexp(value, -exponent)), bits); }
-  void semicircles(double radians, int bits, int exponent) { scaled(radians / kPi, bits, exponent); }
-  std::uint32_t word(int index) const { return words_.at(index); }
-
- private:
-  std::array<std::uint32_t, kWords> words_{};
-  int used_ = 0;
-};
-
-double second_of_week(gnss::GpsTime time) {
-  return static_cast<double>(time.seconds % gnss::kSecondsPerWeek) + time.fraction;
+void put_page_id(LnavData& data, int id) {
+  data.put(0b01, 2);
+  data.put(id, 6);
 }
 
-void put_preamble_and_time(Fields& fields, std::int64_t index) {
-  fields.put(0x8B, 8);
-  fields.put(0x0123 << 2, 16);  // telemetry message
-  fields.put((index + 1) % (gnss::kSecondsPerWeek / kSecondsPerSubframe), 17);
-  fields.put(0b01, 2);  // no alert, anti-spoofing on
-  fields.put(index % kSubframesPerFrame + 1, 3);
-  fields.put(0, 2);
-}
-
-void put_clock(Fields& fields, const gnss::Ephemeris& record, gnss::GpsTime time) {
-  // Real satellites fill the reserved bits with data of their own.
-  const world::Key reserved = world::Key(record.prn).with(record.iode);
-  fields.put(time.seconds / gnss::kSecondsPerWeek, 10);
-  fields.put(0b01, 2);  // P code on L2
-  fields.put(0, 4);     // accuracy index
-  fields.put(record.health, 6);
-  fields.put(record.iodc >> 8, 2);
-  fields.put(0, 1);
-  fields.put(static_cast<std::int64_t>(reserved.with(0).bits()), 47);
-  fields.put(static_cast<std::int64_t>(reserved.with(1).bits()), 40);
-  fields.scaled(record.tgd, 8, -31);
-  fields.put(record.iodc, 8);
-  fields.scaled(second_of_week(record.toc), 16, 4);
-  fields.scaled(record.af2, 8, -55);
-  fields.scaled(record.af1, 16, -43);
-  fields.scaled(record.af0, 22, -31);
-}
-
-void put_orbit_shape(Fields& fields, const gnss::Ephemeris& record) {
-  fields.put(record.iode, 8);
-  fields.scaled(record.crs, 16, -5);
-  fields.semicircles(record.delta_n, 16, -43);
-  fields.semicircles(record.m0, 32, -31);
-  fields.scaled(record.cuc, 16, -29);
-  fields.scaled(record.e, 32, -33);
-  fields.scaled(record.cus, 16, -29);
-  fields.scaled(record.sqrt_a, 32, -19);
-  fields.scaled(second_of_week(record.toe), 16, 4);
-  fields.put(0, 1);   // fitted over four hours
-  fields.put(31, 5);  // no correction table
-}
-
-void put_orbit_plane(Fields& fields, const gnss::Ephemeris& record) {
-  fields.scaled(record.cic, 16, -29);
-  fields.semicircles(record.omega0, 32, -31);
-  fields.scaled(record.cis, 16, -29);
-  fields.semicircles(record.i0, 32, -31);
-  fields.scaled(record.crc, 16, -5);
-  fields.semicircles(record.omega, 32, -31);
-  fields.semicircles(record.omega_dot, 24, -43);
-  fields.put(record.iode, 8);
-  fields.semicircles(record.idot, 14, -43);
-}
-
-void put_page_id(Fields& fields, int id) {
-  fields.put(0b01, 2);
-  fields.put(id, 6);
-}
-
-void put_ionosphere_and_utc(Fields& fields, const gnss::NavigationData& navigation, gnss::GpsTime time) {
+void put_ionosphere_and_utc(LnavData& data, const gnss::NavigationData& navigation, gnss::GpsTime time) {
   constexpr std::array kAlphaExponents{-30, -27, -24, -24};
   constexpr std::array kBetaExponents{11, 14, 16, 16};
   const std::int64_t week = time.seconds / gnss::kSecondsPerWeek;
-  put_page_id(fields, 56);
-  for (int k = 0; k < 4; ++k) fields.scaled(navigation.ionosphere.alpha.at(k), 8, kAlphaExponents.at(k));
-  for (int k = 0; k < 4; ++k) fields.scaled(navigation.ionosphere.beta.at(k), 8, kBetaExponents.at(k));
-  fields.put(0, 24 + 32 + 8);  // UTC has no fractional offset or drift
-  fields.put(week, 8);
-  fields.put(navigation.leap_seconds, 8);
-  fields.put(week - 1, 8);  // the last leap second is past
-  fields.put(7, 8);
-  fields.put(navigation.leap_seconds, 8);
+  for (int k = 0; k < 4; ++k) data.scaled(navigation.ionosphere.alpha.at(k), 8, kAlphaExponents.at(k));
+  for (int k = 0; k < 4; ++k) data.scaled(navigation.ionosphere.beta.at(k), 8, kBetaExponents.at(k));
+  data.put(0, 24 + 32);  // UTC has no fractional offset or drift
+  data.skip(8);
+  data.put(week, 8);
+  data.put(navigation.leap_seconds, 8);
+  data.put(week - 1, 8);  // the last leap second is past
+  data.put(7, 8);
+  data.put(navigation.leap_seconds, 8);
 }
 
-void put_almanac(Fields& fields, const gnss::Ephemeris& record) {
-  const double toa_s = std::floor(second_of_week(record.toe) / 4096) * 4096;
-  const double since_toe_s = toa_s - second_of_week(record.toe);
-  const double mean_motion = std::sqrt(kEarthGravity) / std::pow(record.sqrt_a, 3) + record.delta_n;
-  const std::int64_t af0 = std::llround(std::ldexp(record.af0, 20));
-  put_page_id(fields, record.prn);
-  fields.scaled(record.e, 16, -21);
-  fields.scaled(toa_s, 8, 12);
-  fields.semicircles(record.i0 - 0.3 * kPi, 16, -19);
-  fields.semicircles(record.omega_dot, 16, -38);
-  fields.put(record.health, 8);
-  fields.scaled(record.sqrt_a, 24, -11);
-  fields.semicircles(record.omega0 + record.omega_dot * since_toe_s, 24, -23);
-  fields.semicircles(record.omega, 24, -23);
-  fields.semicircles(record.m0 + mean_motion * since_toe_s, 24, -23);
-  fields.put(af0 >> 3, 8);
-  fields.scaled(record.af1, 11, -38);
-  fields.put(af0, 3);
+// An almanac is a fit of its own to several days of the orbit, so the ephemeris does not give its low bits.
+void put_almanac(LnavData& data, const gnss::Ephemeris& record) {
+  const auto rough = [&](double value, int bits, int exponent) {
+    const int low = bits / 3;
+    data.scaled(value, bits - low, exponent + low);
+    data.skip(low);
+  };
+  const double toe_s = gnss::second_of_week(record.system, record.toe);
+  const double toa_s = std::floor(toe_s / 4096) * 4096;
+  const double mean_motion =
+      std::sqrt(gnss::earth_model(record.system).gravity_m3_s2) / std::pow(record.sqrt_a, 3) + record.delta_n;
+  rough(record.e, 16, -21);
+  data.scaled(toa_s, 8, 12);
+  rough(record.i0 / kPi - 0.3, 16, -19);
+  rough(record.omega_dot / kPi, 16, -38);
+  data.put(record.health, 8);
+  rough(record.sqrt_a, 24, -11);
+  rough((record.omega0 + record.omega_dot * (toa_s - toe_s)) / kPi, 24, -23);
+  rough(record.omega / kPi, 24, -23);
+  rough((record.m0 + mean_motion * (toa_s - toe_s)) / kPi, 24, -23);
+  data.scaled(record.af0, 8, -17);
+  data.scaled(record.af1, 11, -38);
 }
 
-// Words 2 and 10 spend their last two data bits on making the word end in two zeros.
-std::uint32_t encode_closing_word(std::uint32_t data, std::uint32_t previous) {
-  std::uint32_t word = 0;
-  for (std::uint32_t spare = 0; spare < 4; ++spare) {
-    word = gnss::lnav_word((data & ~3U) | spare, previous);
-    if ((word & 3) == 0) break;
+// The page of a satellite that does not exist.
+void put_dummy(LnavData& data) {
+  put_page_id(data, 0);
+  for (int bit = 2 * gnss::kLnavDataBits + 8; bit < LnavData::kBits; bit += 2) data.put(0b10, 2);
+}
+
+// Reserved pages, and those of health and corrections, get only their ids.
+void put_page(LnavData& data, const gnss::NavigationData& navigation, int id, gnss::GpsTime time) {
+  const gnss::Ephemeris* record =
+      id <= kLastAlmanacId ? gnss::select_ephemeris(navigation, id, time) : nullptr;
+  if (id <= kLastAlmanacId && record == nullptr) return put_dummy(data);
+  put_page_id(data, id);
+  if (record != nullptr) put_almanac(data, *record);
+  if (id == kIonosphereId) put_ionosphere_and_utc(data, navigation, time);
+}
+
+void draw_unknown(LnavData& data, gnss::LnavField field, world::Key key) {
+  for (int bit = field.first; bit < field.first + field.bits; ++bit) {
+    if (!data.knows(bit)) data.set(bit, key.with(bit).chance(0.5));
   }
-  return word;
-}
-
-Subframe encode(const Fields& fields) {
-  Subframe bits;
-  std::uint32_t word = 0;
-  for (int index = 0; index < kWords; ++index) {
-    const bool closing = index == 1 || index == kWords - 1;
-    word =
-        closing ? encode_closing_word(fields.word(index), word) : gnss::lnav_word(fields.word(index), word);
-    for (int bit = 0; bit < kWordBits; ++bit) {
-      bits[index * kWordBits + bit] = (word >> (kWordBits - 1 - bit) & 1) != 0;
-    }
-  }
-  return bits;
 }
 
 }  // namespace
 
-Subframe lnav_subframe(const gnss::NavigationData& navigation, int prn, std::int64_t index) {
-  const std::int64_t frame = index / kSubframesPerFrame;
-  const auto id = static_cast<int>(index % kSubframesPerFrame + 1);
-  // One ephemeris for a whole frame, so that its three subframes agree.
-  const gnss::GpsTime time{frame * kSubframesPerFrame * kSecondsPerSubframe, 0};
-  const auto page = static_cast<int>(frame % (gnss::kSecondsPerWeek / 30) % kPages + 1);
-  const gnss::Ephemeris* record = gnss::select_ephemeris(navigation, id == 5 ? page : prn, time);
+Subframe lnav_subframe(const world::World& world, int prn, std::int64_t index) {
+  const gnss::NavigationData& navigation = world.flown_navigation();
+  const gnss::GpsTime time = gnss::frame_start(index);
+  const gnss::Ephemeris* record = gnss::record_on_air(navigation, prn, index);
+  // A file may end before the record that is on the air.
+  if (record == nullptr) record = gnss::select_ephemeris(navigation, prn, time);
 
-  Fields fields;
-  put_preamble_and_time(fields, index);
-  if (id == 4) {
-    put_ionosphere_and_utc(fields, navigation, time);
-  } else if (id == 5) {
-    record != nullptr&& page < kPages ? put_almanac(fields, *record) : put_page_id(fields, 0);
-  } else if (record != nullptr) {
-    if (id == 1) put_clock(fields, *record, time);
-    if (id == 2) put_orbit_shape(fields, *record);
-    if (id == 3) put_orbit_plane(fields, *record);
+  LnavData data = gnss::lnav_data(record, index);
+  const world::Key key = world.key("navigation message").with(time.seconds / kEditionS);
+  draw_unknown(data, gnss::kLnavTelemetry, key.with("telemetry"));
+  const int id = gnss::subframe_id(index);
+  world::Key rest = key.with("satellite").with(prn);
+  if (id > 3) {
+    const auto page = static_cast<int>(time.seconds % gnss::kSecondsPerWeek / kSecondsPerFrame % kPages);
+    put_page(data, navigation,
+             id == 4             ? kIdsOfSubframe4.at(page)
+             : page + 1 < kPages ? page + 1
+                                 : kHealthId,
+             time);
+    rest = key.with("edition").with(rest.bits() % kEditions).with(page);
   }
-  return encode(fields);
+  draw_unknown(data, {0, LnavData::kBits}, rest.with(id));
+
+  const gnss::LnavBits sent = data.encoded();
+  Subframe bits;
+  for (std::size_t bit = 0; bit < sent.size(); ++bit) bits[bit] = sent[bit].value;
+  return bits;
 }
 
 }  // namespace canopy::generator

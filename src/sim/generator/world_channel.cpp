@@ -124,7 +124,7 @@ std::int8_t WorldChannel::lnav_bit(Satellite& satellite, std::int64_t gps_bit) c
   const std::int64_t index = gps_bit / gnss::kBitsPerSubframe;
   const auto held = static_cast<std::size_t>(index & 1);
   if (satellite.subframe_index[held] != index) {
-    satellite.subframes[held] = lnav_subframe(world_.flown_navigation(), satellite.id.prn, index);
+    satellite.subframes[held] = lnav_subframe(world_, satellite.id.prn, index);
     satellite.subframe_index[held] = index;
   }
   return satellite.subframes[held][gps_bit % gnss::kBitsPerSubframe] ? -1 : 1;

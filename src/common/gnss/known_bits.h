@@ -1,0 +1,31 @@
+// The data bits of a GPS satellite that a receiver can predict for one second.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+
+namespace canopy::gnss {
+
+class LnavData;
+struct NavigationData;
+
+// Bits are numbered from the start of a second on the satellite's clock. They arrive some 75 ms later, so a
+// receiver's second holds about -4 to 45.
+struct KnownBits {
+  static constexpr int kFirst = -5;
+  static constexpr int kEnd = 48;
+
+  // +1 or -1, but for one sign that is common to the whole second; or 0 if the bit is not known.
+  int at(int bit) const { return bit >= kFirst && bit < kEnd ? signs[bit - kFirst] : 0; }
+
+  std::array<std::int8_t, kEnd - kFirst> signs{};
+};
+
+// The largest set of the second's bits that are known but for a common sign. `data_of` gives what is known
+// of a subframe.
+KnownBits known_bits(std::int64_t second, const std::function<LnavData(std::int64_t subframe)>& data_of);
+// From the time and the ephemeris alone.
+KnownBits known_bits(const NavigationData& data, int prn, std::int64_t second);
+
+}  // namespace canopy::gnss
