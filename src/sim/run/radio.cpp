@@ -12,7 +12,12 @@ bool later(const Arrival& a, const Arrival& b) { return a.at_s > b.at_s; }
 }  // namespace
 
 Radio::Radio(const world::World& world, DeviceId id, bool solo)
-    : id_(id), forger_(world, id), link_(world, id), sensors_(world, id, link_, solo), sessions_(world, id) {}
+    : id_(id),
+      anchors_(world.anchors()),
+      forger_(world, id),
+      link_(world, id),
+      sensors_(world, id, link_, solo),
+      sessions_(world, id) {}
 
 Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
   Bytes datagram = forger_.alter(to, honest, time_s);
@@ -55,6 +60,7 @@ void Radio::set_groups(std::span<const hal::GroupId> groups) {
 std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s, hal::RangingToken token) {
   if (!sessions_.admits(peer, time_s) || !sensors_.request_ranging(peer, time_s, token)) return std::nullopt;
   if (!sessions_.use(peer, time_s)) sensors_.cancel_ranging(peer, time_s);
+  if (anchors_.find(peer) != nullptr) return std::nullopt;
   return Transmission{
       .from = id_, .to = peer, .ranging = true, .sent_s = time_s, .transit = {}, .datagram = {}};
 }

@@ -38,7 +38,7 @@ class Radio {
   Transmission send_to_group(hal::GroupId group, ByteView honest, double time_s);
   void set_groups(std::span<const hal::GroupId> groups);
   hal::LinkOffer offer(double time_s) const;
-  // Nothing if the request did not go on the air.
+  // Nothing if the request did not go on the air, or is for an anchor, whose end keeps no state.
   std::optional<Transmission> request_ranging(DeviceId peer, double time_s, hal::RangingToken token);
 
   // Takes what another radio's send() or request_ranging() returned. A refusal that it gives back must reach
@@ -57,6 +57,7 @@ class Radio {
   void expect_copies(DeviceId from, const world::Transit& transit, Bytes datagram);
 
   DeviceId id_;
+  const world::Anchors& anchors_;
   Forger forger_;
   world::LinkEnd link_;
   world::SensorFeed sensors_;

@@ -8,14 +8,16 @@ bool RangingSessions::admits(DeviceId peer, double time_s) {
   std::erase_if(sessions_, [&](const auto& entry) {
     const auto& [partner, session] = entry;
     return time_s - session.used_s > kIdleS || world_.device(id_).started_s(time_s) > session.opened_s ||
-           world_.device(partner).started_s(time_s) > session.opened_s;
+           (world_.has_device(partner) && world_.device(partner).started_s(time_s) > session.opened_s);
   });
   return sessions_.contains(peer) || std::ssize(sessions_) < *most;
 }
 
 bool RangingSessions::use(DeviceId peer, double time_s) {
   if (!world_.scenario().ranging.partners) return true;
-  if (!world_.can_range(id_, peer, time_s) || !world_.can_range(peer, id_, time_s)) return false;
+  if (!world_.can_range(id_, peer, time_s) ||
+      (world_.has_device(peer) && !world_.can_range(peer, id_, time_s)))
+    return false;
   Session& session = sessions_.try_emplace(peer, Session{time_s, time_s}).first->second;
   session.used_s = std::max(session.used_s, time_s);
   return time_s >= session.opened_s + kSetUpS;

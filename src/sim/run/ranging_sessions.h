@@ -8,7 +8,7 @@
 namespace canopy::run {
 
 // A session takes a place at both ends, whichever of them asked. Each end keeps its own table, and both see
-// the same requests, so they agree without a message of their own.
+// the same requests, so they agree without a message of their own. An anchor has a place for every device.
 class RangingSessions {
  public:
   static constexpr double kSetUpS = 2;

@@ -3,6 +3,7 @@
 #include <map>
 #include <numeric>
 
+#include "world/anchors.h"
 #include "world/transfer.h"
 
 namespace canopy::world {
@@ -68,6 +69,7 @@ void draw_events(const Scenario& scenario, Population& population) {
   for (const int index : order) {
     const Event& event = scenario.events[index];
     if (event.at_s >= scenario.duration_s) break;
+    if (draws_anchors(event)) continue;
     if (event.kind == EventKind::kCrowd) {
       if (!event.group.empty()) add_crowd(population, index, groups[event.group]);
       continue;

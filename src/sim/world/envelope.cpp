@@ -162,8 +162,20 @@ std::set<int> sites_of_neighbours(const World& world, const Device& device) {
   return sites;
 }
 
+// A fix may rest on ranges from the seconds before its window, so the anchors must have kept their limit then
+// too.
+bool anchors_covered(const World& world, const Device& device, std::int64_t second) {
+  constexpr double kRangeLifeS = 4;
+  if (world.anchors().all().empty()) return true;
+  const auto fix_s = static_cast<double>(second + 1);
+  const double from_s = std::max(fix_s - kRangeLifeS, device.member().enter_s);
+  return std::ranges::all_of(instants(world, from_s, fix_s),
+                             [&](double time_s) { return anchors_within_limits(world, device, time_s); });
+}
+
 bool covered_by(const Rules& rules, const World& world, DeviceId id, std::int64_t second) {
   const Device& device = world.device(id);
+  if (!anchors_covered(world, device, second)) return false;
   return std::ranges::all_of(instants_of(world, second), [&](double time_s) {
     return settings_covered(device.venue_at(time_s), world.scenario().ranging, rules.limits) &&
            covered_at(world, device, rules, time_s);

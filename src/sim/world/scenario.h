@@ -19,6 +19,7 @@ inline constexpr int kMaxDevicesInVenue = 2000;
 inline constexpr int kMaxVenueCopies = 10000;       // over all venues
 inline constexpr int kMaxDevicesAtOnce = 200000;    // crowds included
 inline constexpr int kMaxDevicesOverRun = 1000000;  // as expected from churn
+inline constexpr int kMaxAnchorsInVenue = 255;
 inline constexpr int kMaxEvents = 200;
 inline constexpr double kOldCopyAgeS = 20;     // of the disk that a kill puts back
 inline constexpr double kRepeaterGainDb = 20;  // always a liar's, and a repeater's by default
@@ -93,6 +94,8 @@ struct OwnFile {
   bool operator==(const OwnFile&) const = default;
 };
 
+enum class AnchorLayout { kRim, kFloor };
+
 struct Venue {
   std::string name = "central";
   double east_m = 0;
@@ -112,6 +115,12 @@ struct Venue {
   double churn_per_min = 0.1;
   bool reference_pressure = false;  // whether it broadcasts the reading of a surveyed barometer
   OwnFile navigation{};
+  // Fixed ranging responders, which give small groups a narrow bound. There are none by default, because an
+  // operator must install them. Add them where crowds are rare, with a `bulletin.reach` that brings their
+  // list. See journal/position/anchors.md.
+  int anchors = 0;
+  int anchors_wrong = 1;  // that its signed list allows for
+  AnchorLayout anchor_layout = AnchorLayout::kRim;
 };
 
 enum class EventKind {
@@ -136,6 +145,8 @@ enum class EventKind {
   kCrowd,
   kForge,
   kTransfer,
+  kBadAnchor,
+  kDeadAnchor,
   kSlowCpu,
 };
 inline constexpr int kEventKinds = static_cast<int>(EventKind::kSlowCpu) + 1;
@@ -180,10 +191,10 @@ struct Event {
   double offset_hz = 0;                 // jammer
   double position_m = 0;                // bad_assist
   double time_s = 0;                    // bad_assist
-  double offset_m = 0;                  // bad_barometer, liar, repeater
+  double offset_m = 0;                  // bad_barometer, liar, repeater, bad_anchor
   double speed_m_s = 0;                 // carry
   std::optional<double> accel_m_s2;     // carry; if not set, the speed changes at once
-  std::optional<double> heading_deg{};  // carry, bad_assist, liar, repeater
+  std::optional<double> heading_deg{};  // carry, bad_assist, liar, repeater, bad_anchor
   std::string to{};                     // transfer
   int devices = 0;                      // crowd
   Forgery grids = Forgery::kShifted;    // forge, which also has offset_m, time_s, db and speed_m_s

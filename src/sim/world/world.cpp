@@ -53,6 +53,7 @@ World::World(Scenario scenario, Mishaps mishaps)
       (scenario_.galileo_codes.empty() ? built_in_codes() : gnss::read_galileo_codes(scenario_.galileo_codes))
           .only(scenario_.systems);
   population_ = populate(scenario_);
+  anchors_ = Anchors(scenario_, population_);
   devices_ = std::vector<Lazy<Device>>(population_.members.size());
   skies_ = std::vector<Lazy<Sky>>(population_.sites.size());
   witness_records_ = std::vector<Lazy<WitnessRecord>>(population_.members.size());
@@ -152,6 +153,7 @@ bool World::reaches(DeviceId from, DeviceId to, double time_s) const {
 }
 
 bool World::can_range(DeviceId a, DeviceId b, double time_s) const {
+  if (const Anchor* anchor = anchors_.find(b)) return world::can_range(*this, device(a), *anchor, time_s);
   if (!reaches(a, b, time_s) || !reaches(b, a, time_s)) return false;
   const std::optional<double>& reach_m = scenario_.ranging.range_m;
   return (!reach_m || (device(a).ecef(time_s) - device(b).ecef(time_s)).norm() <= *reach_m) &&

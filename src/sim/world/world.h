@@ -8,6 +8,7 @@
 
 #include "gnss/codes.h"
 #include "gnss/navigation.h"
+#include "world/anchors.h"
 #include "world/device.h"
 #include "world/scenario.h"
 #include "world/witnesses.h"
@@ -63,6 +64,7 @@ class World {
   bool has_device(DeviceId id) const { return population_.has(id); }
   const Member& member(DeviceId id) const { return population_.member(id); }
   const Device& device(DeviceId id) const;
+  const Anchors& anchors() const { return anchors_; }
   const Sky& sky(int site) const;
   const WitnessRecord& witness_record(DeviceId id) const;
 
@@ -81,7 +83,8 @@ class World {
   }
   // Whether both are present and in range, and no partition or isolation stops what `from` sends.
   bool reaches(DeviceId from, DeviceId to, double time_s) const;
-  // Whether a ranging request of `a` can reach the radio of `b`, and its answer come back.
+  // Whether a ranging request of `a` can reach the radio of `b`, a device or an anchor, and its answer come
+  // back.
   bool can_range(DeviceId a, DeviceId b, double time_s) const;
 
  private:
@@ -113,6 +116,7 @@ class World {
   gnss::NavigationData flown_;
   gnss::CodeBook codes_;
   Population population_;
+  Anchors anchors_;
   bool link_events_ = false;
   mutable std::vector<Lazy<Device>> devices_;
   mutable std::vector<Lazy<Sky>> skies_;

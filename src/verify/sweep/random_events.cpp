@@ -121,6 +121,11 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
     case EventKind::kSlowCpu:
       event.factor = dice.scale(5, 300);
       break;
+    case EventKind::kBadAnchor:
+      event.share = 0;  // which draws one
+      event.offset_m = dice.scale(5, dice.chance(0.8) ? 200 : 5000);
+      break;
+    case EventKind::kDeadAnchor:
     case EventKind::kTransfer:
       break;
     case EventKind::kCrowd:

@@ -90,23 +90,25 @@ void SensorFeed::read_sensors(double time_s, hal::Readings& readings) {
 }
 
 bool SensorFeed::request_ranging(DeviceId peer, double time_s, std::optional<hal::RangingToken> token) {
-  if (solo_ || peer == device_.id()) return false;
+  const Anchor* const anchor = world_.anchors().find(peer);
+  if ((solo_ && anchor == nullptr) || peer == device_.id()) return false;
   if (requests_s_.size() == hal::kRangingsPerSecond) {
     if (time_s - requests_s_.front() < kRangingWindowS) return false;
     requests_s_.pop_front();
   }
   requests_s_.push_back(time_s);
   const bool within_budget = link_.charge_ranging(time_s);
-  if (!world_.has_device(peer)) return false;
+  if (anchor == nullptr && !world_.has_device(peer)) return false;
 
   const DeviceId self = device_.id();
-  const LinkSettings link = world_.link_settings(self, peer, time_s);
+  const LinkSettings link = world_.link_settings(self, anchor != nullptr ? self : peer, time_s);
   const bool answered = within_budget && world_.can_range(self, peer, time_s) && !random_.chance(link.loss);
   if (answered) {
     const double exchange_s = 1e-3;
     const double ready_s = time_s + exchange_s + random_.next().uniform(link.delay_ms) / 1000;
     hal::RangingResult result =
-        exchange_ranging(world_, device_, world_.device(peer), time_s, random_.next());
+        anchor != nullptr ? exchange_ranging(world_, device_, *anchor, time_s, random_.next())
+                          : exchange_ranging(world_, device_, world_.device(peer), time_s, random_.next());
     result.token = token;
     pending_.insert(std::ranges::upper_bound(pending_, ready_s, {}, &PendingRanging::ready_s),
                     {ready_s, time_s, result});

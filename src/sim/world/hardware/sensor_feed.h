@@ -11,7 +11,7 @@ namespace canopy::world {
 // Outlives the device's process. For one thread at a time. Times must not go back.
 class SensorFeed {
  public:
-  // `link` is this device's end. With `solo` it has no neighbours and no ranging.
+  // `link` is this device's end. With `solo` it has no neighbours, and ranges only anchors.
   SensorFeed(const World& world, DeviceId id, LinkEnd& link, bool solo = false);
 
   // A new process starts: what waited for the old one is gone, and the next poll has navigation, assistance

@@ -2,6 +2,7 @@
 
 #include <Eigen/Geometry>
 #include <algorithm>
+#include <functional>
 
 namespace canopy::world {
 namespace {
@@ -140,6 +141,44 @@ LocalNs stamp(const World& world, const Device& device, double exchange_s, doubl
   return kind < 2 ? drifted : drifted % kWrapNs;
 }
 
+// The far end of an exchange: a device or an anchor.
+struct Responder {
+  DeviceId id = 0;
+  Vec3 ecef = Vec3::Zero();
+  double bad_ranging_m = 0;
+  bool gives_timestamps = false;
+  std::function<LocalNs(double time_s, double late_s)> stamp;
+};
+
+hal::RangingResult exchange_with(const World& world, const Device& asker, const Responder& peer,
+                                 double time_s, Key noise) {
+  Random random(noise);
+  const double distance_m = (asker.ecef(time_s) - peer.ecef).norm();
+  const double sigma_m = world.scenario().ranging.sigma_m + kRangingSigmaPerM * distance_m;
+  // Half the sum of the two legs' errors is the range's, and half their difference is the clock offset's.
+  const double range_error_m =
+      sigma_m * random.normal() + blocked_excess_m(world, asker.id(), peer.id, time_s) + peer.bad_ranging_m;
+  const double clock_error_m = sigma_m * random.normal();
+  const double flight_s = distance_m / kLightSpeed;
+  const double replied_s = time_s + flight_s + random.next().uniform(kTurnaroundS);
+
+  hal::RangingResult result;
+  result.peer = peer.id;
+  if (!gives_timestamps(world, asker) || !peer.gives_timestamps) {
+    result.sent = asker.oscillator().local_ns(time_s + random.next().uniform(kExchangeTimeErrorS));
+    result.distance_m = distance_m + range_error_m;
+    return result;
+  }
+  // No driver knows that its radio is on a foreign clock.
+  result.sent_is_local = true;
+  result.sent = stamp(world, asker, time_s, time_s, 0);
+  result.peer_received = peer.stamp(time_s + flight_s, (range_error_m + clock_error_m) / kLightSpeed);
+  result.peer_replied = peer.stamp(replied_s, 0);
+  result.received =
+      stamp(world, asker, time_s, replied_s + flight_s, (range_error_m - clock_error_m) / kLightSpeed);
+  return result;
+}
+
 // Dead reckoning and the accelerometer take their north from one compass.
 Eigen::Rotation2Dd heading_error(const World& world, const Device& device, double time_s) {
   const Key key = world.key("motion").with(device.id()).with("heading");
@@ -223,33 +262,27 @@ hal::BarometerSample read_barometer(const World& world, const Device& device, do
 
 hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Device& peer,
                                     double time_s, Key noise) {
-  Random random(noise);
-  const double distance_m = (asker.ecef(time_s) - peer.ecef(time_s)).norm();
-  const double sigma_m = world.scenario().ranging.sigma_m + kRangingSigmaPerM * distance_m;
-  // Half the sum of the two legs' errors is the range's, and half their difference is the clock offset's.
-  const double range_error_m = sigma_m * random.normal() +
-                               blocked_excess_m(world, asker.id(), peer.id(), time_s) +
-                               bad_ranging_m(world, asker, peer, time_s);
-  const double clock_error_m = sigma_m * random.normal();
-  const double flight_s = distance_m / kLightSpeed;
-  const double replied_s = time_s + flight_s + random.next().uniform(kTurnaroundS);
+  const Responder responder{
+      peer.id(), peer.ecef(time_s), bad_ranging_m(world, asker, peer, time_s), gives_timestamps(world, peer),
+      [&](double at_s, double late_s) { return stamp(world, peer, time_s, at_s, late_s); }};
+  return exchange_with(world, asker, responder, time_s, noise);
+}
 
-  hal::RangingResult result;
-  result.peer = peer.id();
-  if (!gives_timestamps(world, asker) || !gives_timestamps(world, peer)) {
-    result.sent = asker.oscillator().local_ns(time_s + random.next().uniform(kExchangeTimeErrorS));
-    result.distance_m = distance_m + range_error_m;
-    return result;
-  }
-  // No driver knows that its radio is on a foreign clock.
-  result.sent_is_local = true;
-  result.sent = stamp(world, asker, time_s, time_s, 0);
-  result.peer_received =
-      stamp(world, peer, time_s, time_s + flight_s, (range_error_m + clock_error_m) / kLightSpeed);
-  result.peer_replied = stamp(world, peer, time_s, replied_s, 0);
-  result.received =
-      stamp(world, asker, time_s, replied_s + flight_s, (range_error_m - clock_error_m) / kLightSpeed);
-  return result;
+// An anchor's crystal is of the devices' kind, and its rate swings as fast as theirs can ramp.
+hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Anchor& anchor,
+                                    double time_s, Key noise) {
+  const auto read_clock = [&](double at_s, double late_s) {
+    constexpr double kSwingS = 60;
+    const ClockSettings& clock = world.scenario().clock;
+    Random random(world.key("anchor clock").with(anchor.id));
+    const LocalNs origin_ns = std::llround(random.uniform(1e12, 1e15));
+    const double rate = 1 + 1e-6 * random.next().uniform(clock.offset_ppm);
+    const double swing_s = 1e-9 * random.next().uniform(clock.ramp_ppb_s) * square(kSwingS);
+    return origin_ns + std::llround((rate * at_s - swing_s * std::cos(at_s / kSwingS) + late_s) * 1e9);
+  };
+  const Responder responder{anchor.id, true_ecef(world, anchor, time_s),
+                            bad_ranging_m(world, asker, asker, time_s), true, read_clock};
+  return exchange_with(world, asker, responder, time_s, noise);
 }
 
 }  // namespace canopy::world

@@ -17,5 +17,7 @@ hal::AccelerationSample read_acceleration(const World& world, const Device& devi
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise);
 hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Device& peer,
                                     double time_s, Key noise);
+hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Anchor& anchor,
+                                    double time_s, Key noise);
 
 }  // namespace canopy::world

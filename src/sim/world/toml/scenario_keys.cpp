@@ -16,13 +16,14 @@ constexpr Interval kCn0{-20, 70};
 constexpr Interval kPlaceM{-5e5, 5e5};
 
 constexpr std::array<std::string_view, kEventKinds> kKindNames = {
-    "kill",          "pause",      "partition",        "isolate",    "link",   "disk",        "clock_jump",
-    "fade",          "sample_gap", "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
-    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge",       "transfer",
-    "slow_cpu"};
+    "kill",          "pause",       "partition",        "isolate",    "link",   "disk",        "clock_jump",
+    "fade",          "sample_gap",  "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
+    "bad_barometer", "liar",        "repeater",         "carry",      "crowd",  "forge",       "transfer",
+    "bad_anchor",    "dead_anchor", "slow_cpu"};
 constexpr std::array<std::string_view, 3> kBeaconsNames = {"honest", "fast", "silent"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
+constexpr std::array<std::string_view, 2> kAnchorLayoutNames = {"rim", "floor"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
 
 template <typename Enum>
@@ -83,6 +84,7 @@ void visit_extra_keys(Table& table, Event& event) {
       break;
     case EventKind::kPause:
     case EventKind::kIsolate:
+    case EventKind::kDeadAnchor:
       break;
     case EventKind::kPartition:
       table.flag("one_way", event.one_way);
@@ -137,6 +139,7 @@ void visit_extra_keys(Table& table, Event& event) {
       table.real("db", event.db, {-100, 100}, kOptional);
       break;
     case EventKind::kLiar:
+    case EventKind::kBadAnchor:
       table.real("offset_m", event.offset_m, {0, 1e5}, kRequired);
       break;
     case EventKind::kCarry:
@@ -243,6 +246,9 @@ void visit_venue(Table& table, Venue& venue) {
   table.real("walking", venue.walking, kShare, kOptional);
   table.flag("reference_pressure", venue.reference_pressure);
   table.real("churn_per_min", venue.churn_per_min, {0, 60}, kOptional);
+  table.whole("anchors", venue.anchors, {0, kMaxAnchorsInVenue}, kOptional);
+  table.whole("anchors_wrong", venue.anchors_wrong, {0, kMaxAnchorsInVenue}, kOptional);
+  visit_enum(table, "anchor_layout", venue.anchor_layout, kAnchorLayoutNames);
   table.table("navigation", [&](Table& navigation) {
     navigation.real("sigma_m", venue.navigation.sigma_m, {0, 1000}, kOptional);
     navigation.real("wrong_m", venue.navigation.wrong_m, {-1e5, 1e5}, kOptional);
@@ -260,7 +266,8 @@ void visit_event(Table& table, Event& event) {
   table.text("group", event.group);
   visit_extra_keys(table, event);
   if (event.kind == EventKind::kCarry || event.kind == EventKind::kBadAssist ||
-      event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater)
+      event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater ||
+      event.kind == EventKind::kBadAnchor)
     visit_optional(table, "heading_deg", event.heading_deg, {-360, 720});
 }
 
