@@ -222,7 +222,11 @@ void WorldChannel::describe(std::int64_t index, Slot& slot) {
   place_edge(index + 1, end_);
 
   const double middle_s = (start_.time_s + end_.time_s) / 2;
-  if (middle_s < conditions_.from_s || middle_s >= conditions_.until_s) enter_conditions(middle_s);
+  if (start_.time_s < conditions_.from_s || end_.time_s >= conditions_.until_s) {
+    // A slot has the conditions of its middle, but no signal may reach into a tunnel.
+    const auto is_dark = [&](const Edge& edge) { return device_.signal_conditions(edge.time_s).is_tunnel(); };
+    enter_conditions(is_dark(start_) ? start_.time_s : is_dark(end_) ? end_.time_s : middle_s);
+  }
   const auto second = static_cast<std::int64_t>(std::floor(middle_s));
   if (second != second_) enter_second(second);
 

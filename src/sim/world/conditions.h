@@ -29,6 +29,8 @@ struct SignalConditions {
   // All of this holds in [from_s, until_s).
   double from_s = 0;
   double until_s = 0;
+
+  bool is_tunnel() const { return fade_db >= 60; }
 };
 
 struct ProcessConditions {

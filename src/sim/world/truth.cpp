@@ -9,12 +9,11 @@ namespace canopy::world {
 namespace {
 
 constexpr double kDeadlineS = 1.25;
-constexpr double kTunnelDb = 60;
 
 bool has_signal(const Device& device, double from_s) {
   for (double time_s = from_s; time_s < from_s + 1;) {
     const SignalConditions conditions = device.signal_conditions(time_s);
-    if (conditions.fade_db < kTunnelDb) return true;
+    if (!conditions.is_tunnel()) return true;
     time_s = conditions.until_s;
   }
   return false;
