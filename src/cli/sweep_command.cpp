@@ -188,7 +188,7 @@ void add_sweep_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("sweep", "Run random scenarios with overlapping faults, and check each");
   add_shared_options(*command, *arguments);
-  command->add_option("--focus", setup.focus, "Kinds of fault to put in every storm, such as liar,fade")
+  command->add_option("--focus", setup.focus, "Kinds of fault to put in every burst, such as liar,fade")
       ->delimiter(',')
       ->expected(1, world::kEventKinds);
   command->add_option("--near", setup.near_file, "Run variations of this scenario file")

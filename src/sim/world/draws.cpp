@@ -69,7 +69,7 @@ void draw_events(const Scenario& scenario, Population& population) {
   for (const int index : order) {
     const Event& event = scenario.events[index];
     if (event.at_s >= scenario.duration_s) break;
-    if (draws_anchors(event)) continue;
+    if (draws_anchors(event) || event.kind == EventKind::kStorm) continue;
     if (event.kind == EventKind::kCrowd) {
       if (!event.group.empty()) add_crowd(population, index, groups[event.group]);
       continue;

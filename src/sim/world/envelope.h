@@ -18,6 +18,7 @@ EnvelopeLimits envelope_limits(gnss::SystemSet systems);
 
 inline constexpr double kMaxBadAssistM = 10000;
 inline constexpr double kMaxCarryMS = 100;
+inline constexpr double kLeastStormRiseS = 600;  // beside an all-clear
 
 // How many of so many neighbours may be wrong: a fifth, rounded down.
 constexpr std::ptrdiff_t most_wrong(std::ptrdiff_t neighbours) { return neighbours / 5; }

@@ -23,6 +23,8 @@ inline constexpr int kMaxAnchorsInVenue = 255;
 inline constexpr int kMaxEvents = 200;
 inline constexpr double kOldCopyAgeS = 20;     // of the disk that a kill puts back
 inline constexpr double kRepeaterGainDb = 20;  // always a liar's, and a repeater's by default
+inline constexpr double kMaxExtraM = 50;       // of the ionosphere, either way
+inline constexpr double kMaxSlopeMDeg = 5;
 
 struct LinkSettings {
   double kbit_s = 300;
@@ -74,6 +76,13 @@ struct IonosphereSettings {
   double extra_m = 0;
   double east_m_deg = 0;  // for each degree between the venue and the point where a signal crosses it
   double north_m_deg = 0;
+};
+
+// The keys that a `storm` event sets.
+struct IonosphereChange {
+  std::optional<double> extra_m;
+  std::optional<double> east_m_deg;
+  std::optional<double> north_m_deg;
 };
 
 struct AssistSettings {
@@ -147,6 +156,7 @@ enum class EventKind {
   kTransfer,
   kBadAnchor,
   kDeadAnchor,
+  kStorm,
   kSlowCpu,
 };
 inline constexpr int kEventKinds = static_cast<int>(EventKind::kSlowCpu) + 1;
@@ -202,6 +212,8 @@ struct Event {
   double precision = 1;                 // forge
   Beacons beacons = Beacons::kHonest;   // forge
   bool two_faced = false;               // forge
+  IonosphereChange ionosphere{};        // storm
+  double rise_s = 600;                  // storm
 
   double end_s() const { return at_s + for_s; }
   bool applies_to(const Venue& place) const { return venue.empty() || venue == place.name; }

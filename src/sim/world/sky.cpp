@@ -29,11 +29,16 @@ double system_offset_m(Key key, gnss::System system) {
   return kSystemOffsetSigmaM * key.with("system offset").with(gnss::index_of(system)).normal();
 }
 
+bool has_storm(const Scenario& scenario) {
+  return std::ranges::count(scenario.events, EventKind::kStorm, &Event::kind) > 0;
+}
+
 struct Surveyor {
   const Scenario& scenario;
   const gnss::NavigationData& flown;
   gnss::GpsTime start;
   const Site& site;
+  IonosphereSettings more;
 
   // A record under which the satellite comes near the mask during the run, or null if it never does.
   const gnss::Ephemeris* first_record_in_view(gnss::SatelliteId id) const {
@@ -54,7 +59,6 @@ struct Surveyor {
     const gnss::Sight sight = gnss::sight(record, site.centre_ecef, time);
     const Vec3 direction = site.enu_from_ecef * sight.direction;
     const auto [offset_deg, obliquity] = gnss::pierce_point(direction);
-    const IonosphereSettings& more = scenario.ionosphere;
     const double ionosphere_m = std::max(
         0.0, key.uniform(kIonosphereFactor) *
                      gnss::ionosphere_delay_m(flown.ionosphere, site.centre, direction, time) +
@@ -109,7 +113,8 @@ bool contain(const std::vector<Interval>& spans_s, double time_s) {
 
 Sky::Sky(const Scenario& scenario, const gnss::NavigationData& flown, gnss::GpsTime start, const Site& site)
     : tracks_(gnss::kSatelliteIndices) {
-  const Surveyor surveyor{scenario, flown, start, site};
+  if (has_storm(scenario)) storms_.emplace(scenario);
+  const Surveyor surveyor{scenario, flown, start, site, storms_ ? IonosphereSettings{} : scenario.ionosphere};
   for (const gnss::SatelliteId id : gnss::satellites_of(scenario.systems)) {
     const gnss::Ephemeris* record = surveyor.first_record_in_view(id);
     if (record == nullptr) continue;
@@ -166,7 +171,14 @@ DirectPath Sky::path(gnss::SatelliteId id, double time_s, const Motion& antenna)
                     rate.segment<3>(kDirection).dot(antenna.position);
   result.ionosphere_m = value[kIonosphere];
   result.direction = direction;
+  if (storms_) add_storm(result, time_s);
   return result;
+}
+
+void Sky::add_storm(DirectPath& path, double time_s) const {
+  path.storm_m = std::max(storms_->extra_delay_m(path.direction, time_s), -path.ionosphere_m);
+  path.pseudorange_m += path.storm_m;
+  path.ionosphere_m += path.storm_m;
 }
 
 }  // namespace canopy::world

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gnss/navigation.h"
+#include "world/ionosphere.h"
 #include "world/population.h"
 #include "world/trajectory.h"
 
@@ -12,9 +13,10 @@ struct DirectPath {
   // the satellite's clock, its system's offset, the atmosphere and the orbit error, but no receiver clock,
   // echo or excess path.
   double pseudorange_m = 0;
-  double rate_m_s = 0;
+  double rate_m_s = 0;             // without a storm's
   double ionosphere_m = 0;         // the carrier's path is pseudorange_m - 2 * ionosphere_m
   Vec3 direction = Vec3::UnitZ();  // to the satellite from the site's centre: east, north, up
+  double storm_m = 0;              // the part of ionosphere_m that a storm moves
 };
 
 class Sky {
@@ -42,6 +44,10 @@ class Sky {
     std::vector<Interval> blocked_s;
   };
 
+  void add_storm(DirectPath& path, double time_s) const;
+
+  // Set if a storm moves the settings. The knots then leave those out, since a cubic would ring at each turn.
+  std::optional<Ionosphere> storms_;
   std::vector<gnss::SatelliteId> satellites_;
   std::vector<Track> tracks_;  // by SatelliteId::index()
 };

@@ -28,8 +28,11 @@ std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) 
   std::vector<TrueSatellite> satellites;
   satellites.reserve(device.satellites().size());
   const auto add = [&](gnss::SatelliteId id, double cn0_dbhz) {
-    const double pseudorange_m = sky.path(id, from_s + 1, last).pseudorange_m;
-    const double change_m = pseudorange_m - sky.path(id, from_s, first).pseudorange_m;
+    const DirectPath early = sky.path(id, from_s, first);
+    const DirectPath late = sky.path(id, from_s + 1, last);
+    const double pseudorange_m = late.pseudorange_m;
+    // Of the carrier, which a storm advances by as much as it delays the code. A calm day adds millihertz.
+    const double change_m = pseudorange_m - early.pseudorange_m - 2 * (late.storm_m - early.storm_m);
     const int code_chips = gnss::signal_of(id).code_chips;
     const double periods = -pseudorange_m / (gnss::kChipM * code_chips);
     satellites.push_back(

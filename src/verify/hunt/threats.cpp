@@ -18,7 +18,7 @@ struct Threat {
   bool needs_ten;  // it needs a hall: the envelope covers most only among ten sound neighbours
 };
 
-constexpr std::array<Threat, 23> kThreats{{
+constexpr auto kThreats = std::to_array<Threat>({
     {"noise", &Faults::nothing, false},
     {"satellites", &Faults::reflections, false},
     {"interference", &Faults::interference, false},
@@ -42,7 +42,8 @@ constexpr std::array<Threat, 23> kThreats{{
     {"felt_ride", &Faults::felt_ride, true},
     {"first_fix", &Faults::first_fix, true},
     {"overload", &Faults::overload, true},
-}};
+    {"storm", &Faults::storm, false},
+});
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {
   const int few = threat.needs_ten ? 0 : 15;

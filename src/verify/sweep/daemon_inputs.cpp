@@ -56,7 +56,11 @@ void draw_daemon_inputs(Dice& dice, Scenario& scenario) {
     use_daemon_limits(scenario);
   scenario.assist.follows = false;
   scenario.sparse_ids = true;
-  draw_ionosphere(dice, scenario.ionosphere);
+  world::IonosphereSettings sloping;
+  draw_ionosphere(dice, sloping);
+  // A storm starts from the settings that were drawn with it.
+  if (std::ranges::count(scenario.events, world::EventKind::kStorm, &world::Event::kind) == 0)
+    scenario.ionosphere = sloping;
   if (dice.chance(0.4)) {
     scenario.link.multicast = true;
     scenario.link.listed = false;

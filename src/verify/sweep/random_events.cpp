@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sweep/random_storms.h"
 #include "world/envelope.h"
 
 namespace canopy::sweep {
@@ -118,6 +119,9 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       event.speed_m_s = dice.signed_scale(0.5, 100);
       if (dice.chance(0.6)) event.accel_m_s2 = dice.scale(0.02, 5);
       break;
+    case EventKind::kStorm:
+      draw_storm(dice, event);
+      break;
     case EventKind::kSlowCpu:
       event.factor = dice.scale(5, 300);
       break;
@@ -137,7 +141,7 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
 
 }  // namespace
 
-// A transfer needs a venue to go to, so draw_riders_day() draws it. add_slow_cpus() draws the slow CPUs.
+// A transfer needs a venue to go to, so draw_riders_day() draws it. add_near_others() draws the later kinds.
 EventKind random_kind(Dice& dice) {
   return static_cast<EventKind>(dice.integer(0, static_cast<int>(EventKind::kForge)));
 }
@@ -160,49 +164,49 @@ Event random_event(Dice& dice, const world::Scenario& scenario, EventKind kind, 
 
 std::vector<Event> random_events(Dice& dice, const world::Scenario& scenario) {
   // Faults gather around a few instants, so that they overlap. One of these may be the cold start.
-  std::vector<double> storms_s(dice.integer(1, 3));
-  for (double& storm_s : storms_s)
-    storm_s = dice.chance(0.1) ? 0 : dice.uniform(10, scenario.duration_s - 10);
+  std::vector<double> bursts_s(dice.integer(1, 3));
+  for (double& burst_s : bursts_s)
+    burst_s = dice.chance(0.1) ? 0 : dice.uniform(10, scenario.duration_s - 10);
 
   std::vector<Event> events(dice.chance(0.04) ? 0 : dice.integer(2, 12));
   for (Event& event : events) {
     const EventKind kind = random_kind(dice);
-    const double storm_s = storms_s[dice.integer(0, static_cast<int>(storms_s.size()) - 1)];
-    event = random_event(dice, scenario, kind, storm_s, 10);
+    const double burst_s = bursts_s[dice.integer(0, static_cast<int>(bursts_s.size()) - 1)];
+    event = random_event(dice, scenario, kind, burst_s, 10);
   }
   std::ranges::stable_sort(events, {}, &Event::at_s);
   return events;
 }
 
-void add_slow_cpus(Dice& dice, world::Scenario& scenario) {
+void add_near_others(Dice& dice, EventKind kind, world::Scenario& scenario) {
   std::vector<Event>& events = scenario.events;
   for (int left = dice.integer(1, 3); left > 0 && std::ssize(events) < world::kMaxEvents; --left) {
     const double around_s = events[dice.integer(0, static_cast<int>(events.size()) - 1)].at_s;
-    const Event slow = random_event(dice, scenario, EventKind::kSlowCpu, around_s, 10);
-    events.insert(std::ranges::find_if(events, [&](const Event& event) { return event.at_s > slow.at_s; }),
-                  slow);
+    const Event added = random_event(dice, scenario, kind, around_s, 10);
+    events.insert(std::ranges::find_if(events, [&](const Event& event) { return event.at_s > added.at_s; }),
+                  added);
   }
 }
 
 std::vector<Event> focused_events(Dice& dice, const world::Scenario& scenario,
                                   std::span<const EventKind> kinds) {
-  constexpr double kStormEveryS = 30;
+  constexpr double kBurstEveryS = 30;
   constexpr double kLongestS = 22;
   constexpr int kMostOthers = 3;
   const double first_s = dice.chance(0.15) ? 0 : dice.uniform(8, 20);
-  const int most_storms = world::kMaxEvents / (static_cast<int>(kinds.size()) + kMostOthers);
-  const int storms =
-      std::min(most_storms, 1 + static_cast<int>((scenario.duration_s - 10 - first_s) / kStormEveryS));
+  const int most_bursts = world::kMaxEvents / (static_cast<int>(kinds.size()) + kMostOthers);
+  const int bursts =
+      std::min(most_bursts, 1 + static_cast<int>((scenario.duration_s - 10 - first_s) / kBurstEveryS));
   std::vector<Event> events;
-  for (int storm = 0; storm < storms; ++storm) {
-    const double storm_s = first_s + storm * kStormEveryS;
-    for (const EventKind kind : kinds) events.push_back(random_event(dice, scenario, kind, storm_s, 3));
+  for (int burst = 0; burst < bursts; ++burst) {
+    const double burst_s = first_s + burst * kBurstEveryS;
+    for (const EventKind kind : kinds) events.push_back(random_event(dice, scenario, kind, burst_s, 3));
     for (int others = dice.integer(0, kMostOthers); others > 0; --others) {
       const EventKind kind = random_kind(dice);
-      events.push_back(random_event(dice, scenario, kind, storm_s, 5));
+      events.push_back(random_event(dice, scenario, kind, burst_s, 5));
     }
   }
-  // Faults that ran on into the next storm would add up to more than the envelope allows.
+  // Faults that ran on into the next burst would add up to more than the envelope allows.
   for (Event& event : events) event.for_s = std::min(event.for_s, kLongestS);
   std::ranges::stable_sort(events, {}, &Event::at_s);
   return events;

@@ -10,7 +10,7 @@ namespace canopy::sweep {
 
 std::vector<world::Event> random_events(Dice& dice, const world::Scenario& scenario);
 
-// A storm every half minute, each with all of `kinds` and up to three other faults.
+// A burst of faults every half minute, each with all of `kinds` and up to three other faults.
 std::vector<world::Event> focused_events(Dice& dice, const world::Scenario& scenario,
                                          std::span<const world::EventKind> kinds);
 
@@ -20,7 +20,8 @@ world::Event random_event(Dice& dice, const world::Scenario& scenario, world::Ev
                           double spread_s);
 
 inline constexpr double kSlowCpuShare = 0.15;  // of the scenarios that have events
-// Slows some devices near the start of a few of the events, of which the scenario must have one.
-void add_slow_cpus(Dice& dice, world::Scenario& scenario);
+inline constexpr double kStormShare = 0.1;
+// Adds events of one kind near the start of a few of the others, of which the scenario must have one.
+void add_near_others(Dice& dice, world::EventKind kind, world::Scenario& scenario);
 
 }  // namespace canopy::sweep

@@ -217,7 +217,10 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
     draw_riders_day(riders_dice, scenario);
   if (Dice cpu_dice(world::Key(seed).with("slow cpu"));
       !scenario.events.empty() && cpu_dice.chance(kSlowCpuShare))
-    add_slow_cpus(cpu_dice, scenario);
+    add_near_others(cpu_dice, world::EventKind::kSlowCpu, scenario);
+  if (Dice storm_dice(world::Key(seed).with("storm"));
+      !scenario.events.empty() && storm_dice.chance(kStormShare))
+    add_near_others(storm_dice, world::EventKind::kStorm, scenario);
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   return scenario;
 }

@@ -10,7 +10,7 @@ namespace canopy::sweep {
 inline constexpr int kDefaultSize = 7000;
 
 // `size` is about the mean number of device-seconds. The scenario's own seed is `seed` too.
-// With a `focus`, every storm of faults has those kinds in it.
+// With a `focus`, every burst of faults has those kinds in it.
 world::Scenario random_scenario(std::uint64_t seed, int size = kDefaultSize,
                                 std::span<const world::EventKind> focus = {},
                                 gnss::SystemSet systems = {gnss::System::kGps});

@@ -10,7 +10,7 @@ struct Setup {
   std::string signal = "correlator";  // or "samples"
   int size = kDefaultSize;
   bool audit = true;
-  std::vector<std::string> focus{};  // kinds of fault that every storm has; in a hunt, the threats to aim at
+  std::vector<std::string> focus{};  // kinds of fault that every burst has; in a hunt, the threats to aim at
   std::string near_file{};           // if set, each seed is a variation of this scenario,
   std::string near_toml{};           // which read like this when the sweep began
   std::string systems = "both";      // "one", "three", or "both" for either by the seed

@@ -14,12 +14,15 @@ constexpr Interval kDelayMs{0, 60000};
 constexpr Interval kAirMbitS{1e-3, 1e5};
 constexpr Interval kCn0{-20, 70};
 constexpr Interval kPlaceM{-5e5, 5e5};
+constexpr Interval kExtraM{-kMaxExtraM, kMaxExtraM};
+constexpr Interval kSlopeMDeg{-kMaxSlopeMDeg, kMaxSlopeMDeg};
 
 constexpr std::array<std::string_view, kEventKinds> kKindNames = {
-    "kill",          "pause",       "partition",        "isolate",    "link",   "disk",        "clock_jump",
-    "fade",          "sample_gap",  "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
-    "bad_barometer", "liar",        "repeater",         "carry",      "crowd",  "forge",       "transfer",
-    "bad_anchor",    "dead_anchor", "slow_cpu"};
+    "kill",       "pause",      "partition",   "isolate",    "link",
+    "disk",       "clock_jump", "fade",        "sample_gap", "strong_satellite",
+    "reflection", "jammer",     "bad_ranging", "bad_assist", "bad_barometer",
+    "liar",       "repeater",   "carry",       "crowd",      "forge",
+    "transfer",   "bad_anchor", "dead_anchor", "storm",      "slow_cpu"};
 constexpr std::array<std::string_view, 3> kBeaconsNames = {"honest", "fast", "silent"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
@@ -149,6 +152,12 @@ void visit_extra_keys(Table& table, Event& event) {
     case EventKind::kTransfer:
       table.text("to", event.to);
       break;
+    case EventKind::kStorm:
+      table.real("rise_s", event.rise_s, {0, 1e6}, kOptional);
+      visit_optional(table, "extra_m", event.ionosphere.extra_m, kExtraM);
+      visit_optional(table, "east_m_deg", event.ionosphere.east_m_deg, kSlopeMDeg);
+      visit_optional(table, "north_m_deg", event.ionosphere.north_m_deg, kSlopeMDeg);
+      break;
     case EventKind::kForge:
       visit_enum(table, "grids", event.grids, kForgeryNames);
       visit_enum(table, "reports", event.reports, kForgeryNames);
@@ -216,9 +225,9 @@ void visit_settings(Table& table, Scenario& scenario) {
     device.flag("accelerometer", scenario.device.accelerometer);
   });
   table.table("ionosphere", [&](Table& ionosphere) {
-    ionosphere.real("extra_m", scenario.ionosphere.extra_m, {-50, 50}, kOptional);
-    ionosphere.real("east_m_deg", scenario.ionosphere.east_m_deg, {-5, 5}, kOptional);
-    ionosphere.real("north_m_deg", scenario.ionosphere.north_m_deg, {-5, 5}, kOptional);
+    ionosphere.real("extra_m", scenario.ionosphere.extra_m, kExtraM, kOptional);
+    ionosphere.real("east_m_deg", scenario.ionosphere.east_m_deg, kSlopeMDeg, kOptional);
+    ionosphere.real("north_m_deg", scenario.ionosphere.north_m_deg, kSlopeMDeg, kOptional);
   });
   table.table("assist", [&](Table& assist) {
     assist.real("position_m", scenario.assist.position_m, {0, 1e6}, kOptional);

@@ -1,0 +1,18 @@
+// Random storms of the ionosphere.
+#pragma once
+
+#include "sweep/dice.h"
+#include "world/scenario.h"
+
+namespace canopy::sweep {
+
+// A steeper storm can give the ranges of a calm sky at another place, which is a known issue. So a search
+// draws one only where an all-clear can warn of it.
+inline constexpr double kSteepestUnwarnedMDeg = 3.7;
+
+// The values of a storm with this level and this slope, which rises towards `bearing_rad`. Neither of the
+// slope's parts passes what a scenario allows.
+world::IonosphereChange storm_of(double extra_m, double slope_m_deg, double bearing_rad);
+void draw_storm(Dice& dice, world::Event& event);
+
+}  // namespace canopy::sweep
