@@ -73,7 +73,7 @@ void certify(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
   std::optional<link::Role> role;
-  if (!arguments.role.empty()) role = arguments.role == "guest" ? link::Role::kGuest : link::Role::kReceiver;
+  if (!arguments.role.empty()) role = static_cast<link::Role>(std::ranges::find(link::kRoleNames, arguments.role) - link::kRoleNames.begin());
   folder.certify(ids, role);
   if (folder.adopts_key()) {
     fmt::print(stderr,
@@ -164,7 +164,7 @@ void show_file(const Arguments& arguments) {
   show(list.membership());
   print_ids("members", list.membership().members);
   for (const auto& [role, ids] : daemon::ids_by_role(list.membership().roles))
-    print_ids(("with the role " + daemon::role_name(role) + ":").c_str(), ids);
+    print_ids(("with the role " + link::role_name(role) + ":").c_str(), ids);
   print_ids("revoked", list.membership().revoked);
   if (list.membership().terms.empty())
     fmt::print("An earlier release signed this list. `canopy keys migrate` signs it anew.\n");
@@ -194,8 +194,8 @@ void add_keys_commands(CLI::App& app) {
   CLI::App* certifying = add("certify", "Give devices their keys, and sign the member list", certify);
   certifying
       ->add_option("--role", arguments->role,
-                   "Of new ids. A guest is no device's neighbour or witness. Default: receiver")
-      ->check(CLI::IsMember({"receiver", "guest"}));
+                   "Of new ids. Only a receiver is a neighbour or a witness. Default: receiver")
+      ->check(CLI::IsMember(std::vector<std::string>(link::kRoleNames.begin(), link::kRoleNames.end())));
   for (CLI::App* command : {certifying, add("revoke", "Take devices off the member list", revoke)}) {
     command->add_option("IDS", arguments->ids, "Ids and ranges, like 7 or 1-40000")
         ->required()

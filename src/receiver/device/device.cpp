@@ -4,6 +4,7 @@
 #include <random>
 #include <utility>
 
+#include "bulletin/relay.h"
 #include "device/epoch_guard.h"
 #include "device/load_shedder.h"
 #include "device/navigator.h"
@@ -58,13 +59,14 @@ class Device::Core {
               settings.keyring ? *settings.keyring : link::shared_keyring(settings.key, settings.id),
               settings.entropy, ports.network),
         neighbourhood_(settings.id),
-        navigator_(settings, neighbourhood_),
+        shelf_(settings.keyring.value_or(link::Keyring())),
+        navigator_(settings, neighbourhood_, shelf_.held()),
         guard_(navigator_.tracker(), started_),
         inbox_(settings.id),
         publisher_({ports, navigator_, guard_, neighbourhood_, settings.solo ? nullptr : &link_,
                     [this] { return link_time(); }}),
         outputs_(settings.id, guard_, ports.outputs) {
-    navigator_.restore(ports.log.state_at_open());
+    navigator_.restore(shelf_.restore(ports.log.state_at_open()));
   }
 
   LocalNs step() {
@@ -106,7 +108,11 @@ class Device::Core {
     return health;
   }
 
-  void set_keyring(const link::Keyring& keyring) { link_.set_keyring(keyring); }
+  void set_keyring(const link::Keyring& keyring) {
+    link_.set_keyring(keyring);
+    shelf_.set_keyring(keyring);
+  }
+  bulletin::Shelf& shelf() { return shelf_; }
   std::vector<link::Notice> take_notices() { return link_.take_notices(); }
 
  private:
@@ -147,6 +153,7 @@ class Device::Core {
       inbox_.add(received);
       navigator_.hear(received);
     }
+    relay_.step(time.local, time.gps.seconds, navigator_.orbits().are_lacking());
   }
 
   void time_grid(Epoch epoch) {
@@ -296,7 +303,9 @@ class Device::Core {
     navigator_.close(inbox_);
     link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
                          neighbourhood_.ranging_reach_m());
-    ports_.log.keep_state(navigator_.state());
+    Bytes state = navigator_.state();
+    shelf_.append_to(state);
+    ports_.log.keep_state(state);
     turn_epoch();
   }
 
@@ -343,6 +352,8 @@ class Device::Core {
   LocalNs stagger_;
   link::PeerLink link_;
   relative_nav::Neighbourhood neighbourhood_;
+  bulletin::Shelf shelf_;
+  bulletin::Relay relay_{shelf_, link_.parcels(), settings_.entropy + 3};
   Navigator navigator_;
   EpochGuard guard_;
   Inbox inbox_;
@@ -381,5 +392,6 @@ LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
 void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
 std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
+std::vector<bulletin::Shelf::Outcome> Device::offer_bulletin(ByteView file) { return core_->shelf().offer_file(file); }
 
 }  // namespace canopy::device

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "bulletin/shelf.h"
 #include "device/shedding.h"
 #include "hal/correlator.h"
 #include "hal/grid_log.h"
@@ -81,6 +82,9 @@ class Device {
   void set_keyring(const link::Keyring& keyring);
   // The operator's notices that neighbours have passed on since the last call. The keyring should obey them.
   std::vector<link::Notice> take_notices();
+  // Takes those of a file's signed items that are genuine and newer than its own, and passes them on to its
+  // neighbours. Returns what became of each. Throws InputError if the file is damaged.
+  std::vector<bulletin::Shelf::Outcome> offer_bulletin(ByteView file);
 
  private:
   class Core;

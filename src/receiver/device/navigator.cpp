@@ -18,9 +18,10 @@ constexpr int kLeastWitnesses = 3;
 
 }  // namespace
 
-Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood)
+Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood, const bulletin::Held& held)
     : settings_(settings),
       neighbourhood_(neighbourhood),
+      held_(held),
       steering_(settings.entropy, settings.search_effort),
       parts_(settings.id, settings.coherent),
       monitor_(settings.id) {
@@ -28,7 +29,7 @@ Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neig
 }
 
 void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
-  if (readings.navigation) steering_.set_navigation(*readings.navigation);
+  if (readings.navigation) orbits_.set_own(readings.navigation);
   if (readings.neighbours && !settings_.solo) {
     neighbours_ = readings.neighbours->size();
     monitor_.list(*readings.neighbours, readings.neighbours_are_exact);
@@ -61,6 +62,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   own_ = nullptr;
   Vec2 velocity_m_s = neighbourhood_.own_motion().velocity_m_s;
   velocity_m_s += own_velocity_.next_correction_m_s(velocity_m_s + tracker().carried_m_s());
+  if (orbits_.renew(held_, epoch)) steering_.set_navigation(*orbits_.in_force());
   steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_,
                    capabilities.systems & settings_.systems, timetable.may_search},
                   velocity_m_s);

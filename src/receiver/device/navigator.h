@@ -1,6 +1,7 @@
 // What a device does in one epoch, without the clock that says when: look, slice, fuse, and steer.
 #pragma once
 
+#include "bulletin/orbit_source.h"
 #include "device/device.h"
 #include "device/duty_cycle.h"
 #include "device/own_parts.h"
@@ -12,12 +13,13 @@ namespace canopy::device {
 
 class Navigator {
  public:
-  Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood);
+  Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood, const bulletin::Held& held);
 
   void add_readings(const hal::Readings& readings, LocalNs now);
   bool assisted() const { return assisted_; }
   const Tracker& tracker() const { return steering_.tracker(); }
   RecordBook& records() { return steering_.records(); }
+  const bulletin::OrbitSource& orbits() const { return orbits_; }
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
   void hear(const link::Received& received) { monitor_.hear(received); }
@@ -93,6 +95,8 @@ class Navigator {
 
   Settings settings_;
   relative_nav::Neighbourhood& neighbourhood_;
+  const bulletin::Held& held_;
+  bulletin::OrbitSource orbits_;
   hal::Capabilities capabilities_;
   bool assisted_ = false;
   std::optional<hal::BarometerSample> barometer_;

@@ -8,6 +8,7 @@
 #include "link/admission.h"
 #include "link/identity/herald.h"
 #include "link/nearness.h"
+#include "link/parcels.h"
 #include "link/pulse.h"
 
 namespace canopy::link {
@@ -56,6 +57,7 @@ struct PeerLink::State {
   Admission admission{end, unicast, greeter, multicast};
   Bulk bulk{end};
   Herald herald;
+  Parcels parcels{end, bulk, unicast.channel()};
   Pulse pulse;
 
   std::vector<DeviceId> listed_by_hardware;
@@ -168,7 +170,7 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int whole = end.budget.capacity() - herald.load() - (end.discovers() ? end.roll.load() : 0);
+  const int whole = end.budget.capacity() - herald.load() - parcels.load() - (end.discovers() ? end.roll.load() : 0);
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int capacity = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting = multicast.works(now.local);
@@ -264,6 +266,7 @@ void PeerLink::set_keyring(const Keyring& keyring) {
 }
 
 std::vector<Notice> PeerLink::take_notices() { return state_->herald.take_notices(); }
+ParcelPort& PeerLink::parcels() { return state_->parcels; }
 
 void PeerLink::set_neighbours(std::span<const DeviceId> neighbours) {
   // A driver may give every device the same list, and name one at two addresses.
@@ -320,6 +323,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   // starve.
   while (const std::optional<Bytes> datagram = state.bulk.take()) {
     state.herald.hear_bulk(*datagram, now);
+    state.parcels.hear_bulk(*datagram, now);
     if (end.sealer.public_key_operations() >= last_operation) break;
   }
   const std::uint64_t sent_before = end.counters.sent;
@@ -329,6 +333,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   state.warn_of_crowd(now);
   state.greeter.greet(now, !end.knows_few(now.local));
   state.herald.tell(now);
+  state.parcels.update(now, state.peers, state.rangings_per_second, end.budget.subscribed() + state.unicast.load());
   if (state.pulse.take_due(now.local)) {
     state.multicast.send_pulse(now);
     state.unicast.send_pulses(now);

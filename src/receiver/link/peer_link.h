@@ -7,6 +7,7 @@
 #include "gnss/time.h"
 #include "hal/network.h"
 #include "link/identity/notice.h"
+#include "link/parcel_port.h"
 #include "link/sample.h"
 #include "link/shared_channel.h"
 
@@ -25,6 +26,7 @@ struct LinkCounters {
   std::uint64_t other_version = 0;  // datagrams in another version of the wire format
   DeviceId last_other_version_id = 0;
   unsigned last_other_version = 0;
+  std::uint64_t parcel_bytes = 0;  // sent and received, with their headers
   bool certified = true;   // this device is in its member list
   bool multicast = false;  // the link offers it, and it works
 };
@@ -50,6 +52,7 @@ class PeerLink {
   void set_keyring(const Keyring& keyring);
   // The operator's notices that neighbours have passed on since the last call. The keyring should obey them.
   std::vector<Notice> take_notices();
+  ParcelPort& parcels();
   void set_neighbours(std::span<const DeviceId> neighbours);
   // If either has changed since the last call: those of set_neighbours(), and those found by their beacons.
   std::optional<std::vector<DeviceId>> take_neighbours();

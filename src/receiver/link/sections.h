@@ -19,6 +19,7 @@ enum class SectionType : std::uint32_t {
   kNoticeToOne = 16,
   kNoticeToAll = 17,
   kQuestion = 18,
+  kParcel = 19,
   // No release gives this one a meaning, so tests can stand in for a later release with it.
   kNeverAssigned = 100,
 };

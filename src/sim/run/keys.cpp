@@ -16,6 +16,12 @@ link::DeviceKey device_key(const world::World& world, DeviceId id) {
   return {id, link::issuer_of(key).public_key(), link::device_secret(key, id)};
 }
 
+link::SigningKey signing_key(const world::World& world, link::Role role) {
+  DeviceId id = 2'000'000'000 + static_cast<DeviceId>(role);
+  while (world.has_device(id)) id += link::kRoleNames.size();
+  return {id, role, {{0, link::identity_of(link::device_secret(network_key(world), id), 0)}}};
+}
+
 Bytes member_list_for(const world::World& world, std::span<const DeviceId> devices) {
   const std::vector<world::Site>& sites = world.population().sites;
   std::set<int> near;
@@ -29,6 +35,11 @@ Bytes member_list_for(const world::World& world, std::span<const DeviceId> devic
   for (const int site : near) {
     for (const world::Member& member : world.population().members_at(site))
       membership.members.push_back(member.id);
+  }
+  for (const link::Role role : {link::Role::kBulletin, link::Role::kAllClear}) {
+    if (world.scenario().bulletin.reach == 0) break;
+    membership.members.push_back(signing_key(world, role).id);
+    membership.roles[membership.members.back()] = role;
   }
   std::ranges::sort(membership.members);
   return link::sign_member_list(membership, {&key, 1});

@@ -254,6 +254,10 @@ void Handset::step(Process& process) {
   show_time(process);
   if (cpu_factor_) slow_step_ = {*cpu_factor_, work::counted_ns()};
   work::count_us(kStepUs);
+  if (bulletins_ != nullptr && process.edition != bulletins_->edition(now_s_)) {
+    process.edition = bulletins_->edition(now_s_);
+    process.core.offer_bulletin(bulletins_->at(now_s_));
+  }
   const LocalNs wanted = process.core.step();
   catch_up();
   slow_step_.reset();

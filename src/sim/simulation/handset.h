@@ -7,6 +7,7 @@
 #include "client/sequencer.h"
 #include "device/device.h"
 #include "frontend/time_keeper.h"
+#include "run/bulletins.h"
 #include "run/keys.h"
 #include "run/plan.h"
 #include "run/radio.h"
@@ -31,6 +32,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void advance(double until_s);
   // Before it enters: its disk holds what this one does.
   void start_from(const store::SimulatedDisk& disk) { disk_.restore(disk); }
+  // Before it enters: the operator hands it these, which must outlive it.
+  void subscribe(const run::Bulletins& bulletins) { bulletins_ = &bulletins; }
   // For a run that stops early.
   void close() { keeper_->close(disk_); }
 
@@ -52,6 +55,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     std::deque<Bytes> socket;
     bool paused = false;
     double step_s = 0;
+    std::optional<std::int64_t> edition;  // of the last bulletin that it was handed
   };
 
   LocalNs now() override;
@@ -88,6 +92,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   const run::Options options_;
   const link::Keyring keyring_;
   link::Sealer auditor_;
+  const run::Bulletins* bulletins_ = nullptr;
   std::unique_ptr<Keeper> keeper_;
   const std::vector<run::Action> plan_;
   std::size_t next_action_ = 0;

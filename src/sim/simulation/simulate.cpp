@@ -74,6 +74,7 @@ class Simulation {
       const DeviceId id = waiting_.back();
       handset_of(id) = std::make_unique<Handset>(world_, id, options_, members_, make_keeper_(id));
       if (const auto used = used_disks_.extract(id)) handset_of(id)->start_from(used.mapped());
+      if (bulletins_.reach(id)) handset_of(id)->subscribe(bulletins_);
       present_.push_back(handset_of(id).get());
     }
   }
@@ -107,6 +108,7 @@ class Simulation {
   double now_s_ = 0;
   std::vector<DeviceId> waiting_;  // the next to enter is last
   const link::MemberList members_;
+  const run::Bulletins bulletins_{world_};
   Disks used_disks_;                                // of those who have yet to enter
   std::vector<std::unique_ptr<Handset>> handsets_;  // as the members
   std::vector<Handset*> present_;

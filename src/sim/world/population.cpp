@@ -188,8 +188,13 @@ Population populate(const Scenario& scenario) {
     for (std::size_t k = 0; k < population.members.size(); ++k)
       population.members[k].id = scenario.owners->ids.at(k);
   }
-  for (Member& member : population.members)
+  for (Member& member : population.members) {
     member.used = Key(scenario.seed).with("used").with(member.id).chance(scenario.device.used);
+    // One draw serves both, since a device that reaches the operator can also fetch a navigation file.
+    const double online = Key(scenario.seed).with("online").with(member.id).uniform();
+    member.has_ephemerides = online < scenario.device.ephemerides;
+    member.gets_bulletins = online < scenario.bulletin.reach;
+  }
   draw_events(scenario, population);
   find_nearby(scenario, population);
   population.groups = find_groups(population.sites);

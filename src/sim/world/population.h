@@ -35,6 +35,8 @@ struct Member {
   std::vector<std::uint16_t> events;
   std::vector<Move> moves{};  // in order
   bool used = false;          // it enters with the data folder of an earlier day
+  bool has_ephemerides = true;  // otherwise it has yesterday's
+  bool gets_bulletins = false;  // from the operator, and not only from peers
 
   bool present(double time_s) const { return time_s >= enter_s && time_s < leave_s; }
   // The site whose conditions it has.

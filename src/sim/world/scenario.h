@@ -1,6 +1,7 @@
 // A scenario file, with its defaults. Names and meanings are in docs/scenarios.md.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -69,6 +70,23 @@ struct RangingSettings {
 struct DeviceSettings {
   double used = 0;  // the share that enter with the data folder of an earlier day
   bool accelerometer = false;
+  double ephemerides = 1;  // the share that enter with valid ones. The others have yesterday's
+};
+
+struct BulletinSettings {
+  // The share of devices that get the operator's bulletins directly. Bulletins give a fix to devices without
+  // ephemerides, and carry floors and anchors. It is 0 because they are optional equipment, whose figures are
+  // given apart. Raise it for a network that has an operator. See journal/system/bulletins.md.
+  double reach = 0;
+  bool all_clear = false;
+  int every_s = 1800;  // the operator signs one at the start, and then so often
+  int life_s = 7200;
+  double until_s = kMaxDurationS;  // it signs none after this
+
+  // When the bulletin that is the newest at `time_s` was signed.
+  std::int64_t issued_s(double time_s) const {
+    return static_cast<std::int64_t>(std::clamp(time_s, 0.0, until_s)) / every_s * every_s;
+  }
 };
 
 // Added to the vertical delay of the broadcast model.
@@ -245,6 +263,7 @@ struct Scenario {
   RangingSettings ranging;
   AssistSettings assist;
   DeviceSettings device;
+  BulletinSettings bulletin;
   IonosphereSettings ionosphere;
   std::vector<Venue> venues;
   std::vector<Event> events;

@@ -11,11 +11,6 @@ inline link::Role role_of(const link::Roles& roles, DeviceId id) {
   return found == roles.end() ? link::Role::kReceiver : found->second;
 }
 
-inline std::string role_name(link::Role role) {
-  if (role == link::Role::kReceiver) return "receiver";
-  return role == link::Role::kGuest ? "guest" : "number " + std::to_string(static_cast<int>(role));
-}
-
 inline std::map<link::Role, Ids> ids_by_role(const link::Roles& roles) {
   std::map<link::Role, Ids> ids;
   for (const auto& [id, role] : roles) ids[role].push_back(id);

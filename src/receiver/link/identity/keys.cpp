@@ -69,6 +69,11 @@ Secret wrapping_key(const Secret& device_secret, std::uint32_t generation) {
 Secret veil_key(const Secret& group_key) { return derive(group_key, "veil    ", 0); }
 Secret alias_key(const Secret& group_key) { return derive(group_key, "alias   ", 0); }
 
+std::string role_name(Role role) {
+  const auto number = static_cast<std::size_t>(role);
+  return number < kRoleNames.size() ? kRoleNames[number] : "number " + std::to_string(number);
+}
+
 Keyring shared_keyring(const NetworkKey& key, DeviceId self) {
   const auto identity = [key](DeviceId id) { return identity_of(device_secret(key, id), 0); };
   return {{.identity = identity(self),

@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <string>
 
 #include "link/message.h"
 
@@ -15,6 +16,8 @@ using PublicKey = std::array<std::uint8_t, 32>;  // Ed25519
 using Signature = std::array<std::uint8_t, 64>;
 
 inline constexpr std::uint32_t kNever = std::numeric_limits<std::uint32_t>::max();  // as a GPS second
+// After a roll the old keys are honoured for this long, for devices whose list or clock is behind.
+inline constexpr std::uint32_t kGraceS = 600;
 
 // Lets libsodium choose its vector code. Throws std::runtime_error if it cannot start.
 void start_sodium();
@@ -61,9 +64,18 @@ Secret alias_key(const Secret& group_key);
 
 // What the operator has certified a member to be. A list may hold numbers that this release does not know.
 // Only a receiver is ever a neighbour, a peer or a witness.
-enum class Role : std::uint8_t { kReceiver, kGuest };
+enum class Role : std::uint8_t { kReceiver, kGuest, kBulletin, kAllClear };
+inline constexpr std::array kRoleNames{"receiver", "guest", "bulletin", "all-clear"};
+std::string role_name(Role role);
 // Of the members that are no receivers.
 using Roles = std::map<DeviceId, Role>;
+
+// What a member signs the statements of its role with.
+struct SigningKey {
+  DeviceId id = 0;
+  Role role = Role::kReceiver;
+  std::vector<std::pair<std::uint32_t, Signer>> identities{};  // with the number of each one's generation
+};
 
 class Notices;
 

@@ -297,6 +297,26 @@ std::optional<Notice> MemberList::end_of(const PublicKey& issuer) const {
   return found == notices_->all().end() ? std::nullopt : open_notice(*found, issuer);
 }
 
+SigningKey MemberList::signing_key(std::span<const DeviceKey> keys) const {
+  SigningKey signing{keys.empty() ? 0 : keys.front().id};
+  const std::optional<std::size_t> own = index_of(*ids_, signing.id);
+  const std::string name = "id " + std::to_string(signing.id);
+  if (!own)
+    throw InputError(name + (index_of(membership_.revoked, signing.id) ? " is revoked" : " is not in the member list"));
+  if (const auto role = membership_.roles.find(signing.id); role != membership_.roles.end())
+    signing.role = role->second;
+  for (std::size_t k = 0; k < entries_.size(); ++k) {
+    const Generation& generation = membership_.generations[k];
+    const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
+    if (key == keys.end() || generation.is_lost) continue;
+    const Signer identity = identity_of(key->secret, generation.number);
+    if (identity.public_key() == (*entries_[k].public_keys)[*own])
+      signing.identities.emplace_back(generation.number, identity);
+  }
+  if (signing.identities.empty()) throw InputError("the key is not the one that was certified for " + name);
+  return signing;
+}
+
 Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
   Keyring keyring;
   const auto roles = membership_.roles.empty() ? nullptr : std::make_shared<const Roles>(membership_.roles);

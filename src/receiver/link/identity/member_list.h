@@ -86,6 +86,8 @@ class MemberList {
   // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member, or
   // no receiver. It does not refer to this object. Throws InputError if a key does not match its entry.
   Keyring keyring(std::span<const DeviceKey> keys) const;
+  // For the same generations, whatever the member's role. Throws InputError if there are none.
+  SigningKey signing_key(std::span<const DeviceKey> keys) const;
 
  private:
   using WrappedKey = std::array<std::uint8_t, 48>;

@@ -7,8 +7,6 @@
 namespace canopy::link {
 namespace {
 
-// After a roll the old keys are honoured for this long, for devices whose list or clock is behind.
-constexpr std::uint32_t kGraceS = 600;
 // What was sealed in the last moment of that time is still on its way.
 constexpr std::uint32_t kInFlightS = 3;
 // A neighbour that is there sends something within this time.
@@ -40,6 +38,18 @@ Bytes signed_content(const Secret& veil, ByteView head, ByteView secret) {
   content.reserve(veil.size() + head.size() + secret.size());
   for (const ByteView piece : {ByteView(veil), head, secret}) ByteWriter(content).put_bytes(piece);
   return content;
+}
+
+// A parcel shares its pair's key with their messages. Its nonce is random, and this stands where a message has
+// its head, so neither can pass for the other.
+constexpr std::array<std::uint8_t, 6> kParcelContext = {'p', 'a', 'r', 'c', 'e', 'l'};
+constexpr std::size_t kParcelNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
+
+// Hides a parcel's sender from outsiders. Applied again, it shows it.
+DeviceId veil_sender(DeviceId id, ByteView nonce, const Secret& veil) {
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> mask;
+  crypto_generichash(mask.data(), mask.size(), nonce.data(), nonce.size(), veil.data(), veil.size());
+  return id ^ ByteReader(mask).get<DeviceId>();
 }
 
 // One that all members of a generation have.
@@ -343,6 +353,42 @@ std::vector<DeviceId> Sealer::open_question(const Question& question) {
       return ids;
   }
   return {};
+}
+
+Bytes Sealer::seal_parcel(DeviceId to, ByteView body, std::uint32_t second) {
+  Header header;
+  header.second = second;
+  Keys* keys = sealing_keys(to, header);
+  const PairKeys* pair = keys == nullptr ? nullptr : pair_keys(*keys, to);
+  if (pair == nullptr) return {};
+  Bytes content(kParcelNonceBytes);
+  randombytes_buf(content.data(), content.size());
+  ByteWriter(content).put(veil_sender(self_, content, keys->veil));
+  const std::size_t head_bytes = content.size();
+  content.resize(head_bytes + body.size() + kTagBytes);
+  crypto_aead_chacha20poly1305_ietf_encrypt(&content[head_bytes], nullptr, body.data(), body.size(),
+                                            kParcelContext.data(), kParcelContext.size(), nullptr,
+                                            content.data(), pair->send.data());
+  return content;
+}
+
+std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to) {
+  ByteReader in(content);
+  const ByteView nonce = in.get_bytes(kParcelNonceBytes);
+  const auto veiled = in.get<DeviceId>();
+  const ByteView box = in.get_bytes(std::max(in.remaining(), kTagBytes + 1));
+  if (!in.ok()) return std::nullopt;
+  for (Keys& keys : generations_) {
+    if (second >= std::uint64_t{keys.credentials.until_second} + kGraceS + kInFlightS) continue;
+    Parcel parcel{veil_sender(veiled, nonce, keys.veil), Bytes(box.size() - kTagBytes)};
+    const PairKeys* pair = pair_keys(keys, sent_to != 0 ? sent_to : parcel.from);
+    if (pair != nullptr &&
+        crypto_aead_chacha20poly1305_ietf_decrypt(parcel.body.data(), nullptr, nullptr, box.data(), box.size(),
+                                                  kParcelContext.data(), kParcelContext.size(), nonce.data(),
+                                                  (sent_to != 0 ? pair->send : pair->receive).data()) == 0)
+      return parcel;
+  }
+  return std::nullopt;
 }
 
 std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {

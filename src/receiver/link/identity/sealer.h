@@ -7,6 +7,7 @@
 
 #include "link/envelope.h"
 #include "link/identity/notice.h"
+#include "link/parcel_port.h"
 
 namespace canopy::link {
 
@@ -43,6 +44,11 @@ class Sealer {
   Question veil_ends(Question question);
   // None unless they were sealed for this device.
   std::vector<DeviceId> open_question(const Question& question);
+  // The content of a parcel's section. Empty if either end is no member.
+  Bytes seal_parcel(DeviceId to, ByteView body, std::uint32_t second);
+  // Nothing unless another member made it for this device, under keys that have not ended by `second`. For
+  // auditors, it also opens one that this device has `sent_to` another.
+  std::optional<Parcel> open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to = 0);
   // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
   bool is_retired(std::uint32_t second, std::uint32_t now_second) const;
   // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks no

@@ -1,6 +1,7 @@
 #include "world/hardware/navigation_file.h"
 
 #include "gnss/orbit.h"
+#include "world/constellation.h"
 
 namespace canopy::world {
 namespace {
@@ -24,6 +25,12 @@ std::optional<gnss::SatelliteId> highest_gps(const World& world) {
 
 std::shared_ptr<const gnss::NavigationData> navigation_file(const World& world, const Device& device,
                                                             double time_s) {
+  if (!device.member().has_ephemerides) {
+    // The orbits are the built-in ones, since a navigation file covers only its own day.
+    const gnss::GpsTime yesterday = world.gps_time(-86400);
+    return std::make_shared<const gnss::NavigationData>(
+        built_in_constellation(yesterday, yesterday, world.scenario().systems));
+  }
   const OwnFile& own = device.venue().navigation;
   if (own == OwnFile{} || time_s < own.from_s) return world.broadcast_navigation();
   gnss::NavigationData file = *world.broadcast_navigation();

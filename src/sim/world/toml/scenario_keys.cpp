@@ -223,6 +223,14 @@ void visit_settings(Table& table, Scenario& scenario) {
   table.table("device", [&](Table& device) {
     device.real("used", scenario.device.used, kShare, kOptional);
     device.flag("accelerometer", scenario.device.accelerometer);
+    device.real("ephemerides", scenario.device.ephemerides, kShare, kOptional);
+  });
+  table.table("bulletin", [&](Table& bulletin) {
+    bulletin.real("reach", scenario.bulletin.reach, kShare, kOptional);
+    bulletin.flag("all_clear", scenario.bulletin.all_clear);
+    bulletin.whole("every_s", scenario.bulletin.every_s, {1, kMaxDurationS}, kOptional);
+    bulletin.whole("life_s", scenario.bulletin.life_s, {1, 4 * 3600}, kOptional);
+    bulletin.real("until_s", scenario.bulletin.until_s, {0, kMaxDurationS}, kOptional);
   });
   table.table("ionosphere", [&](Table& ionosphere) {
     ionosphere.real("extra_m", scenario.ionosphere.extra_m, kExtraM, kOptional);

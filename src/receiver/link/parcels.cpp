@@ -1,0 +1,84 @@
+#include "link/parcels.h"
+
+namespace canopy::link {
+namespace {
+
+constexpr std::size_t kMostWaiting = 256;
+// The longest parcel and the request for it.
+constexpr int kExchangeBytes = 1500;
+// With nothing set aside, a full link still has this much of its upkeep to ask whether there is any news.
+constexpr double kIdleShare = 0.003;
+// Of this device's time on a shared channel, where a parcel holds up the grids behind it.
+constexpr double kAirShare = 0.1;
+// A message each way, with predictions. Until the links have formed, their load is far below what it will be.
+constexpr int kBytesPerUnicastPeer = 620;
+constexpr int kBytesPerMulticastPeer = 360;
+
+}  // namespace
+
+void Parcels::hear_bulk(ByteView datagram, const LinkTime& now) {
+  const std::vector<Section> sections = bulk_sections(datagram);
+  if (sections.empty() || sections[0].type != SectionType::kParcel || arrived_.size() >= kMostWaiting) return;
+  if (std::optional<Parcel> parcel = end_.sealer.open_parcel(sections[0].content, stamp(now)))
+    arrived_.push_back(std::move(*parcel));
+}
+
+// Ranging has the same need as unasked parcels, that no device be asked much more often than it asks. So they
+// follow its rate, which is low on a thin link, and 0 while a crowd knows only its first speakers.
+void Parcels::update(const LinkTime& now, std::span<const DeviceId> peers, int rangings_per_second,
+                     int peers_load) {
+  now_ = now;
+  partners_.assign(peers.begin(), peers.end());
+  pace_ = static_cast<double>(rangings_per_second) / hal::kRangingsPerSecond;
+  const int each = end_.counters.multicast ? kBytesPerMulticastPeer : kBytesPerUnicastPeer;
+  const int coming_load = each * static_cast<int>(end_.roster.listed().size());
+  spare_bytes_s_ = std::max(end_.budget.capacity() - load() - std::max(peers_load, coming_load), 0);
+}
+
+// A thin link sets aside more than its share, since its window would otherwise never hold a long parcel.
+int Parcels::load() const {
+  if (share_ == 0) return 0;
+  const int capacity = end_.budget.capacity();
+  return std::max(static_cast<int>(share_ * capacity), std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8));
+}
+
+int Parcels::rate() const {
+  return std::max(load(), static_cast<int>(kIdleShare * end_.budget.capacity())) + spare_bytes_s_ / 2;
+}
+
+int Parcels::wire_bytes(std::size_t body_bytes) const {
+  return static_cast<int>(body_bytes + kParcelWrappingBytes + end_.offer.header_bytes);
+}
+
+int Parcels::room(Account account) {
+  const auto used = [&](int seconds) {
+    const LocalNs start = now_.local - seconds * kNsPerSecond;
+    return meter(Account::kOwn).since(start) + (account == Account::kOwn ? 0 : meter(account).since(start));
+  };
+  return std::min({kWindowSeconds * rate() - used(kWindowSeconds), rate() + kExchangeBytes - used(1),
+                   end_.budget.room(now_.local, window_start(now_))});
+}
+
+// Anyone can repeat a parcel. Beyond what sound neighbours send, parcels are noise like any forgery, and must
+// not take the room of this device's own grids.
+void Parcels::charge_arrival(Account account, int bytes) {
+  end_.counters.parcel_bytes += bytes;
+  if (meter(account).since(now_.local - kWindowSeconds * kNsPerSecond) > kWindowSeconds * rate() + kExchangeBytes)
+    return;
+  meter(account).add(now_.local, bytes);
+  end_.budget.charge(now_.local, bytes);
+}
+
+bool Parcels::send(Account account, DeviceId to, ByteView body) {
+  const int bytes = wire_bytes(body.size());
+  if (bytes > room(account) || to_s(air_free_at_ - now_.local) > 1) return false;
+  const Bytes sealed = end_.sealer.seal_parcel(to, body, stamp(now_));
+  if (sealed.empty() || !bulk_.send(to, bulk_datagram(SectionType::kParcel, sealed), now_)) return false;
+  meter(account).add(now_.local, bytes);
+  channel_.note_sent(bytes, std::nullopt, now_.local);
+  air_free_at_ = std::max(air_free_at_, now_.local) + to_ns(channel_.turn_s(bytes) / kAirShare);
+  end_.counters.parcel_bytes += bytes;
+  return true;
+}
+
+}  // namespace canopy::link

@@ -1,0 +1,41 @@
+#include "run/bulletins.h"
+
+#include "bulletin/bulletin.h"
+#include "bulletin/floor.h"
+#include "run/keys.h"
+
+namespace canopy::run {
+
+// The world's floors are the levels at which devices are carried.
+bulletin::Venues venues_of(const world::World& world) {
+  bulletin::Venues venues;
+  for (const world::Site& site : world.population().sites) {
+    const world::Venue& plan = world.scenario().venues[site.venue];
+    bulletin::Venue venue{site.name, site.centre, std::min(plan.radius_m, bulletin::kMostRadiusM)};
+    if (bulletin::fault_of(venue)) venue.name = std::to_string(site.index);
+    for (int floor = 0; floor < plan.floors; ++floor) {
+      venue.floors.push_back(
+          {std::to_string(floor), site.centre.height_m + floor * world::kFloorM - bulletin::kCarriedAtM});
+    }
+    venues.push_back(std::move(venue));
+  }
+  return venues;
+}
+
+bool Bulletins::reach(DeviceId id) const { return world_.member(id).gets_bulletins; }
+
+std::int64_t Bulletins::edition(double time_s) const { return world_.scenario().bulletin.issued_s(time_s); }
+
+Bytes Bulletins::at(double time_s) const {
+  const world::BulletinSettings& settings = world_.scenario().bulletin;
+  const std::scoped_lock lock(mutex_);
+  if (const std::int64_t issued_s = settings.issued_s(time_s); signed_s_ != issued_s) {
+    const auto issued = static_cast<std::uint32_t>(world_.first_epoch() + issued_s);
+    bulletin_ = bulletin::sign_bulletin(*world_.broadcast_navigation(), venues_of(world_), issued,
+                                        issued + settings.life_s, signing_key(world_, link::Role::kBulletin));
+    signed_s_ = issued_s;
+  }
+  return bulletin_;
+}
+
+}  // namespace canopy::run
