@@ -73,7 +73,9 @@ void certify(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
   std::optional<link::Role> role;
-  if (!arguments.role.empty()) role = static_cast<link::Role>(std::ranges::find(link::kRoleNames, arguments.role) - link::kRoleNames.begin());
+  if (!arguments.role.empty())
+    role = static_cast<link::Role>(std::ranges::find(link::kRoleNames, arguments.role) -
+                                   link::kRoleNames.begin());
   folder.certify(ids, role);
   if (folder.adopts_key()) {
     fmt::print(stderr,

@@ -17,8 +17,7 @@ void Assembly::set_epoch(Epoch epoch) {
 std::vector<Lot> Assembly::stock() const {
   std::vector<Lot> lots;
   for (const std::shared_ptr<const Item>& item : shelf_.items()) {
-    if (item->label.holds_in(epoch_))
-      lots.push_back({item->head.label(), kAllParts});
+    if (item->label.holds_in(epoch_)) lots.push_back({item->head.label(), kAllParts});
   }
   for (const Partial& partial : partials_) {
     if (is_wanted(partial.item.label)) lots.push_back({partial.item.label, kHeadPart | partial.pieces});
@@ -79,7 +78,8 @@ Assembly::Result Assembly::add(const Opening& opening) {
   set_epoch(epoch_);
   // The one with the fewest pieces gives way, since a peer can replay any number of heads.
   if (partials_.size() >= kMostPartials)
-    partials_.erase(std::ranges::min_element(partials_, {}, [](const Partial& p) { return std::popcount(p.pieces); }));
+    partials_.erase(
+        std::ranges::min_element(partials_, {}, [](const Partial& p) { return std::popcount(p.pieces); }));
   return finish(partials_.emplace_back(std::move(partial)));
 }
 

@@ -69,7 +69,8 @@ int Fetcher::cost(Parts parts) const { return std::popcount(parts) * port_.wire_
 void Fetcher::close_request(Source& source, LocalNs now) {
   source.asked.parts = 0;
   source.failures = source.has_delivered ? 0 : source.failures + 1;
-  source.rests_until = source.has_delivered ? now : now + (kFirstRestNs << std::min(source.failures, kMostDoublings));
+  source.rests_until =
+      source.has_delivered ? now : now + (kFirstRestNs << std::min(source.failures, kMostDoublings));
 }
 
 void Fetcher::tidy(LocalNs now) {
@@ -111,7 +112,8 @@ void Fetcher::ask(DeviceId id, Source& source, Kind first, int& room, LocalNs no
     return std::tuple(lot.label.kind != first, lot.label.kind, ~lot.label.issued, lot.label.signer);
   });
   for (const Lot& lot : source.lots) {
-    const Request request{source.ticket, {lot.label, draw(unasked(lot), std::min(room / cost(1), kMostPartsAsked))}};
+    const Request request{source.ticket,
+                          {lot.label, draw(unasked(lot), std::min(room / cost(1), kMostPartsAsked))}};
     if (request.lot.parts == 0) continue;
     if (!port_.send(kOwn, id, write_note(request))) return;
     room -= cost(request.lot.parts);

@@ -1,5 +1,6 @@
 // What a device holds of the operator's bulletins. All of it is genuine, and the newest that the device has
-// had. Expiry is judged at each use, by the epoch of the fix that it serves, so no clock of the host has a say.
+// had. Expiry is judged at each use, by the epoch of the fix that it serves, so no clock of the host has a
+// say.
 #pragma once
 
 #include "bulletin/item.h"

@@ -113,12 +113,14 @@ Bytes sign_item(Kind kind, std::uint32_t issued, std::uint32_t expires, ByteView
                 const link::SigningKey& key) {
   const KindRules& rules = rules_of(kind);
   if (key.role != rules.role) {
-    throw InputError("the key of id " + std::to_string(key.id) + " has the role " + link::role_name(key.role) +
-                     ". Certify a new id with `canopy keys certify --role " + link::role_name(rules.role) + "`");
+    throw InputError("the key of id " + std::to_string(key.id) + " has the role " +
+                     link::role_name(key.role) + ". Certify a new id with `canopy keys certify --role " +
+                     link::role_name(rules.role) + "`");
   }
   if (content.size() > rules.most_pieces * kPieceBytes) {
     throw InputError("the " + std::string(rules.name) + " take " + std::to_string(content.size()) +
-                     " bytes, and a bulletin has room for " + std::to_string(rules.most_pieces * kPieceBytes));
+                     " bytes, and a bulletin has room for " +
+                     std::to_string(rules.most_pieces * kPieceBytes));
   }
   Bytes file;
   ByteWriter out(file);

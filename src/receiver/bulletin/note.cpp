@@ -81,7 +81,8 @@ std::optional<Note> get_note(ByteReader& in) {
       if (std::optional<Head> head = Head::read(in)) return Opening{std::move(*head), get_rest(in)};
       break;
     case kPiece:
-      if (const std::optional<Lot> lot = get_lot(in)) return Piece{*lot, in.get<std::uint8_t>(), get_rest(in)};
+      if (const std::optional<Lot> lot = get_lot(in))
+        return Piece{*lot, in.get<std::uint8_t>(), get_rest(in)};
       break;
     default:
       break;

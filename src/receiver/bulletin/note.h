@@ -23,7 +23,7 @@ inline constexpr std::size_t kMostLots = 10;
 
 // What the sender has.
 struct Stock {
-  bool is_query = false;  // it asks for the lots that it lacks
+  bool is_query = false;     // it asks for the lots that it lacks
   std::uint32_t ticket = 0;  // that the next request to its sender must have
   std::vector<Lot> lots{};
   // It is padded to hold this many lots. An answer is never longer than its query.

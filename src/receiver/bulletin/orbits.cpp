@@ -66,7 +66,8 @@ Ephemeris get_record(BitReader& in) {
   const std::uint64_t system = in.get(3);
   record.system = gnss::kSystems[system % gnss::kSystems.size()];
   record.prn = static_cast<int>(in.get(kPrnBits));
-  if (system >= gnss::kSystems.size() || record.prn < 1 || record.prn > gnss::signal_of(record.system).max_prn)
+  if (system >= gnss::kSystems.size() || record.prn < 1 ||
+      record.prn > gnss::signal_of(record.system).max_prn)
     in.fail();
   record.toe.seconds = record.toc.seconds = static_cast<std::int64_t>(in.get(32));
   record.health = static_cast<int>(in.get_signed(0));
@@ -75,7 +76,8 @@ Ephemeris get_record(BitReader& in) {
   record.toc.seconds += static_cast<std::int32_t>(in.get_signed(0));
   record.iode = static_cast<int>(in.get_signed(8));
   record.iodc = static_cast<int>(in.get_signed(8));
-  for (const Term& term : kTerms) record.*term.member = static_cast<double>(in.get_signed(term.order)) * term.step;
+  for (const Term& term : kTerms)
+    record.*term.member = static_cast<double>(in.get_signed(term.order)) * term.step;
   return record;
 }
 
@@ -135,7 +137,8 @@ std::optional<gnss::NavigationData> decode_orbits(ByteView content) {
     orbits.next_leap_seconds = static_cast<std::int16_t>(in.get_signed(6));
     orbits.next_leap = {static_cast<std::int64_t>(in.get(32)), 0};
   }
-  for (std::uint64_t left = in.get(24); left > 0 && in.ok(); --left) orbits.ephemerides.push_back(get_record(in));
+  for (std::uint64_t left = in.get(24); left > 0 && in.ok(); --left)
+    orbits.ephemerides.push_back(get_record(in));
   if (!in.is_done() || !gnss::can_be_sent(orbits.ionosphere)) return std::nullopt;
   return orbits;
 }
@@ -146,8 +149,9 @@ gnss::NavigationData merge_orbits(const gnss::NavigationData& own, const gnss::N
                                   gnss::GpsTime issued) {
   gnss::NavigationData merged = bulletins;
   // Yesterday's records would outvote the only record of a satellite that has been moved since.
-  std::ranges::copy_if(own.ephemerides, std::back_inserter(merged.ephemerides),
-                       [&](const Ephemeris& record) { return issued - record.toe <= gnss::kEphemerisValidS; });
+  std::ranges::copy_if(own.ephemerides, std::back_inserter(merged.ephemerides), [&](const Ephemeris& record) {
+    return issued - record.toe <= gnss::kEphemerisValidS;
+  });
   if (merged.ionosphere.alpha == gnss::Klobuchar().alpha) merged.ionosphere = own.ionosphere;
   merged.leap_seconds = std::max(merged.leap_seconds, own.leap_seconds);
   if (own.next_leap > merged.next_leap) {

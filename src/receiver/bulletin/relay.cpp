@@ -42,7 +42,8 @@ void Relay::step(LocalNs now, Epoch epoch, bool lacks_ephemerides) {
   port_.set_aside(share(now, lacks_ephemerides));
   for (const link::Parcel& parcel : parcels) hear(parcel, now);
   pass_on_news(now);
-  const double period_s = now - *news_at_ < kNewsLastsNs || fetcher_.has_work() ? kNewsPeriodS : kQuietPeriodS;
+  const double period_s =
+      now - *news_at_ < kNewsLastsNs || fetcher_.has_work() ? kNewsPeriodS : kQuietPeriodS;
   query(now, lacks_ephemerides ? kUrgentPeriodS : period_s);
   fetcher_.request(lacks_ephemerides ? Kind::kOrbits : Kind::kVenues, now);
 }
@@ -105,7 +106,8 @@ void Relay::pass_on_news(LocalNs now) {
   const auto pushes = std::min<std::size_t>(std::lround(kPushes * port_.pace()), port_.partners().size());
   for (const std::shared_ptr<const Item>& item : shelf_.items()) {
     const Parts parts = assembly_.parts_of(item->head.label());
-    if (item->label.kind != Kind::kAllClear || parts == 0 || std::ranges::count(known_, item->label) > 0) continue;
+    if (item->label.kind != Kind::kAllClear || parts == 0 || std::ranges::count(known_, item->label) > 0)
+      continue;
     const Bytes note = write_note(opening_of(*item, parts));
     for (std::size_t k = 0; k < pushes; ++k) port_.send(Account::kService, next_partner(), note);
   }

@@ -33,7 +33,7 @@ class Relay {
   Assembly assembly_;
   Server server_;
   Fetcher fetcher_;
-  std::vector<Label> known_;  // the shelf's items, at the last step
+  std::vector<Label> known_;        // the shelf's items, at the last step
   std::optional<LocalNs> news_at_;  // when the relay started, or the shelf last took an item
   LocalNs queried_at_ = link::kLongAgo;
   std::vector<DeviceId> round_;  // the partners that have yet to have their turn

@@ -18,7 +18,8 @@ constexpr LocalNs kWaitingNs = 5 * kNsPerSecond;
 bool supersedes(std::span<const Lot> theirs, const Lot& own) {
   return std::ranges::any_of(theirs, [&](const Lot& lot) {
     if (lot.label == own.label) return (own.parts & ~lot.parts) == 0;
-    return lot.label.competes_with(own.label) && lot.label.issued >= own.label.issued && lot.parts == kAllParts;
+    return lot.label.competes_with(own.label) && lot.label.issued >= own.label.issued &&
+           lot.parts == kAllParts;
   });
 }
 

@@ -24,8 +24,8 @@ void Shelf::set_keyring(link::Keyring keyring) {
   keyring_ = std::move(keyring);
   has_signers_ = std::ranges::any_of(keyring_, [](const link::Credentials& keys) {
     return keys.roles && std::ranges::any_of(*keys.roles, [](const auto& member) {
-      return std::ranges::count(kKinds, member.second, &KindRules::role) > 0;
-    });
+             return std::ranges::count(kKinds, member.second, &KindRules::role) > 0;
+           });
   });
   held_ = {};
   for (const std::shared_ptr<const Item>& item : std::exchange(items_, {})) offer(*item);

@@ -392,6 +392,8 @@ LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
 void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
 std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
-std::vector<bulletin::Shelf::Outcome> Device::offer_bulletin(ByteView file) { return core_->shelf().offer_file(file); }
+std::vector<bulletin::Shelf::Outcome> Device::offer_bulletin(ByteView file) {
+  return core_->shelf().offer_file(file);
+}
 
 }  // namespace canopy::device

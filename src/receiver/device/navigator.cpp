@@ -18,7 +18,8 @@ constexpr int kLeastWitnesses = 3;
 
 }  // namespace
 
-Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood, const bulletin::Held& held)
+Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood,
+                     const bulletin::Held& held)
     : settings_(settings),
       neighbourhood_(neighbourhood),
       held_(held),

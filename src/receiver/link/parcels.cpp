@@ -39,7 +39,8 @@ void Parcels::update(const LinkTime& now, std::span<const DeviceId> peers, int r
 int Parcels::load() const {
   if (share_ == 0) return 0;
   const int capacity = end_.budget.capacity();
-  return std::max(static_cast<int>(share_ * capacity), std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8));
+  return std::max(static_cast<int>(share_ * capacity),
+                  std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8));
 }
 
 int Parcels::rate() const {
@@ -63,7 +64,8 @@ int Parcels::room(Account account) {
 // not take the room of this device's own grids.
 void Parcels::charge_arrival(Account account, int bytes) {
   end_.counters.parcel_bytes += bytes;
-  if (meter(account).since(now_.local - kWindowSeconds * kNsPerSecond) > kWindowSeconds * rate() + kExchangeBytes)
+  if (meter(account).since(now_.local - kWindowSeconds * kNsPerSecond) >
+      kWindowSeconds * rate() + kExchangeBytes)
     return;
   meter(account).add(now_.local, bytes);
   end_.budget.charge(now_.local, bytes);

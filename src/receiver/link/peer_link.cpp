@@ -170,7 +170,8 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int whole = end.budget.capacity() - herald.load() - parcels.load() - (end.discovers() ? end.roll.load() : 0);
+  const int whole =
+      end.budget.capacity() - herald.load() - parcels.load() - (end.discovers() ? end.roll.load() : 0);
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int capacity = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting = multicast.works(now.local);
@@ -333,7 +334,8 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   state.warn_of_crowd(now);
   state.greeter.greet(now, !end.knows_few(now.local));
   state.herald.tell(now);
-  state.parcels.update(now, state.peers, state.rangings_per_second, end.budget.subscribed() + state.unicast.load());
+  state.parcels.update(now, state.peers, state.rangings_per_second,
+                       end.budget.subscribed() + state.unicast.load());
   if (state.pulse.take_due(now.local)) {
     state.multicast.send_pulse(now);
     state.unicast.send_pulses(now);

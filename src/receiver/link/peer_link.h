@@ -27,8 +27,8 @@ struct LinkCounters {
   DeviceId last_other_version_id = 0;
   unsigned last_other_version = 0;
   std::uint64_t parcel_bytes = 0;  // sent and received, with their headers
-  bool certified = true;   // this device is in its member list
-  bool multicast = false;  // the link offers it, and it works
+  bool certified = true;           // this device is in its member list
+  bool multicast = false;          // the link offers it, and it works
 };
 
 // The present, as well as the device knows it.

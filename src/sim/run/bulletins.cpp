@@ -17,6 +17,9 @@ bulletin::Venues venues_of(const world::World& world) {
       venue.floors.push_back(
           {std::to_string(floor), site.centre.height_m + floor * world::kFloorM - bulletin::kCarriedAtM});
     }
+    venue.anchors.wrong = plan.anchors_wrong;
+    for (const auto& anchor : world.anchors().at(site.index))
+      venue.anchors.anchors.push_back({anchor.id, anchor.signed_ecef});
     venues.push_back(std::move(venue));
   }
   return venues;

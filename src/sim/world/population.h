@@ -33,8 +33,8 @@ struct Member {
   double leave_s = 0;  // infinite for those who stay to the end
   // The events that drew it, as indices in Scenario::events, by start time and then by index.
   std::vector<std::uint16_t> events;
-  std::vector<Move> moves{};  // in order
-  bool used = false;          // it enters with the data folder of an earlier day
+  std::vector<Move> moves{};    // in order
+  bool used = false;            // it enters with the data folder of an earlier day
   bool has_ephemerides = true;  // otherwise it has yesterday's
   bool gets_bulletins = false;  // from the operator, and not only from peers
 

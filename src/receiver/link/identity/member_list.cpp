@@ -302,7 +302,8 @@ SigningKey MemberList::signing_key(std::span<const DeviceKey> keys) const {
   const std::optional<std::size_t> own = index_of(*ids_, signing.id);
   const std::string name = "id " + std::to_string(signing.id);
   if (!own)
-    throw InputError(name + (index_of(membership_.revoked, signing.id) ? " is revoked" : " is not in the member list"));
+    throw InputError(
+        name + (index_of(membership_.revoked, signing.id) ? " is revoked" : " is not in the member list"));
   if (const auto role = membership_.roles.find(signing.id); role != membership_.roles.end())
     signing.role = role->second;
   for (std::size_t k = 0; k < entries_.size(); ++k) {

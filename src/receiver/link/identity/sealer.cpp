@@ -40,8 +40,8 @@ Bytes signed_content(const Secret& veil, ByteView head, ByteView secret) {
   return content;
 }
 
-// A parcel shares its pair's key with their messages. Its nonce is random, and this stands where a message has
-// its head, so neither can pass for the other.
+// A parcel shares its pair's key with their messages. Its nonce is random, and this stands where a message
+// has its head, so neither can pass for the other.
 constexpr std::array<std::uint8_t, 6> kParcelContext = {'p', 'a', 'r', 'c', 'e', 'l'};
 constexpr std::size_t kParcelNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
 
@@ -383,9 +383,9 @@ std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second
     Parcel parcel{veil_sender(veiled, nonce, keys.veil), Bytes(box.size() - kTagBytes)};
     const PairKeys* pair = pair_keys(keys, sent_to != 0 ? sent_to : parcel.from);
     if (pair != nullptr &&
-        crypto_aead_chacha20poly1305_ietf_decrypt(parcel.body.data(), nullptr, nullptr, box.data(), box.size(),
-                                                  kParcelContext.data(), kParcelContext.size(), nonce.data(),
-                                                  (sent_to != 0 ? pair->send : pair->receive).data()) == 0)
+        crypto_aead_chacha20poly1305_ietf_decrypt(
+            parcel.body.data(), nullptr, nullptr, box.data(), box.size(), kParcelContext.data(),
+            kParcelContext.size(), nonce.data(), (sent_to != 0 ? pair->send : pair->receive).data()) == 0)
       return parcel;
   }
   return std::nullopt;
