@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "bulletin/relay.h"
+#include "device/cpu_probe.h"
 #include "device/epoch_guard.h"
 #include "device/load_shedder.h"
 #include "device/navigator.h"
@@ -67,10 +68,13 @@ class Device::Core {
                     [this] { return link_time(); }}),
         outputs_(settings.id, guard_, ports.outputs) {
     navigator_.restore(shelf_.restore(ports.log.state_at_open()));
+    link_.set_clock([this] { return now(); });
   }
 
   LocalNs step() {
     step_began_ = now();
+    is_too_slow_ = is_cpu_too_slow(ports_.hardware);
+    if (is_too_slow_) return only_announce();
     cpu_.note_wait(step_began_ - wake_at_);
     resume();
     if (stage_ == Stage::kTakingIn) {
@@ -104,7 +108,7 @@ class Device::Core {
     health.bound_cause = navigator_.bound_cause();
     health.link = link_.counters();
     health.epochs_behind = cpu_.epochs_behind();
-    health.shedding = cpu_.shedding();
+    health.shedding = is_too_slow_ ? Shedding{true, true, true, 0} : cpu_.shedding();
     return health;
   }
 
@@ -127,7 +131,7 @@ class Device::Core {
     const Reference clock =
         tracker.knows_time() ? tracker.clock(clock_.epoch) : tracker.assisted(clock_.epoch);
     return {now(), clock.middle_time() + clock.since_middle_s(now()), tracker.assistance().time_limit_s,
-            tracker.knows_time(), tracker.assistance().sample_delay_s != 0.0};
+            tracker.knows_time(), tracker.assistance().sample_delay_s != 0.0 || is_too_slow_};
   }
 
   void take_readings() {
@@ -154,6 +158,14 @@ class Device::Core {
       navigator_.hear(received);
     }
     relay_.step(time.local, time.gps.seconds, navigator_.orbits().are_lacking());
+  }
+
+  // The epoch stands still, as in a pause, and the client reports it as missed.
+  LocalNs only_announce() {
+    if (stage_ == Stage::kTakingIn) take_readings();
+    if (navigator_.assisted() && !settings_.solo) link_.poll(link_time());
+    ports_.network.flush();
+    return wake_at_ = guard_.plan(std::max(step_began_ + kIdleStepNs, now() + 1));
   }
 
   void time_grid(Epoch epoch) {
@@ -370,6 +382,7 @@ class Device::Core {
   LoadShedder cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
   LocalNs wake_at_ = started_;  // as the last step asked
+  bool is_too_slow_ = false;    // its processor, at the start of this step
   bool lacks_delay_ = false;    // no delay of the samples is stated, or one that leaves no time for a fix
 
   // Of the open epoch.

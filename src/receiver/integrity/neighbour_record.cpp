@@ -21,6 +21,7 @@ void NeighbourRecord::hear(const link::Received& received) {
     ++now.timely;
     return;
   }
+  now.has_bad_stamp = now.has_bad_stamp || !received.is_signal_time;
   if (now.late++ == 0 || received.least_transit_s < now.least_transit_s)
     now.least_transit_s = received.least_transit_s;
 }
@@ -30,7 +31,7 @@ void NeighbourRecord::doubt_clock() {
 }
 
 void NeighbourRecord::measure(double cn0_hz, double sigma_hz, bool knows_time) {
-  arrivals_.front().is_dated = knows_time;
+  arrivals_.front().is_dated = knows_time && !arrivals_.front().has_bad_stamp;
   // A change that noise cannot explain starts the mean again.
   const bool has_changed = std::abs(cn0_hz - cn0_hz_) > kSureSigmas * sigma_hz;
   grids_ = has_changed ? 1 : std::min(grids_ + 1, kMemoryGrids);

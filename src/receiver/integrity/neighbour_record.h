@@ -48,6 +48,7 @@ class NeighbourRecord {
     int late = 0;                // by the sender's stamp and this device's clock
     double least_transit_s = 0;  // of the quickest of the late
     bool is_dated = false;       // both clocks knew the time
+    bool has_bad_stamp = false;  // on a late message
   };
   int count(int Arrivals::*kind) const;
 

@@ -32,8 +32,10 @@ std::optional<Beacon> Announcer::tick(LocalNs now, const Setting& setting) {
     hail_wait_s_ =
         kLongestHailWaitS * std::log1p(draw() * kLargestHailingCrowd) / std::log1p(kLargestHailingCrowd);
   }
-  // Devices that are paused together would otherwise all be due when they wake.
-  if (now - std::exchange(ticked_at_, now) > kLongestStepNs) due_at_ = now + to_ns(draw());
+  // Devices that are paused together would otherwise all be due when they wake. One whose steps are all
+  // long must not put its beacon off each time.
+  const bool is_long_step = now - std::exchange(ticked_at_, now) > kLongestStepNs;
+  if (!std::exchange(was_long_step_, is_long_step) && is_long_step) due_at_ = now + to_ns(draw());
   if (!setting.is_air_free) return std::nullopt;
 
   Beacon beacon;

@@ -45,6 +45,7 @@ class Announcer {
   // A beacon is sent, or sent to all, whenever its credit reaches 1.
   double credit_ = 0;
   double credit_to_all_ = 0;
+  bool was_long_step_ = false;
   bool has_spoken_to_all_ = false;
 };
 

@@ -29,6 +29,12 @@ inline LocalNs signal_window_start(const LinkTime& now) {
   return window_start({now.local, now.gps, kSignalTimeLimitS});
 }
 
+// A datagram that seems late excludes its sender as a witness, so one that a slow processor has held up must
+// say so. Every receiver allows for the first of these waits, and for the second if the stamp `may_lag`. After
+// a longer wait, the sender disowns the stamp. Late samples use up most of the second allowance.
+inline constexpr LocalNs kPromptStampNs = 20 * kNsPerMs;
+inline constexpr LocalNs kLaggingStampNs = 400 * kNsPerMs;
+
 struct Endpoint {
   Endpoint(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
       : self(id),
@@ -47,6 +53,8 @@ struct Endpoint {
     return static_cast<double>(now - started_at.value_or(now)) / kNsPerSecond;
   }
   double age_s(const LinkTime& now) const { return age_s(now.local); }
+  // The time that the link's work has taken since the caller read the clock.
+  LocalNs spent_since(const LinkTime& now) const { return clock ? std::max<LocalNs>(clock() - now.local, 0) : 0; }
 
   // What a datagram of this device's costs, IP and UDP headers included.
   int wire_bytes(Cast cast, std::size_t body_bytes) const {
@@ -62,9 +70,12 @@ struct Endpoint {
     stamps.note(now);
     network.set_time(stamp(now), now.local);
     Header header{self, session, counter, stamp(now), terms, cast, now.gps.fraction};
-    header.is_signal_time = now.is_from_signal;
+    const LocalNs held_ns = spent_since(now);
+    const bool is_disowned = held_ns > (now.may_lag ? kLaggingStampNs / 4 : kLaggingStampNs);
+    if (is_disowned) stamps.disown();
+    header.is_signal_time = now.is_from_signal && !is_disowned;
     header.were_stamps_right = stamps.were_right();
-    header.may_lag = now.may_lag;
+    header.may_lag = now.may_lag || held_ns > kPromptStampNs;
     return header;
   }
 
@@ -84,6 +95,7 @@ struct Endpoint {
   }
 
   DeviceId self;
+  std::function<LocalNs()> clock;
   hal::LinkOffer offer;
   Sealer sealer;
   GroupAliases network;

@@ -45,6 +45,7 @@ struct Received {
   Message message;
   // The datagram travelled for at least this long, if both devices know the time.
   double least_transit_s = 0;
+  bool is_signal_time = true;  // the sender vouches for its stamp
 };
 
 // For an auditor that holds the operator's key: the content of a datagram that reached `to` before any roll

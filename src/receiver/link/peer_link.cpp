@@ -17,6 +17,8 @@ namespace {
 constexpr int kMaxDatagramsPerPoll = 1024;
 // About 15 ms, and more than a second's multicasts.
 constexpr std::uint64_t kMaxPublicKeyOperationsPerPoll = 192;
+// On a slow processor, the other datagrams wait so that the own beacon need not.
+constexpr LocalNs kLongestReadingNs = 240 * kNsPerMs;
 constexpr LocalNs kForgetNs = 15 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
 // A grid of three systems and a report, sealed. It only decides how much ranging the budget leaves room for.
@@ -86,6 +88,7 @@ struct PeerLink::State {
   std::size_t count_left_out(LocalNs now) const;
   void list_peers(LocalNs now);
   void warn_of_crowd(const LinkTime& now);
+  void send_upkeep(const LinkTime& now);
 };
 
 void PeerLink::State::merge_neighbours() {
@@ -224,6 +227,22 @@ void PeerLink::State::warn_of_crowd(const LinkTime& now) {
   }
 }
 
+void PeerLink::State::send_upkeep(const LinkTime& now) {
+  const std::uint64_t sent_before = end.counters.sent;
+  if (end.discovers()) call_roll(now);
+  plan(now);
+  multicast.introduce(now);
+  warn_of_crowd(now);
+  greeter.greet(now, !end.knows_few(now.local));
+  herald.tell(now);
+  parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load());
+  if (pulse.take_due(now.local)) {
+    multicast.send_pulse(now);
+    unicast.send_pulses(now);
+  }
+  if (end.counters.sent != sent_before) end.network.flush();
+}
+
 // A device answers about as many ranging exchanges as it asks for, so long as those that ask it ask no more
 // often than it does. Hence a multicast peer with a smaller budget than most is left to do the asking.
 void PeerLink::State::list_peers(LocalNs now) {
@@ -258,6 +277,8 @@ PeerLink::PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_se
 }
 
 PeerLink::~PeerLink() = default;
+
+void PeerLink::set_clock(std::function<LocalNs()> clock) { state_->end.clock = std::move(clock); }
 
 void PeerLink::set_keyring(const Keyring& keyring) {
   state_->end.sealer.set_keyring(keyring);
@@ -319,6 +340,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     state.herald.note_sender(datagram, now);
     if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now))
       messages.push_back(std::move(*received));
+    if (end.spent_since(now) > kLongestReadingNs) break;
   }
   // Bulk data gets the verifications that messages have left over, and at least one, so that it cannot
   // starve.
@@ -327,20 +349,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     state.parcels.hear_bulk(*datagram, now);
     if (end.sealer.public_key_operations() >= last_operation) break;
   }
-  const std::uint64_t sent_before = end.counters.sent;
-  if (end.discovers()) state.call_roll(now);
-  state.plan(now);
-  state.multicast.introduce(now);
-  state.warn_of_crowd(now);
-  state.greeter.greet(now, !end.knows_few(now.local));
-  state.herald.tell(now);
-  state.parcels.update(now, state.peers, state.rangings_per_second,
-                       end.budget.subscribed() + state.unicast.load());
-  if (state.pulse.take_due(now.local)) {
-    state.multicast.send_pulse(now);
-    state.unicast.send_pulses(now);
-  }
-  if (end.counters.sent != sent_before) end.network.flush();
+  state.send_upkeep(now.after(end.spent_since(now)));
   return messages;
 }
 

@@ -38,6 +38,10 @@ struct LinkTime {
   double limit_s = 0;
   bool is_from_signal = false;  // otherwise it is the assistance's, which may be wrong by more than its limit
   bool may_lag = false;         // it is that of the newest sample, which a radio may deliver late
+
+  LinkTime after(LocalNs wait_ns) const {
+    return {local + wait_ns, gps + static_cast<double>(wait_ns) * 1e-9, limit_s, is_from_signal, may_lag};
+  }
 };
 
 using DistanceOf = std::function<std::optional<double>(DeviceId)>;
@@ -48,6 +52,8 @@ class PeerLink {
   PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network);
   ~PeerLink();
 
+  // The oscillator, by which the link sees how long its own work takes. Without it, that takes no time.
+  void set_clock(std::function<LocalNs()> clock);
   // After a revocation or a roll. Links with those that remain members go on.
   void set_keyring(const Keyring& keyring);
   // The operator's notices that neighbours have passed on since the last call. The keyring should obey them.

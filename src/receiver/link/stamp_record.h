@@ -26,6 +26,8 @@ class StampRecord {
       unconfirmed_s_.reset();
     }
   }
+  // A datagram has left long after its stamp.
+  void disown() { was_wrong_ = true; }
   bool were_right() const { return !unconfirmed_s_ && !was_wrong_; }
 
  private:

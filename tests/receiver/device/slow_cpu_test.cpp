@@ -1,4 +1,5 @@
 // Whole clusters under the event `slow_cpu`, with every claim checked.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "sweep/alone.h"
@@ -24,6 +25,42 @@ TEST(SlowCpu, ACrowdWhoseAnswersTakeTwiceTheirMarginKeepsItsPooledFixes) {
     }
   }
   EXPECT_GE(pooled, 126) << "of 140";
+}
+
+using NeighboursTooSlowForAFix = ::testing::TestWithParam<int>;
+
+// They slow down at their start, or in the middle of their work and just before the spoofed device starts.
+TEST_P(NeighboursTooSlowForAFix, StillCountAsWitnesses) {
+  for (const int slow_at_s : {0, 6}) {
+    const world::World world(world::parse_scenario(fmt::format(R"(
+      duration_s = 20
+      link = {{multicast = true, listed = false, delay_ms = [650, 700]}}
+      venue = [{{name = "slow", devices = 10, cn0_dbhz = [26, 30], radius_m = 40, churn_per_min = 0}},
+               {{name = "one", devices = 1, cn0_dbhz = [18, 22], radius_m = 5, churn_per_min = 0}}]
+      event = [{{kind = "slow_cpu", venue = "slow", at_s = {0}, for_s = 99, factor = {1}}},
+               {{kind = "kill", venue = "one", at_s = 0, for_s = {0}.5}},
+               {{kind = "liar", venue = "one", at_s = 0, for_s = 99, offset_m = 250}}])", slow_at_s, GetParam())));
+    sweep::SecondsByDevice devices;
+    const check::Summary summary = sweep::simulate_and_check(
+        world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
+    EXPECT_EQ(summary.tally.breaches(), 0U) << slow_at_s;
+    EXPECT_GE(std::ranges::count_if(devices.at(11), [](const auto& entry) { return !!entry.second.fix; }), 8);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SlowCpu, NeighboursTooSlowForAFix, ::testing::Values(290, 1000, 10000));
+
+TEST(SlowCpu, ACrowdThatCouldOnlyAnnounceItselfPoolsAgainOnceItsProcessorsRecover) {
+  const world::World world(world::parse_scenario(R"(
+    duration_s = 22
+    link = {multicast = true, listed = false}
+    venue = [{devices = 12, cn0_dbhz = [24, 28], churn_per_min = 0}]
+    event = [{kind = "slow_cpu", at_s = 8, for_s = 8, factor = 2000}])"));
+  sweep::SecondsByDevice devices;
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
+  EXPECT_EQ(summary.tally.breaches(), 0U);
+  for (const auto& [id, seconds] : devices) EXPECT_GT(seconds.at(world.first_epoch() + 20).peers, 0) << id;
 }
 
 }  // namespace
