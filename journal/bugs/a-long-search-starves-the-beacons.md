@@ -13,6 +13,6 @@
 - A hurried window ends before the subframe's last known bits, and a lone device with GPS alone did not read the time. It no longer hurries until it has.
 - That made it far worse, at 5 fixes a device: a search that ended at 1.4 s cost the window in which its find is tried. Hence the limit of 1.2 s, which gives 32.
 
-**Still open.** At factors in the thousands few beacons leave, and the claim of under ten witnesses is false: `open/neighbours_too_slow_to_beacon`. The bound held in all of 16 runs at factors of 700 to 10,000. It would not if no beacon at all were heard.
+**Left open,** and [mended later](neighbours-too-slow-to-beacon.md). At factors in the thousands few beacons leave, and the claim of under ten witnesses is false: `open/neighbours_too_slow_to_beacon`. The bound held in all of 16 runs at factors of 700 to 10,000. It would not if no beacon at all were heard.
 
 **Test.** `regressions/link/slow_neighbours_keep_their_beacons`.

@@ -1,8 +1,8 @@
 // Tells whether the processor has become so slow that the device can only announce itself.
 //
 // A neighbour is a witness however slowly it computes, so its beacons must go on. On such a processor one
-// answer would silence it for many seconds, and no fix could be in time anyway. The load shedder cannot decide
-// this, since it learns only from work that has already been done.
+// answer would silence it for many seconds, and no fix could be in time anyway. The load shedder cannot
+// decide this, since it learns only from work that has already been done.
 #pragma once
 
 #include "hal/hardware.h"

@@ -13,6 +13,7 @@ constexpr double kCutMarginS = 0.025;
 // Of one step. The correlator holds its samples for no longer, so a search loses none that it could still
 // use.
 constexpr LocalNs kLongestSearchNs = 400 * kNsPerMs;
+constexpr LocalNs kLongestWindowStepNs = 500 * kNsPerMs;
 constexpr double kLatestSearchS = 1.2;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 
@@ -33,7 +34,9 @@ void Publisher::correlate() {
   const LocalNs until =
       std::clamp(clock_.local_at(kLatestSearchS), step_began_, step_began_ + kLongestSearchNs);
   TimedCorrelator for_searches(context_.ports.correlator, [&] { return now() <= until; });
-  context_.navigator.advance(context_.ports.correlator, for_searches);
+  TimedCorrelator for_window(context_.ports.correlator,
+                             [&] { return now() <= step_began_ + kLongestWindowStepNs; });
+  context_.navigator.advance(for_window, for_searches);
 }
 
 void Publisher::step() {

@@ -1,4 +1,4 @@
-// The correlator as the searches see it. Once a step has taken too long, their samples count as lost and cost
+// The correlator as one step sees it. Once the step has taken too long, the samples count as lost and cost
 // nothing. The real correlator has dropped them by then, and a search that ground on would keep the device
 // from its link for seconds. Neighbours that find one another by beacons would take it for absent.
 #pragma once
@@ -19,7 +19,13 @@ class TimedCorrelator final : public hal::Correlator {
   std::int64_t end_sample() override { return inner_.end_sample(); }
 
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
-    if (has_time_()) return inner_.correlate(replicas, grids);
+    constexpr std::size_t kBatch = 256;  // more than a usual step has
+    while (!replicas.empty() && has_time_()) {
+      const std::size_t count = std::min(replicas.size(), kBatch);
+      inner_.correlate(replicas.first(count), grids.first(count));
+      replicas = replicas.subspan(count);
+      grids = grids.subspan(count);
+    }
     std::ranges::fill(grids, hal::BlockGrid{});
   }
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,

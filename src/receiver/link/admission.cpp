@@ -223,7 +223,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   if (!opened->message || !is_new || !is_usable(*contact, *opened, now.local)) return std::nullopt;
   contact->message_at = now.local;
   ++end_.counters.accepted;
-  return Received{header.from, std::move(*opened->message), least_transit_s(header, waited_s, now), header.is_signal_time};
+  return Received{header.from, std::move(*opened->message), least_transit_s(header, waited_s, now),
+                  header.is_signal_time};
 }
 
 std::size_t Admission::strangers(LocalNs now) const {

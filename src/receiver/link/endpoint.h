@@ -30,8 +30,8 @@ inline LocalNs signal_window_start(const LinkTime& now) {
 }
 
 // A datagram that seems late excludes its sender as a witness, so one that a slow processor has held up must
-// say so. Every receiver allows for the first of these waits, and for the second if the stamp `may_lag`. After
-// a longer wait, the sender disowns the stamp. Late samples use up most of the second allowance.
+// say so. Every receiver allows for the first of these waits, and for the second if the stamp `may_lag`.
+// After a longer wait, the sender disowns the stamp. Late samples use up most of the second allowance.
 inline constexpr LocalNs kPromptStampNs = 20 * kNsPerMs;
 inline constexpr LocalNs kLaggingStampNs = 400 * kNsPerMs;
 
@@ -54,7 +54,9 @@ struct Endpoint {
   }
   double age_s(const LinkTime& now) const { return age_s(now.local); }
   // The time that the link's work has taken since the caller read the clock.
-  LocalNs spent_since(const LinkTime& now) const { return clock ? std::max<LocalNs>(clock() - now.local, 0) : 0; }
+  LocalNs spent_since(const LinkTime& now) const {
+    return clock ? std::max<LocalNs>(clock() - now.local, 0) : 0;
+  }
 
   // What a datagram of this device's costs, IP and UDP headers included.
   int wire_bytes(Cast cast, std::size_t body_bytes) const {

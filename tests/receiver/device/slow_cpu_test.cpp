@@ -39,7 +39,8 @@ TEST_P(NeighboursTooSlowForAFix, StillCountAsWitnesses) {
                {{name = "one", devices = 1, cn0_dbhz = [18, 22], radius_m = 5, churn_per_min = 0}}]
       event = [{{kind = "slow_cpu", venue = "slow", at_s = {0}, for_s = 99, factor = {1}}},
                {{kind = "kill", venue = "one", at_s = 0, for_s = {0}.5}},
-               {{kind = "liar", venue = "one", at_s = 0, for_s = 99, offset_m = 250}}])", slow_at_s, GetParam())));
+               {{kind = "liar", venue = "one", at_s = 0, for_s = 99, offset_m = 250}}])",
+                                                               slow_at_s, GetParam())));
     sweep::SecondsByDevice devices;
     const check::Summary summary = sweep::simulate_and_check(
         world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
