@@ -37,7 +37,7 @@ That is one run on a busy machine. An earlier one found what virtual time hides:
 
 ## Seen and not traced
 
-- Under the sanitizers on an overloaded machine, two daemons with 120 absent peers fixed alone throughout `Peers.DaemonsPoolAndLoseNoDatagram…`. In 54 further runs, one did not finish in time. Its daemons accepted each other's messages, and counted no late or gated grid.
+- Two daemons that never pooled were [traced later](../bugs/a-pair-never-agrees-on-its-rate.md).
 - With a churn of one a minute, twenty `stragglers` had an any-age rate of 16%, with bounds of 14 km. That was before the roll call, and was not run again.
-- The checker's `no_coasting` fails on an uncovered fix when a liar's signal of 50 dB-Hz fades exactly at a window's start.
+- A failure of `no_coasting` was [traced later](../bugs/world-signal-reaches-into-a-tunnel.md).
 - `tools/audit_promises.py` makes invalid ports from sparse ids, and `field_bench` does not tell its daemons of a scenario's `link.kbit_s`.

@@ -1,5 +1,7 @@
 #include "steering/peer_aiding.h"
 
+#include <numeric>
+
 #include "base/statistics.h"
 #include "steering/own_lock.h"
 #include "timing/timestamp_check.h"
@@ -131,6 +133,14 @@ std::optional<double> find_common_rate(const FusionInput& input, std::span<const
     const auto relative = relative_to(input, named->id.device);
     if (relative && relative->clock_known && relative->clock_sigma_m < kFarM && OwnLock::shows(named->grid))
       rates.push_back((1 + named->grid.reference.clock_rate) / (1 + relative->clock_rate) - 1);
+  }
+  if (rates.size() == 2) {
+    // Further apart than the first, a pair's grids soon cannot be summed. Half of the second moves the code
+    // by 12 m/s, which the one that was right can bear.
+    constexpr double kLeastApartHz = 24;
+    constexpr double kMostApartHz = 130;
+    const double apart_hz = std::abs(rates[0] - rates[1]) * gnss::kCarrierHz;
+    if (apart_hz > kLeastApartHz && apart_hz < kMostApartHz) return std::midpoint(rates[0], rates[1]);
   }
   return rates.size() < kLeastRates ? std::nullopt : std::optional(median(rates));
 }

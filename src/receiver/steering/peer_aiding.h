@@ -24,7 +24,7 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
                                 Epoch epoch, const std::set<DeviceId>& distrusted);
 
 // The median of the rates that this epoch's grids with signal imply for this device's oscillator, the own
-// grid among them. Nothing if they are fewer than three.
+// grid among them. A pair has one only if its rates are a little too far apart to pool.
 std::optional<double> find_common_rate(const FusionInput& input, std::span<const NamedGrid* const> grids);
 
 // Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's

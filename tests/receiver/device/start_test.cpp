@@ -104,6 +104,21 @@ TEST(StartWithGpsAlone, ATunerThatIsOffByAKilohertzCostsNoTime) {
             3);
 }
 
+TEST(StartWithOffsetTuners, PairsThatFindTheSignalApartPoolWithinSeconds) {
+  const world::World world(world::parse_scenario(R"(duration_s = 10
+    systems = ["G", "C"]
+    clock = {carrier_offset_hz = [-300, 300]}
+    device = {used = 1}
+    link = {multicast = true, listed = false}
+    venue = [{name = "a", devices = 2, copies = 12, churn_per_min = 0, radius_m = 30, cn0_dbhz = [30, 38]}])"));
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator}, [](DeviceId device, const check::Seconds& seconds) {
+        EXPECT_GE(std::ranges::count_if(seconds, [](const auto& each) { return each.second.peers == 1; }), 3)
+            << device;
+      });
+  EXPECT_TRUE(check::conclude(summary).passed());
+}
+
 TEST(StartBesideARoutedLink, PeersInAnotherTownDoNotDrawTheSearchAway) {
   EXPECT_GE(least_fixes(R"(duration_s = 26
     link = {range_m = 20000}
