@@ -30,6 +30,7 @@ void add_export_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_keys_commands(CLI::App& app);
+void add_bulletin_command(CLI::App& app);
 
 using daemon::built_commit;
 

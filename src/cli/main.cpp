@@ -31,6 +31,7 @@ void add_commands(CLI::App& app) {
   add_watch_command(app);
   add_status_command(app);
   add_keys_commands(app);
+  add_bulletin_command(app);
 }
 
 int run(int argc, char** argv) {

@@ -118,6 +118,7 @@ void replay_one(const Request& request, const hal::Output& recorded, const store
   if (!fix) throw InputError("the grids give no fix");
   hal::Output output = recorded;
   output.fix = *fix;
+  output.fix.floor = recorded.fix.floor;  // a name from a bulletin, which the grids cannot give
   const std::string recomputed = json_of(output);
   if (json_of(client::parse_json(recomputed).output) != json_of(recorded)) {
     throw InputError(fmt::format("the grids give\n{}and that differs from the recorded fix:\n{}", recomputed,

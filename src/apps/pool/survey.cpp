@@ -15,7 +15,6 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = 256 << 20;
 constexpr double kMostDistanceM = 50'000;
-constexpr double kMostHeightM = 100'000;
 
 std::string_view trimmed(std::string_view text, std::string_view padding) {
   text.remove_prefix(std::min(text.find_first_not_of(padding), text.size()));
@@ -222,11 +221,6 @@ std::map<Epoch, gnss::Geodetic> read_track(const std::filesystem::path& file) {
   });
   if (track.empty()) throw InputError(file.string() + " is empty");
   return track;
-}
-
-bool is_on_earth(const gnss::Geodetic& place) {
-  return std::abs(place.lat_deg) <= 90 && std::abs(place.lon_deg) <= 180 &&
-         std::abs(place.height_m) <= kMostHeightM;
 }
 
 }  // namespace canopy::pool

@@ -11,6 +11,4 @@ Distances read_distances(const std::filesystem::path& file, std::span<const Rece
 // JSON Lines with `epoch`, `lat_deg`, `lon_deg` and `height_m`, as `canopy generate` writes them.
 std::map<Epoch, gnss::Geodetic> read_track(const std::filesystem::path& file);
 
-bool is_on_earth(const gnss::Geodetic& place);
-
 }  // namespace canopy::pool

@@ -7,14 +7,15 @@
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "os/file.h"
-#include "pool/keys.h"
 #include "pool/survey.h"
+#include "toml_text/keys.h"
 #include "toml_text/parse.h"
 
 namespace canopy::pool {
 namespace {
 
 namespace fs = std::filesystem;
+using toml_text::Keys;
 
 constexpr std::size_t kMaxFileBytes = 1 << 20;
 // Further apart than this, one of the start times has the wrong day or zone.

@@ -6,6 +6,12 @@
 
 namespace canopy::gnss {
 
+bool is_on_earth(const Geodetic& place) {
+  constexpr double kMostHeightM = 100'000;
+  return std::abs(place.lat_deg) <= 90 && std::abs(place.lon_deg) <= 180 &&
+         std::abs(place.height_m) <= kMostHeightM;
+}
+
 Vec3 to_ecef(const Geodetic& place) {
   Vec3 ecef;
   GeographicLib::Geocentric::WGS84().Forward(place.lat_deg, place.lon_deg, place.height_m, ecef.x(), ecef.y(),

@@ -11,6 +11,8 @@ struct Geodetic {
   double height_m = 0;  // above the ellipsoid
 };
 
+bool is_on_earth(const Geodetic& place);
+
 Vec3 to_ecef(const Geodetic& place);
 Geodetic to_geodetic(const Vec3& ecef);
 

@@ -100,6 +100,7 @@ hal::Fix parse_fix(Object object) {
   fix.sound_bound_v_m = extra(object, "sound_bound_v_m");
   fix.radius95_m = extra(object, "radius95_m");
   fix.height95_m = extra(object, "height95_m");
+  fix.floor = optional_member<std::string_view>(object, "floor").value_or("");
   fix.confidence = member<double>(object, "confidence");
   fix.sigma_enu_m = extra_vector(object, "sigma_enu_m");
   fix.velocity_enu_m_s = extra_vector(object, "velocity_enu_m_s");

@@ -150,6 +150,7 @@ std::string refusal_line(std::string_view why) {
 void append_fix_summary(std::string& out, const hal::Fix& fix) {
   if (const std::optional<double> height_m = sea_level_height_m(fix.position))
     put_member<3>(out, R"(,"height_msl_m":)", *height_m);
+  put_text_member(out, "floor", fix.floor);
   put_member<2>(out, R"(,"bound_h_m":)", rounded_bound_m(fix.bound_h_m));
   put_member<2>(out, R"(,"bound_v_m":)", rounded_bound_m(fix.bound_v_m));
   put_stated_distance(out, R"(,"sound_bound_h_m":)", fix.sound_bound_h_m);

@@ -1,4 +1,4 @@
-canopy_library(daemon canopy_base canopy_claims canopy_client canopy_device canopy_dsp canopy_formats
+canopy_library(daemon canopy_base canopy_bulletin canopy_claims canopy_client canopy_device canopy_dsp canopy_formats
                canopy_frontend canopy_gnss canopy_hal canopy_link canopy_os canopy_recording canopy_snapshot
                canopy_standalone canopy_store CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::sodium
                canopy_toml_text)

@@ -65,15 +65,17 @@ class TomlConfig final : public CLI::ConfigBase {
     // The command line's parser would take these for true.
     if (option->get_expected_min() == 0 && (text_of(value).empty() || text_of(value) == "{}"))
       refuse(file, value, fmt::format("`{}` is empty. Write true or false", key));
+    const auto add = [&](const toml::node& element) {
+      const std::string text = text_of(element);
+      item.inputs.push_back(is_path(*option, text) ? (file.parent_path() / text).string() : text);
+    };
     if (const toml::array* list = value.as_array()) {
       if (option->get_items_expected_max() <= 1) refuse(file, value, fmt::format("`{}` takes no list", key));
       if (list->empty() && option->get_type_name() != kListType)
         refuse(file, value, fmt::format("`{}` is empty", key));
-      for (const toml::node& element : *list) item.inputs.push_back(text_of(element));
-    } else if (is_path(*option, text_of(value))) {
-      item.inputs.push_back(file.parent_path() / text_of(value));
+      for (const toml::node& element : *list) add(element);
     } else {
-      item.inputs.push_back(text_of(value));
+      add(value);
     }
     return item;
   }

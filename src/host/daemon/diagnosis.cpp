@@ -39,7 +39,7 @@ constexpr auto kTexts = std::to_array<ProblemText>({
      "ranging results are not used: each must echo its request's token or state its own time, and be recent"},
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
     {kEphemerisExpiring, "ephemeris_expiring",
-     "the ephemerides are near their end: renew the navigation data"},
+     "the ephemerides are missing, or near their end: the device needs a new navigation file or bulletin"},
     {kTimeWrong, "time_wrong",
      "the wall clock or the given time is wrong: it is further from the signal's than its limit. Or live "
      "samples are later than --sample-delay-s"},

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "daemon/bulletin_files.h"
 #include "daemon/diagnosis.h"
 #include "daemon/input_monitor.h"
 #include "daemon/keys/key_watcher.h"
@@ -31,7 +32,7 @@ constexpr const char* kUnusedPort = "127.0.0.1:0";
 device::Settings settings_of(const Options& options, const link::Keyring& keyring) {
   device::Settings settings;
   settings.id = options.id;
-  if (!options.solo) settings.keyring = keyring;
+  if (!options.key.empty()) settings.keyring = keyring;
   link::start_sodium();
   ::randombytes_buf(&settings.entropy, sizeof settings.entropy);
   settings.solo = options.solo;
@@ -80,6 +81,7 @@ class Host {
   StatusPort status_port_;
   std::optional<StatusPort> metrics_port_;
   device::Device device_;
+  BulletinFiles bulletins_{options_.bulletins, options_.data, device_, note};
 
   bool stopping_ = false;
   bool step_now_ = false;
@@ -136,9 +138,14 @@ void Host::run() {
     const LocalNs next = device_.step();
     network_.flush();
     publisher_.flush();
+    inputs_.follow(device_.bulletins().held());
     publisher_.set_navigation(inputs_.navigation());
     if (keys_.obey(device_.take_notices())) device_.set_keyring(keys_.keyring());
-    if (keys_.poll(os::monotonic_ns())) device_.set_keyring(keys_.keyring());
+    if (keys_.poll(os::monotonic_ns())) {
+      device_.set_keyring(keys_.keyring());
+      bulletins_.offer_again();
+    }
+    bulletins_.poll(os::monotonic_ns());
     inputs_.count_frames();
     if (nmea_port_) nmea_port_->stand_in(os::monotonic_ns());
     review();

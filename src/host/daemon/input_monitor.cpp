@@ -37,11 +37,17 @@ hal::Readings InputMonitor::poll() {
     assistance_ = readings.assistance;
   }
   if (readings.navigation) {
-    all_systems_ = readings.navigation;
+    all_systems_.set_own(readings.navigation);
     navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*readings.navigation));
-    readings.navigation = navigation_;
+    readings.navigation = own_navigation_ = navigation_;
   }
   return readings;
+}
+
+void InputMonitor::follow(const bulletin::Held& held) {
+  bulletin_ = held.orbits.content ? std::optional(held.orbits.label) : std::nullopt;
+  if (assistance_ && all_systems_.renew(held, assistance_->time.seconds))
+    navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*all_systems_.in_force()));
 }
 
 void InputMonitor::count_frames() {
@@ -55,7 +61,7 @@ void InputMonitor::count_frames() {
 }
 
 void InputMonitor::check_time() {
-  if (assistance_ && all_systems_) time_check_.poll(front_end_, *assistance_, all_systems_);
+  if (assistance_ && navigation_) time_check_.poll(front_end_, *assistance_, all_systems_.in_force());
 }
 
 Inputs InputMonitor::inputs() const {
@@ -66,7 +72,15 @@ Inputs InputMonitor::inputs() const {
   inputs.gross_time_error_s = time_check_.error_s();
   if (!assistance_) return inputs;
   inputs.time_limit_s = assistance_->time_limit_s;
-  inputs.ephemeris_left_s = navigation_ ? ephemeris_left_s(*navigation_, assistance_->time) : 0;
+  const auto left_s = [&](const auto& navigation) {
+    return navigation ? ephemeris_left_s(*navigation, assistance_->time) : 0;
+  };
+  if (bulletin_) {
+    inputs.bulletin_issued = bulletin_->issued;
+    inputs.bulletin_left_s = std::max(gnss::GpsTime{bulletin_->expires, 0} - assistance_->time, 0.0);
+  }
+  inputs.ephemeris_left_s =
+      std::max(left_s(own_navigation_), std::min(left_s(navigation_), inputs.bulletin_left_s));
   return inputs;
 }
 

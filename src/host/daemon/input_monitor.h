@@ -2,6 +2,7 @@
 // delivered.
 #pragma once
 
+#include "bulletin/orbit_source.h"
 #include "daemon/status.h"
 #include "daemon/time_check.h"
 #include "frontend/receiver.h"
@@ -27,11 +28,12 @@ class InputMonitor final : public hal::Hardware {
     front_end_.request_ranging(peer, token);
   }
 
-  // Call after each step of the device.
+  // Call these two after each step of the device.
+  void follow(const bulletin::Held& held);
   void count_frames();
   // Call every second or two while the device has yet to find a signal.
   void check_time();
-  // Null until it has come.
+  // With the records of a bulletin. Null until either has come.
   std::shared_ptr<const gnss::NavigationData> navigation() const { return navigation_; }
   Inputs inputs() const;
 
@@ -46,7 +48,9 @@ class InputMonitor final : public hal::Hardware {
   std::uint64_t rangings_ = 0;
   std::optional<hal::Assistance> assistance_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
-  std::shared_ptr<const gnss::NavigationData> all_systems_;
+  std::shared_ptr<const gnss::NavigationData> own_navigation_;
+  bulletin::OrbitSource all_systems_;
+  std::optional<bulletin::Label> bulletin_;
   TimeCheck time_check_;
 };
 

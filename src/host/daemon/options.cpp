@@ -49,6 +49,8 @@ void add_device_options(CLI::App& app, Options& o) {
   add_path(app, "--members", o.members, "The operator's member list. Default: `members` beside the key");
   add_path(app, "--key-record", o.key_record,
            "The second copy of its record of revocations. Default: beside the key");
+  add_path(app, "--bulletin", o.bulletins,
+           "A file from `canopy bulletin`, which is watched. Peers pass them on too");
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
   app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate pilots past 20 ms (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
@@ -162,7 +164,10 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
     throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
   }
-  if (s.navigation.empty()) throw InputError("--navigation is required: a RINEX navigation file");
+  const bool may_get_bulletins = !options.solo || !options.bulletins.empty();
+  if (s.navigation.empty() && !may_get_bulletins)
+    throw InputError("--navigation is required with --solo: a RINEX navigation file. Or give --bulletin");
+  s.waits_for_ephemerides = s.live() || may_get_bulletins;
   s.position = rough_position(typed, s.samples);
   if (s.live() && !options.sample_delay_s) {
     throw InputError(
@@ -220,6 +225,8 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
   if (!options.solo && options.key.empty()) {
     throw InputError("--key is required, unless --solo. `canopy keys certify` or `canopy keygen` makes one");
   }
+  if (!options.bulletins.empty() && options.key.empty())
+    throw InputError("--bulletin needs --key, whose member list says who may sign one");
   if (options.solo) options.multicast.interface.clear();
   if (typed.samples.empty() == options.frontend.empty())
     throw InputError("give either --samples or --frontend");

@@ -16,6 +16,7 @@ struct Options {
   std::filesystem::path key;
   std::filesystem::path members;
   std::filesystem::path key_record;
+  std::vector<std::filesystem::path> bulletins;
   // Lets `canopy replay` recompute each fix, and gains no accuracy. It is off because it writes some
   // kilobytes before each fix goes out, so a stalled disk delays fixes. Its CPU was not measured. Turn it on
   // for trials and to trace a wrong fix. See journal/testing/checking-claims.md.

@@ -32,6 +32,8 @@ struct Inputs {
   // The error that the assistance's time admits to.
   double time_limit_s = 0;
   std::optional<double> gross_time_error_s;  // as the last TimeCheck found it
+  std::uint32_t bulletin_issued = 0;         // a GPS second, or 0 without a bulletin
+  double bulletin_left_s = 0;
 };
 
 // What lies behind missing or poor fixes, the most basic first. docs/status.md lists them.

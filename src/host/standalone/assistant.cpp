@@ -46,7 +46,12 @@ double wall_clock_unix_s() {
 
 Assistant::Assistant(const Settings& settings, const Warn& warn, frontend::Feeder& feeder, LocalNs first)
     : settings_(settings), warn_(warn), feeder_(feeder) {
-  renew_navigation(time_at(first));
+  try {
+    renew_navigation(time_at(first));
+  } catch (const InputError& error) {
+    if (!settings.waits_for_ephemerides) throw;
+    warn(std::string(error.what()) + ". This device has no fix until it gets a new file or a bulletin");
+  }
 }
 
 gnss::GpsTime Assistant::time_at(LocalNs now) const { return assistance_at(settings_, file_, now).time; }
@@ -60,6 +65,7 @@ Assistant::Version Assistant::version_of(const std::filesystem::path& file) {
 }
 
 void Assistant::renew_navigation(gnss::GpsTime time) {
+  if (settings_.navigation.empty()) return;
   if (reload_.exchange(false)) {
     read_version_.reset();
     complaint_.clear();

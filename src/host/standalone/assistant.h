@@ -10,7 +10,7 @@ namespace canopy::standalone {
 
 class Assistant {
  public:
-  // Throws InputError unless the navigation file covers the time at `first`.
+  // Throws InputError unless the navigation file covers the time at `first`, or the device may wait.
   Assistant(const Settings& settings, const Warn& warn, frontend::Feeder& feeder, LocalNs first);
 
   void run(const Oscillator& oscillator, const SensorFeed& sensors, const std::stop_token& stop);

@@ -15,6 +15,7 @@ struct Settings {
   recording::Description samples;  // with no start time, they are live
   std::optional<double> play_at_unix_s;
   std::filesystem::path navigation;
+  bool waits_for_ephemerides = false;  // from a later file or a bulletin, if it starts without
   gnss::SystemSet systems = gnss::SystemSet::all();
   gnss::Geodetic position;
   double position_limit_m = 3000;

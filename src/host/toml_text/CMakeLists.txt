@@ -1,1 +1,1 @@
-canopy_library(toml_text canopy_base PkgConfig::toml)
+canopy_library(toml_text canopy_base canopy_gnss PkgConfig::toml)

@@ -9,8 +9,6 @@
 namespace canopy::bulletin {
 namespace {
 
-// It is signed too, so that no signature for another purpose can pass for an item's.
-constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'N', 'P', 'Y', 'B', 'U', 'L', '1'};
 // The magic, the label and the content's length.
 constexpr std::size_t kHashesAt = kMagic.size() + kLabelBytes + 4;
 
@@ -124,7 +122,7 @@ Bytes sign_item(Kind kind, std::uint32_t issued, std::uint32_t expires, ByteView
   }
   Bytes file;
   ByteWriter out(file);
-  out.put_bytes(kMagic);
+  for (const char letter : kMagic) out.put(letter);
   put_label(out, {kind, key.id, issued, expires});
   out.put(static_cast<std::uint32_t>(content.size()));
   for (std::size_t index = 0; index * kPieceBytes < content.size(); ++index)

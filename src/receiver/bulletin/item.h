@@ -53,6 +53,9 @@ void put_label(ByteWriter& out, const Label& label);
 // Nothing if it is cut short, or of an unknown kind.
 std::optional<Label> get_label(ByteReader& in);
 
+// It starts every head. It is signed too, so that no signature for another purpose can pass for an item's.
+inline constexpr std::string_view kMagic = "CNPYBUL1";
+
 class Head {
  public:
   // Nothing unless the reader is at a whole head of a known kind. It checks no signature.

@@ -16,7 +16,8 @@ bool OrbitSource::renew(const Held& held, Epoch epoch) {
                                 merge_orbits(*own_, *bulletins, {held.orbits.label.issued, 0}))
                           : own_;
   }
-  are_lacking_ = !gnss::covers(*in_force_, {epoch, 0}, gnss::SystemSet::all());
+  if (std::exchange(epoch_, epoch) != epoch || has_changed)
+    are_lacking_ = !gnss::covers(*in_force_, {epoch, 0}, gnss::SystemSet::all());
   return has_changed;
 }
 

@@ -26,6 +26,7 @@ class OrbitSource {
   bool is_own_new_ = false;
   File bulletins_;
   File in_force_ = own_;
+  Epoch epoch_ = 0;
   bool are_lacking_ = false;
 };
 

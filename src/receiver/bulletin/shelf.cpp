@@ -122,4 +122,22 @@ ByteView Shelf::restore(ByteView state) {
   return state.first(state.size() - bytes);
 }
 
+std::string why_refused(const Shelf::Outcome& outcome) {
+  const Label& label = outcome.label;
+  switch (outcome.verdict) {
+    case Shelf::Verdict::kOlder:
+      return "it was issued at " + gnss::utc_text({label.issued, 0}) +
+             ", and this device has had a later one";
+    case Shelf::Verdict::kUncertified:
+      return "the member list has no id " + std::to_string(label.signer) + " with the role " +
+             link::role_name(rules_of(label.kind).role);
+    case Shelf::Verdict::kForged:
+      return "its signature does not match the keys of the member list";
+    case Shelf::Verdict::kUnreadable:
+      return "this release cannot read its " + std::string(rules_of(label.kind).name);
+    default:
+      return "";
+  }
+}
+
 }  // namespace canopy::bulletin

@@ -6,6 +6,9 @@
 
 namespace canopy::bulletin {
 
+// A host keeps lasting_items() under this name in the data folder.
+inline constexpr const char* kKeptFileName = "bulletin";
+
 class Shelf {
  public:
   explicit Shelf(link::Keyring keyring) { set_keyring(std::move(keyring)); }
@@ -59,5 +62,8 @@ class Shelf {
   Held held_;
   std::uint64_t edition_ = 0;
 };
+
+// In words. Empty if the shelf has the item now.
+std::string why_refused(const Shelf::Outcome& outcome);
 
 }  // namespace canopy::bulletin

@@ -107,6 +107,7 @@ class Device::Core {
     health.repeater_test = navigator_.repeater_test();
     health.bound_cause = navigator_.bound_cause();
     health.link = link_.counters();
+    health.false_bulletin_parts = relay_.false_parts();
     health.epochs_behind = cpu_.epochs_behind();
     health.shedding = is_too_slow_ ? Shedding{true, true, true, 0} : cpu_.shedding();
     return health;
@@ -405,6 +406,7 @@ LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
 void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
 std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
+const bulletin::Shelf& Device::bulletins() const { return core_->shelf(); }
 std::vector<bulletin::Shelf::Outcome> Device::offer_bulletin(ByteView file) {
   return core_->shelf().offer_file(file);
 }

@@ -63,6 +63,7 @@ struct Health {
   std::string_view repeater_test = "no_five_apart";  // the outcome of the latest test for a wide repeater
   BoundCause bound_cause = BoundCause::kNarrow;      // of the latest fix
   link::LinkCounters link;
+  std::uint64_t false_bulletin_parts = 0;
   std::optional<double>
       assisted_time_error_s;   // the assistance's time less the signal's, while that is known
   double deadline_lead_s = 0;  // how early the outputs must leave to be surely in time
@@ -85,6 +86,7 @@ class Device {
   // Takes those of a file's signed items that are genuine and newer than its own, and passes them on to its
   // neighbours. Returns what became of each. Throws InputError if the file is damaged.
   std::vector<bulletin::Shelf::Outcome> offer_bulletin(ByteView file);
+  const bulletin::Shelf& bulletins() const;
 
  private:
   class Core;

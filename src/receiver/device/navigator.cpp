@@ -1,6 +1,7 @@
 #include "device/navigator.h"
 
 #include "base/work.h"
+#include "bulletin/floor.h"
 #include "fusion/sky_position.h"
 #include "positioning/rides.h"
 
@@ -216,6 +217,9 @@ Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
   Answer answer{.view = steering_.fuse(input())};
   const auto give = [&](Fusion& fusion) {
     answer.output = {settings_.id, epoch_, hal::Status::kFix, "", *fusion.fix};
+    if (const auto venues = held_.venues_in(epoch_))
+      answer.output.fix.floor =
+          bulletin::likely_floor(*venues, fusion.fix->position, fusion.fix->sigma_enu_m);
     answer.alignment = std::move(fusion.alignment);
   };
   const hal::Reason reason = objection(answer.view.fusion, *answer.view.tracker);

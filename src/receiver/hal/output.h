@@ -61,6 +61,7 @@ struct Fix {
   // Whether the device knows all of `velocity_enu_m_s`. A component that it does not know means nothing.
   bool has_velocity = true;
   bool lacks_only_climb = false;  // without `has_velocity`, it still knows east and north
+  std::string floor{};            // the likely one, where a bulletin names the venue's floors. It is no bound
 
   bool has_horizontal_velocity() const { return has_velocity || lacks_only_climb; }
   void set_known_velocity(bool horizontal, bool climb) {

@@ -21,6 +21,11 @@ class SimulatedDisk final : public Disk {
   bool sync() override;
   void remove(const std::string& name) override;
 
+  // Writes a whole file durably, or else leaves it as it was.
+  void replace(const std::string& name, Bytes content) {
+    if (!full_ && !syncs_fail_) synced_[name] = std::move(content);
+  }
+
   // While the disk is full, every write fails.
   void set_full(bool full) { full_ = full; }
   // A failed sync loses the writes that it covered.

@@ -14,6 +14,7 @@
 #include "realtime/network/relay.h"
 #include "realtime/recorder.h"
 #include "realtime/site_cost.h"
+#include "run/bulletins.h"
 #include "run/keys.h"
 
 namespace canopy::realtime {
@@ -183,10 +184,20 @@ class Machine::State {
       run::make_folder(setup_.galileo_codes.parent_path());
       os::replace_file(setup_.galileo_codes, gnss::to_text(*table));
     }
+    setup_.bulletin = folder.work() / "bulletin";
+    hand_out_bulletin(stage_.from_s);
     setup_.messages_file = folder.work() / "canopyd.log";
     setup_.messages =
         os::Descriptor(open(setup_.messages_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
     if (!setup_.messages) os::fail("cannot write " + setup_.messages_file.string());
+  }
+
+  void hand_out_bulletin(double now_s) {
+    const std::int64_t edition = bulletins_.edition(now_s);
+    if (stage_.world.scenario().bulletin.reach == 0 || std::exchange(edition_, edition) == edition) return;
+    const fs::path draft = setup_.bulletin.string() + ".0.part";
+    os::write_file(draft, bulletins_.at(now_s));
+    fs::rename(draft, setup_.bulletin);
   }
 
   void start(Crew& crew) {
@@ -205,6 +216,7 @@ class Machine::State {
 
   // Only this thread waits for the disk on the records' behalf.
   void attend(double now_s) {
+    hand_out_bulletin(now_s);
     int present = 0;
     for (const Lane& lane : lanes_) present += lane.supervisor.present();
     if (present > 0) stage_.progress.show(now_s, present);
@@ -278,6 +290,8 @@ class Machine::State {
   Router router_;
   std::optional<Mesh> mesh_;
   DaemonSetup setup_;
+  const run::Bulletins bulletins_{stage_.world};
+  std::optional<std::int64_t> edition_;  // of the bulletin in the daemons' file
   std::map<int, Shift> shifts_;
   Mailbox<std::shared_ptr<run::FileRecords>> new_records_;
   std::vector<std::shared_ptr<run::FileRecords>> records_;

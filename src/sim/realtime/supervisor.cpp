@@ -179,6 +179,7 @@ std::vector<std::string> Supervisor::command_line(const Rig& rig, std::uint32_t 
   }
   add("--systems", fmt::to_string(fmt::join(letters, ",")));
   if (!setup_.galileo_codes.empty()) add("--galileo-codes", setup_.galileo_codes);
+  if (stage_.world.member(rig.id).gets_bulletins) add("--bulletin", setup_.bulletin);
   if (rig.correlator) add("--correlator", rig.correlator->endpoint());
   if (stage_.options.audit) add("--audit", store::alignment_path(stage_.folder.path(), rig.id));
   if (stage_.options.solo) words.emplace_back("--solo");

@@ -19,6 +19,7 @@ struct DaemonSetup {
   std::filesystem::path program;
   std::filesystem::path key_folder;     // holds the member list
   std::filesystem::path galileo_codes;  // empty without Galileo
+  std::filesystem::path bulletin;       // for the devices that get it directly
   std::filesystem::path messages_file;
   os::Descriptor messages;
 };

@@ -124,6 +124,9 @@ std::string format_truth(const TruthLine& truth) {
     line += fmt::format(R"("least_velocity_m_s":[{:.2f}],"most_velocity_m_s":[{:.2f}],)",
                         fmt::join(truth.velocity->least_m_s, ","), fmt::join(truth.velocity->most_m_s, ","));
   }
+  if (!truth.floor.empty())
+    line += fmt::format(R"("floor":{},"signed_floors":{},)", nlohmann::json(truth.floor).dump(),
+                        truth.signed_floors);
   line += R"("satellites":[)";
   for (const SatelliteLine& satellite : truth.satellites) {
     fmt::format_to(std::back_inserter(line),
@@ -152,6 +155,8 @@ TruthLine parse_truth(DeviceId device, std::string_view line) {
   const std::optional<Vec3> least_m_s = vector_field(object, "least_velocity_m_s");
   const std::optional<Vec3> most_m_s = vector_field(object, "most_velocity_m_s");
   if (least_m_s && most_m_s) truth.velocity = {*least_m_s, *most_m_s};
+  truth.floor = optional_field<std::string_view>(object, "floor").value_or("");
+  truth.signed_floors = count_field(object, "signed_floors");
   truth.link_bytes = field<double>(object, "link_bytes");
   truth.cluster = count_field(object, "cluster");
   truth.peer_power = optional_field<double>(object, "peer_power").value_or(0);
@@ -185,6 +190,7 @@ OutputLine parse_output(std::string_view line) {
   output.sound_bound_v_m = optional_field<double>(object, "sound_bound_v_m").value_or(output.bound_v_m);
   output.bound_h_hypothesis = text("bound_h_hypothesis");
   output.bound_v_hypothesis = text("bound_v_hypothesis");
+  output.floor = text("floor");
   output.confidence = number("confidence");
   if (const auto level_m_s = vector_field(object, "velocity_en_m_s", 2)) output.velocity_enu_m_s = *level_m_s;
   if (const auto whole_m_s = vector_field(object, "velocity_enu_m_s")) output.velocity_enu_m_s = *whole_m_s;

@@ -67,6 +67,10 @@ struct TruthLine {
   std::vector<DeviceId> uncovering_peers{};
   // Over the window. Surveys have none, and neither have the folders of earlier versions.
   std::optional<VelocityRange> velocity{};
+  // In a run with bulletins, whose floors are named by their number from 0: the nearest floor, and the most
+  // floors that a venue has in a bulletin that is in force.
+  std::string floor{};
+  int signed_floors = 0;
 
   bool covers(const std::vector<DeviceId>& senders) const;
   // For a fix of the window before or after, whose own list of such peers is not recorded.
@@ -104,6 +108,7 @@ struct OutputLine {
   double confidence = 0;
   Vec3 velocity_enu_m_s = Vec3::Constant(NAN);  // a component that the fix leaves out is not a number
   std::vector<SatelliteLine> satellites;
+  std::string floor{};
 
   // The device of each grid.
   std::vector<DeviceId> senders() const;

@@ -48,7 +48,7 @@ void remove_entries(const fs::path& folder, const std::function<void(const fs::p
 
 bool is_device_file(const fs::path& file) {
   static const std::regex names(
-      R"(grids-\d+\.log|members\.(revision|earlier)(\.spare)?|played\.txt|nmea\.address)");
+      R"(grids-\d+\.log|members\.(revision|earlier)(\.spare)?|bulletin|played\.txt|nmea\.address)");
   return is_named(file, names);
 }
 
@@ -95,7 +95,7 @@ void Folder::clear() {
   for (const char* name : {"outputs", "truth", "audit", "devices", "archive"})
     ::rmdir((path_ / name).c_str());
   remove_entries(work(), [](const fs::path& entry) {
-    static const std::regex names(R"(keys|old-\d+-\d+|checkpoint|galileo_codes\.txt|canopyd\.log)");
+    static const std::regex names(R"(keys|bulletin|old-\d+-\d+|checkpoint|galileo_codes\.txt|canopyd\.log)");
     if (is_named(entry, names)) fs::remove_all(entry);
   });
   // run.json stays until it is replaced, so that a run stopped just now leaves a folder that can be reused.

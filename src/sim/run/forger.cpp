@@ -1,5 +1,6 @@
 #include "run/forger.h"
 
+#include "link/bulk.h"
 #include "run/forgery.h"
 #include "run/keys.h"
 
@@ -13,10 +14,21 @@ std::optional<hal::GroupId> Forger::divert(hal::GroupId group, double time_s) co
   return beacons == world::Beacons::kFast ? hal::kDiscoveryGroup : group;
 }
 
+Bytes Forger::alter_parcel(DeviceId to, ByteView sealed, world::Relaying relaying, double time_s) {
+  const std::optional<link::Parcel> parcel = sealer_->open_parcel(sealed, 0, to);
+  const Bytes note = parcel ? bulletins_.forge(relaying, parcel->body, time_s) : Bytes();
+  return note.empty() ? note
+                      : link::bulk_datagram(link::SectionType::kParcel, sealer_->seal_parcel(to, note, 0));
+}
+
 Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
   const std::optional<int> event = world_.device(id_).latest_event(world::EventKind::kForge, time_s);
   if (!event) excess_bytes_ = 0;
   if (event && !sealer_) sealer_.emplace(id_, link::shared_keyring(network_key(world_), id_));
+  for (const link::Section& section : link::bulk_sections(event ? datagram : ByteView())) {
+    if (section.type == link::SectionType::kParcel)
+      return alter_parcel(to, section.content, world_.scenario().events[*event].bulletins, time_s);
+  }
   const std::optional<link::Opened> opened = event ? sealer_->read(to, datagram) : std::nullopt;
   // Each fast beacon poses as a newcomer's, whose news would stand for no others.
   if (opened && opened->header.is_beacon && opened->header.terms.demand == 0 &&

@@ -4,6 +4,7 @@
 
 #include "hal/network.h"
 #include "link/identity/sealer.h"
+#include "run/bulletin_forgery.h"
 #include "world/world.h"
 
 namespace canopy::run {
@@ -12,7 +13,8 @@ class Forger {
  public:
   Forger(const world::World& world, DeviceId id) : world_(world), id_(id) {}
 
-  // What goes on the air in place of `datagram`, which is for `to`, or for a group if that is 0.
+  // What goes on the air in place of `datagram`, which is for `to`, or for a group if that is 0. Empty if it
+  // is withheld.
   Bytes alter(DeviceId to, ByteView datagram, double time_s);
   // The group to which a multicast for `group` goes, or none if it is withheld.
   std::optional<hal::GroupId> divert(hal::GroupId group, double time_s) const;
@@ -26,10 +28,13 @@ class Forger {
     Bytes forged;
   };
 
+  Bytes alter_parcel(DeviceId to, ByteView sealed, world::Relaying relaying, double time_s);
+
   const world::World& world_;
   const DeviceId id_;
   std::optional<link::Sealer> sealer_;
   std::array<Forged, 2> latest_;
+  BulletinForgery bulletins_{world_, id_};
   std::size_t excess_bytes_ = 0;
 };
 

@@ -21,6 +21,8 @@ Radio::Radio(const world::World& world, DeviceId id, bool solo)
 
 Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
   Bytes datagram = forger_.alter(to, honest, time_s);
+  if (datagram.empty() && !honest.empty())
+    return {.from = id_, .sent_s = time_s, .transit = {}, .datagram = {}};
   const world::Transit transit = link_.send(to, datagram.size(), time_s);
   return {.from = id_,
           .to = to,

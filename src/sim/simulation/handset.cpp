@@ -175,6 +175,7 @@ void Handset::start() {
                                   .coherent = options_.coherent,
                                   .keyring = keyring_};
   process_ = std::make_unique<Process>(*this, settings);
+  process_->core.offer_bulletin(disk_.read(bulletin::kKeptFileName));
   client_.set_connected(true);
   set_disk();
 }
@@ -259,6 +260,10 @@ void Handset::step(Process& process) {
     process.core.offer_bulletin(bulletins_->at(now_s_));
   }
   const LocalNs wanted = process.core.step();
+  if (const bulletin::Shelf& shelf = process.core.bulletins(); process.kept_edition != shelf.edition()) {
+    process.kept_edition = shelf.edition();
+    disk_.replace(bulletin::kKeptFileName, shelf.lasting_items());
+  }
   catch_up();
   slow_step_.reset();
   advance_log(process);

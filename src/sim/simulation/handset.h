@@ -56,6 +56,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     bool paused = false;
     double step_s = 0;
     std::optional<std::int64_t> edition;  // of the last bulletin that it was handed
+    std::uint64_t kept_edition = 0;       // of its shelf, when that was last written to the disk
   };
 
   LocalNs now() override;

@@ -22,6 +22,18 @@ records::VelocityRange velocity_range(const world::Device& device, std::int64_t 
   return range;
 }
 
+void add_floor(const world::World& world, const world::Device& device, std::int64_t second,
+               records::TruthLine& line) {
+  const world::Scenario& scenario = world.scenario();
+  const auto end_s = static_cast<double>(second + 1);
+  const double above_m = line.place.height_m - device.site_at(end_s).centre.height_m;
+  line.floor = std::to_string(
+      std::clamp<long>(std::lround(above_m / world::kFloorM), 0, device.venue_at(end_s).floors - 1));
+  // A bulletin that is signed at the end of the window is in time for its fix.
+  if (second < scenario.bulletin.issued_s(end_s) + scenario.bulletin.life_s)
+    line.signed_floors = std::ranges::max(scenario.venues, {}, &world::Venue::floors).floors;
+}
+
 }  // namespace
 
 records::TruthLine line_at(const world::World& world, bool twin_rule, DeviceId id, std::int64_t second,
@@ -44,6 +56,7 @@ records::TruthLine line_at(const world::World& world, bool twin_rule, DeviceId i
   if (line.covered) line.uncovering_peers = world::uncovering_peers(world, id, second);
   if (twin_rule && !line.uncovering_peers.empty() && world::covered_by_first_version(world, id, second))
     line.uncovering_peers.clear();
+  if (world.scenario().bulletin.reach > 0) add_floor(world, world.device(id), second, line);
   const auto place_at = [&](std::int64_t time_s) {
     const gnss::Geodetic place = gnss::to_geodetic(world.device(id).ecef(static_cast<double>(time_s)));
     return records::Place{place.lat_deg, place.lon_deg, place.height_m};

@@ -185,6 +185,7 @@ enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
 // What a `forge` makes of its devices' grids, or of their reports. docs/scenarios.md describes each.
 enum class Forgery { kHonest, kShifted, kMoved, kScattered, kLate, kNoise, kGarbage };
 enum class Beacons { kHonest, kFast, kSilent };
+enum class Relaying { kHonest, kWithheld, kDamaged, kForged, kReplayed };
 
 // As scenario files spell them.
 std::string_view name_of(EventKind kind);
@@ -200,38 +201,39 @@ struct Event {
   double share = 1;
   std::string group{};  // events with one name draw the same devices
 
-  DiskDamage disk = DiskDamage::kKeep;  // kill
-  double clock_step_s = 0;              // kill
-  bool one_way = false;                 // partition
-  LinkChange link;                      // link
-  double sync_ms = 0;                   // disk
-  bool full = false;                    // disk
-  double factor = 1;                    // slow_cpu
-  double jump_us = 0;                   // clock_jump
-  double jump_ppm = 0;                  // clock_jump
-  double db = 0;                        // fade, repeater
-  double gap_ms = 0;                    // sample_gap
-  bool silent = false;                  // sample_gap
-  int satellites = 1;                   // strong_satellite, reflection
-  double cn0_dbhz = 45;                 // strong_satellite
-  double excess_m = 0;                  // reflection, bad_ranging
-  double jn_db = 0;                     // jammer
-  double offset_hz = 0;                 // jammer
-  double position_m = 0;                // bad_assist
-  double time_s = 0;                    // bad_assist
-  double offset_m = 0;                  // bad_barometer, liar, repeater, bad_anchor
-  double speed_m_s = 0;                 // carry
-  std::optional<double> accel_m_s2;     // carry; if not set, the speed changes at once
-  std::optional<double> heading_deg{};  // carry, bad_assist, liar, repeater, bad_anchor
-  std::string to{};                     // transfer
-  int devices = 0;                      // crowd
-  Forgery grids = Forgery::kShifted;    // forge, which also has offset_m, time_s, db and speed_m_s
-  Forgery reports = Forgery::kHonest;   // forge
-  double precision = 1;                 // forge
-  Beacons beacons = Beacons::kHonest;   // forge
-  bool two_faced = false;               // forge
-  IonosphereChange ionosphere{};        // storm
-  double rise_s = 600;                  // storm
+  DiskDamage disk = DiskDamage::kKeep;     // kill
+  double clock_step_s = 0;                 // kill
+  bool one_way = false;                    // partition
+  LinkChange link;                         // link
+  double sync_ms = 0;                      // disk
+  bool full = false;                       // disk
+  double factor = 1;                       // slow_cpu
+  double jump_us = 0;                      // clock_jump
+  double jump_ppm = 0;                     // clock_jump
+  double db = 0;                           // fade, repeater
+  double gap_ms = 0;                       // sample_gap
+  bool silent = false;                     // sample_gap
+  int satellites = 1;                      // strong_satellite, reflection
+  double cn0_dbhz = 45;                    // strong_satellite
+  double excess_m = 0;                     // reflection, bad_ranging
+  double jn_db = 0;                        // jammer
+  double offset_hz = 0;                    // jammer
+  double position_m = 0;                   // bad_assist
+  double time_s = 0;                       // bad_assist
+  double offset_m = 0;                     // bad_barometer, liar, repeater, bad_anchor
+  double speed_m_s = 0;                    // carry
+  std::optional<double> accel_m_s2;        // carry; if not set, the speed changes at once
+  std::optional<double> heading_deg{};     // carry, bad_assist, liar, repeater, bad_anchor
+  std::string to{};                        // transfer
+  int devices = 0;                         // crowd
+  Forgery grids = Forgery::kShifted;       // forge, which also has offset_m, time_s, db and speed_m_s
+  Forgery reports = Forgery::kHonest;      // forge
+  double precision = 1;                    // forge
+  Beacons beacons = Beacons::kHonest;      // forge
+  Relaying bulletins = Relaying::kHonest;  // forge
+  bool two_faced = false;                  // forge
+  IonosphereChange ionosphere{};           // storm
+  double rise_s = 600;                     // storm
 
   double end_s() const { return at_s + for_s; }
   bool applies_to(const Venue& place) const { return venue.empty() || venue == place.name; }

@@ -57,6 +57,8 @@ std::string headline(const json& all) {
              fmt::format("{} s at the median, {} s at 90%; {} of {} never ended", decimal(wait["p50"]),
                          decimal(wait["p90"]), text(wait["infinite"]), text(wait["count"])));
   out += row("height", decimal(all["height_m"]) + " m at the 80th percentile");
+  if (!all["right_floor_rate"].is_null())
+    out += row("right floor", percent(all["right_floor_rate"]) + " of fixes");
   out += row("missed", percent(all["missed_share"]));
   out +=
       row("violations", fmt::format("{} in {} fixes, {} independent cluster-epochs", text(all["violations"]),

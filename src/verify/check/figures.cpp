@@ -173,6 +173,7 @@ json figures(const Tally& tally) {
                  {"error_h_m", percentiles(tally.error_h_m)},
                  {"error_v_m", percentiles(tally.error_v_m)},
                  {"height_m", number(tally.height_error_m.percentile(kHeightPercentile))},
+                 {"right_floor_rate", number(tally.right_floor.value())},
                  {"bound_h_m", percentiles(tally.bound_h_m)},
                  {"bound_v_m", percentiles(tally.bound_v_m)},
                  {"code_phase_m", percentiles(tally.code_phase_m)},

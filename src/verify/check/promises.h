@@ -18,6 +18,7 @@ inline constexpr std::string_view kSoundBounds = "sound_bounds";
 inline constexpr std::string_view kNoCoasting = "no_coasting";
 inline constexpr std::string_view kConfidence = "confidence_falls";
 inline constexpr std::string_view kVelocity = "velocity";
+inline constexpr std::string_view kSignedFloor = "signed_floor";
 inline constexpr std::string_view kLinkBudget = "link_budget";
 inline constexpr std::string_view kGridsNamed = "grids_named";
 inline constexpr std::string_view kGridOnce = "grid_counted_once";

@@ -64,9 +64,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClaimTally, checked, wrong, rare, allowed, wo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConfidenceTenth, within_15_m, confidence_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutOffs, count, before_sum, after_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    Tally, good, available, missed, coherent, pooled, peers_sum, error_h_m, error_v_m, height_error_m,
-    bound_h_m, bound_v_m, code_phase_m, doppler_hz, latency_ms, calibration, good_by_cluster, reasons,
-    outage_s, device_seconds, fixes, violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
+    Tally, good, available, missed, coherent, pooled, right_floor, peers_sum, error_h_m, error_v_m,
+    height_error_m, bound_h_m, bound_v_m, code_phase_m, doppler_hz, latency_ms, calibration, good_by_cluster,
+    reasons, outage_s, device_seconds, fixes, violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
     cluster_epochs, grids_verified, grids_unverifiable, error_over_bound, link_kbit_s, first_fix_s,
     restart_fix_s, cut_offs, plot, claims, broken, riders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, good, fixing)

@@ -8,7 +8,8 @@ constexpr std::size_t kMaxReasons = 40;
 constexpr std::size_t kMaxTextBytes = 200;
 
 void merge_eligible(Tally& sum, const Tally& other) {
-  for (auto rate : {&Tally::good, &Tally::available, &Tally::missed, &Tally::coherent, &Tally::pooled}) {
+  for (auto rate : {&Tally::good, &Tally::available, &Tally::missed, &Tally::coherent, &Tally::pooled,
+                    &Tally::right_floor}) {
     (sum.*rate).merge(other.*rate);
   }
   for (auto histogram : {&Tally::error_h_m, &Tally::error_v_m, &Tally::height_error_m, &Tally::bound_h_m,

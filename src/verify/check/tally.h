@@ -99,8 +99,9 @@ struct Tally {
   Rate good;
   Rate available;
   Rate missed;
-  Rate coherent;  // of fixes
-  Rate pooled;    // of fixes
+  Rate coherent;     // of fixes
+  Rate pooled;       // of fixes
+  Rate right_floor;  // of fixes, in a run with bulletins
   std::uint64_t peers_sum = 0;
   Histogram error_h_m;  // infinite where there was no fix
   Histogram error_v_m;

@@ -36,6 +36,7 @@ class Faults {
   void overlap();
   void faint_repeater();
   void overload();
+  void bulletins();
   // Something that takes evidence away, near the fault's start: a cut link, a full disk, a fade or a restart.
   void cover(const std::string& name);
 

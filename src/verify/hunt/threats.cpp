@@ -42,6 +42,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"felt_ride", &Faults::felt_ride, true},
     {"first_fix", &Faults::first_fix, true},
     {"overload", &Faults::overload, true},
+    {"bulletins", &Faults::bulletins, true},
     {"storm", &Faults::storm, false},
 });
 

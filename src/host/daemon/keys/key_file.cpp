@@ -241,4 +241,14 @@ link::MemberList parse_member_list(std::string_view bytes, const fs::path& file)
   }
 }
 
+link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members) {
+  const KeyFile file = read_key_file(key);
+  const auto* const own = std::get_if<DeviceKeys>(&file);
+  if (own == nullptr)
+    throw InputError(key.string() +
+                     " is a whole network's key. Sign with one from `canopy keys certify --role`");
+  return read_member_list(members.empty() ? key.parent_path() / kMemberListName : members)
+      .signing_key(own->keys);
+}
+
 }  // namespace canopy::daemon

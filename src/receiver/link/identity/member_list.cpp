@@ -297,6 +297,25 @@ std::optional<Notice> MemberList::end_of(const PublicKey& issuer) const {
   return found == notices_->all().end() ? std::nullopt : open_notice(*found, issuer);
 }
 
+std::function<std::optional<PublicKey>(DeviceId)> MemberList::directory(std::size_t generation) const {
+  return [ids = ids_, public_keys = entries_[generation].public_keys](DeviceId id) {
+    const std::optional<std::size_t> index = index_of(*ids, id);
+    return index ? std::optional((*public_keys)[*index]) : std::nullopt;
+  };
+}
+
+Keyring MemberList::public_keyring() const {
+  Keyring keyring;
+  for (std::size_t k = 0; k < entries_.size(); ++k) {
+    if (membership_.generations[k].is_lost) continue;
+    keyring.push_back({.identity = Signer(Secret{}),
+                       .public_key_of = directory(k),
+                       .number = membership_.generations[k].number,
+                       .roles = std::make_shared<const Roles>(membership_.roles)});
+  }
+  return keyring;
+}
+
 SigningKey MemberList::signing_key(std::span<const DeviceKey> keys) const {
   SigningKey signing{keys.empty() ? 0 : keys.front().id};
   const std::optional<std::size_t> own = index_of(*ids_, signing.id);
@@ -326,13 +345,9 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
     const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
     const std::optional<std::size_t> own = key == keys.end() ? std::nullopt : index_of(*ids_, key->id);
     if (!own || generation.is_lost || membership_.roles.contains(key->id)) continue;
-    Credentials credentials{
-        .from_second = generation.from_second,
-        .identity = identity_of(key->secret, generation.number),
-        .public_key_of = [ids = ids_, public_keys = entries_[k].public_keys](DeviceId id) {
-          const std::optional<std::size_t> index = index_of(*ids, id);
-          return index ? std::optional((*public_keys)[*index]) : std::nullopt;
-        }};
+    Credentials credentials{.from_second = generation.from_second,
+                            .identity = identity_of(key->secret, generation.number),
+                            .public_key_of = directory(k)};
     credentials.issuer = generation.issuer;
     credentials.number = generation.number;
     credentials.device_secret = key->secret;

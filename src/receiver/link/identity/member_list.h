@@ -88,6 +88,8 @@ class MemberList {
   Keyring keyring(std::span<const DeviceKey> keys) const;
   // For the same generations, whatever the member's role. Throws InputError if there are none.
   SigningKey signing_key(std::span<const DeviceKey> keys) const;
+  // It has no secret, and so can only check members' signatures.
+  Keyring public_keyring() const;
 
  private:
   using WrappedKey = std::array<std::uint8_t, 48>;
@@ -96,6 +98,7 @@ class MemberList {
     std::vector<WrappedKey> group_keys;
   };
 
+  std::function<std::optional<PublicKey>(DeviceId)> directory(std::size_t generation) const;
   void read_sections(ByteView sections);
   void read_earlier_ending(ByteView ending);
 

@@ -24,6 +24,8 @@ constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "liar",       "repeater",   "carry",       "crowd",      "forge",
     "transfer",   "bad_anchor", "dead_anchor", "storm",      "slow_cpu"};
 constexpr std::array<std::string_view, 3> kBeaconsNames = {"honest", "fast", "silent"};
+constexpr std::array<std::string_view, 5> kRelayingNames = {"honest", "withheld", "damaged", "forged",
+                                                            "replayed"};
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 2> kAnchorLayoutNames = {"rim", "floor"};
@@ -167,6 +169,7 @@ void visit_extra_keys(Table& table, Event& event) {
       table.real("db", event.db, {-100, 100}, kOptional);
       table.real("precision", event.precision, {0.01, 100}, kOptional);
       visit_enum(table, "beacons", event.beacons, kBeaconsNames);
+      visit_enum(table, "bulletins", event.bulletins, kRelayingNames);
       table.flag("two_faced", event.two_faced);
       break;
     case EventKind::kCrowd:

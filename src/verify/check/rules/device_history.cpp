@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "check/promises.h"
+#include "check/rules/floor_rule.h"
 #include "check/rules/line_rules.h"
 #include "check/rules/sequence_rules.h"
 #include "check/rules/velocity_rule.h"
@@ -138,6 +139,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   std::vector<DeviceId> senders = output.senders();
   check_bounds(truth.covers(senders), output, *error, run_, tally_);
   if (truth.covers(senders)) check_velocity(output, seconds_, run_, tally_);
+  check_floor(truth, output, second.eligible, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
     tunnel_fixes_[truth.epoch] = std::move(senders);

@@ -9,7 +9,7 @@
 #include "gnss/geodesy.h"
 #include "gnss/time.h"
 
-namespace canopy::pool {
+namespace canopy::toml_text {
 
 // Each getter gives nothing, or an empty value, for a key that is absent.
 class Keys {
@@ -42,4 +42,4 @@ class Keys {
   std::set<std::string, std::less<>> taken_;
 };
 
-}  // namespace canopy::pool
+}  // namespace canopy::toml_text

@@ -1,12 +1,10 @@
-#include "pool/keys.h"
+#include "toml_text/keys.h"
 
 #include <fmt/core.h>
 
 #include <sstream>
 
-#include "pool/survey.h"
-
-namespace canopy::pool {
+namespace canopy::toml_text {
 namespace {
 
 constexpr double kMostOffsetM = 20'000;
@@ -124,4 +122,4 @@ std::vector<Keys> Keys::tables(std::string_view key) {
   return tables;
 }
 
-}  // namespace canopy::pool
+}  // namespace canopy::toml_text

@@ -1,0 +1,159 @@
+#include <fmt/core.h>
+
+#include <ctime>
+
+#include "bulletin/bulletin.h"
+#include "bulletin/orbits.h"
+#include "bulletin/shelf.h"
+#include "cli/commands.h"
+#include "daemon/input_monitor.h"
+#include "daemon/keys/key_file.h"
+#include "gnss/left_out.h"
+#include "gnss/rinex.h"
+#include "gnss/signal.h"
+#include "os/file.h"
+#include "venue_file/venue_file.h"
+
+namespace canopy::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// By so much a time of issue may lie ahead of this machine's clock.
+constexpr std::uint32_t kMostAheadS = 60;
+
+struct Arguments {
+  fs::path file;
+  fs::path key;
+  fs::path members;
+  fs::path navigation;
+  fs::path venues;
+  std::string at;
+  double hours = 2;
+};
+
+std::string utc(std::uint32_t second) { return gnss::utc_text({second, 0}); }
+
+std::vector<bulletin::Item> read_items(const fs::path& file) {
+  const std::string content = os::read_file(file, bulletin::kMaxFileBytes);
+  try {
+    if (content.empty()) throw InputError("it is empty");
+    return bulletin::split_items(Bytes(content.begin(), content.end()));
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+void describe(const gnss::NavigationData& orbits, gnss::GpsTime issued) {
+  const std::vector<const gnss::Ephemeris*> valid = gnss::select_ephemerides(orbits, issued);
+  fmt::print("  {} records. Valid satellites:", orbits.ephemerides.size());
+  for (const gnss::System system : gnss::kSystems)
+    fmt::print(" {} {}", gnss::signal_of(system).letter,
+               std::ranges::count(valid, system, &gnss::Ephemeris::system));
+  fmt::print(". Half last until {}\n", gnss::utc_text(issued + daemon::ephemeris_left_s(orbits, issued)));
+  if (const std::string left_out = gnss::describe_left_out(orbits, issued); !left_out.empty())
+    fmt::print("  {}\n", left_out);
+}
+
+std::string text_of(const gnss::Geodetic& place) {
+  return fmt::format("{:.7f}, {:.7f}, {:.2f} m", place.lat_deg, place.lon_deg, place.height_m);
+}
+
+void describe(const bulletin::Venue& venue) {
+  fmt::print("  {}: within {} m of {}\n", venue.name, venue.radius_m, text_of(venue.place));
+  for (const bulletin::Floor& floor : venue.floors)
+    fmt::print("    floor {} at {:.2f} m\n", floor.name, floor.height_m);
+  for (const bulletin::Anchor& anchor : venue.anchors.anchors)
+    fmt::print("    anchor {} at {}\n", anchor.id, text_of(gnss::to_geodetic(anchor.ecef)));
+  if (!venue.anchors.anchors.empty()) fmt::print("    {} of the anchors may be wrong\n", venue.anchors.wrong);
+}
+
+void describe(const bulletin::Item& item) {
+  const bulletin::Label& label = item.label;
+  fmt::print("{}: {} bytes, signed by id {} at {}, until {}\n", rules_of(label.kind).name,
+             item.head.bytes().size() + item.content.size(), label.signer, utc(label.issued),
+             utc(label.expires));
+  const auto readable = [](auto content) {
+    if (!content) throw InputError("this release cannot read that item");
+    return *content;
+  };
+  if (label.kind == bulletin::Kind::kOrbits)
+    describe(readable(bulletin::decode_orbits(item.content)), {label.issued, 0});
+  if (label.kind != bulletin::Kind::kVenues) return;
+  for (const bulletin::Venue& venue : readable(bulletin::decode_venues(item.content))) describe(venue);
+}
+
+// Devices take only a bulletin that was issued later than the one they have, so a time that is too early or
+// too late would make this one, or the next ones, useless.
+std::uint32_t time_of_issue(const Arguments& arguments) {
+  const auto now =
+      static_cast<std::uint32_t>(gnss::gps_from_unix(static_cast<double>(std::time(nullptr))).seconds);
+  std::int64_t issued = arguments.at.empty() ? now : gnss::parse_utc(arguments.at).seconds;
+  if (issued > now + kMostAheadS)
+    throw InputError(fmt::format(
+        "--at is in the future: it is now {}. Devices would refuse every bulletin until then", utc(now)));
+  if (!os::has_content(arguments.file)) return static_cast<std::uint32_t>(issued);
+  os::require_replaceable(arguments.file, bulletin::kMagic, "bulletin");
+  const std::string earlier = os::read_file(arguments.file, bulletin::kMaxFileBytes);
+  const Bytes bytes(earlier.begin(), earlier.end());
+  ByteReader in(bytes);
+  const std::optional<bulletin::Head> head = bulletin::Head::read(in);
+  const std::int64_t last = head ? head->label().issued : 0;
+  if (arguments.at.empty() && last < now + kMostAheadS) issued = std::max(issued, last + 1);
+  if (issued > last) return static_cast<std::uint32_t>(issued);
+  throw InputError(fmt::format(
+      "{} was issued at {}, and devices that have it take only a later one. Look at the clock and at --at",
+      arguments.file.string(), gnss::utc_text({last, 0})));
+}
+
+void sign(const Arguments& arguments) {
+  const link::SigningKey key = daemon::read_signing_key(arguments.key, arguments.members);
+  const std::uint32_t issued = time_of_issue(arguments);
+  const gnss::NavigationData navigation = gnss::read_navigation(arguments.navigation);
+  gnss::require_coverage(gnss::vetted(navigation), {issued, 0}, arguments.navigation, gnss::SystemSet::all());
+  const bulletin::Venues venues =
+      arguments.venues.empty()
+          ? bulletin::Venues()
+          : venue_file::parse(os::read_file(arguments.venues, venue_file::kMaxBytes), arguments.venues);
+  const auto expires = static_cast<std::uint32_t>(issued + std::lround(3600 * arguments.hours));
+  const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
+  os::replace_file(arguments.file, std::string(file.begin(), file.end()));
+  for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);
+}
+
+void show(const Arguments& arguments) {
+  std::optional<link::Keyring> keys;
+  if (!arguments.members.empty()) keys = daemon::read_member_list(arguments.members).public_keyring();
+  for (const bulletin::Item& item : read_items(arguments.file)) {
+    const std::string why =
+        keys ? bulletin::why_refused({item.label, bulletin::Shelf(*keys).offer(item)}) : "";
+    if (!why.empty()) throw InputError(fmt::format("{}: {}", arguments.file.string(), why));
+    describe(item);
+  }
+  fmt::print("{}\n", keys ? "The signatures are genuine." : "Give --members to check the signatures.");
+}
+
+}  // namespace
+
+void add_bulletin_command(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* command = app.add_subcommand("bulletin", "Sign ephemerides and venues, for devices to pass on");
+  command->require_subcommand(1);
+  CLI::App* signing = command->add_subcommand("sign", "Write a bulletin, or replace one");
+  signing->add_option("FILE", arguments->file, "The bulletin")->required();
+  signing->add_option("--key", arguments->key, "From `canopy keys certify --role bulletin`")->required();
+  signing->add_option("--members", arguments->members, "The member list. Default: `members` beside the key");
+  signing->add_option("--navigation", arguments->navigation, "A RINEX navigation file")->required();
+  signing->add_option("--venues", arguments->venues, "A TOML file of venues, with their floors and anchors");
+  signing->add_option("--hours", arguments->hours, "How long devices may use it")
+      ->capture_default_str()
+      ->check(CLI::Range(0.001, 24.0).description(""));
+  signing->add_option("--at", arguments->at, "Its time of issue in UTC, for a recording. Default: now");
+  signing->callback([arguments] { sign(*arguments); });
+  CLI::App* showing = command->add_subcommand("show", "Describe a bulletin");
+  showing->add_option("FILE", arguments->file, "The bulletin")->required();
+  showing->add_option("--members", arguments->members, "Check its signatures against this member list");
+  showing->callback([arguments] { show(*arguments); });
+}
+
+}  // namespace canopy::cli

@@ -1,0 +1,48 @@
+// A daemon's bulletins on disk: the files that the operator drops in, and the copy of the newest that it
+// keeps in its data folder, so that it has ephemerides when it restarts underground. A disk may stall, so
+// other threads read and write them.
+#pragma once
+
+#include <filesystem>
+#include <future>
+
+#include "device/device.h"
+
+namespace canopy::daemon {
+
+class BulletinFiles {
+ public:
+  using Note = std::function<void(const std::string&)>;
+
+  // Hands the device what the files hold now. One that is absent or damaged is reported, and is no error.
+  BulletinFiles(const std::vector<std::filesystem::path>& dropped, const std::filesystem::path& data,
+                device::Device& device, Note note);
+
+  // Call at every step.
+  void poll(std::int64_t now_ns);
+  // Offers every file again, as when a new member list may have its signer.
+  void offer_again();
+
+ private:
+  struct File {
+    std::filesystem::path path;
+    std::string content{};
+    std::string error{};      // why it could not be read
+    std::string complaint{};  // the last about it that was reported
+  };
+
+  static std::vector<File> read(std::vector<File> files);
+  void offer(File& file);
+  void keep();
+
+  device::Device& device_;
+  const Note note_;
+  File kept_;
+  std::vector<File> dropped_;
+  std::int64_t looked_ns_ = 0;
+  std::uint64_t kept_edition_ = 0;
+  std::future<std::vector<File>> looking_;
+  std::future<void> writing_;  // last, since its thread reads the members above
+};
+
+}  // namespace canopy::daemon

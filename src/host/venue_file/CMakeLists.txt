@@ -1,0 +1,1 @@
+canopy_library(venue_file canopy_base canopy_bulletin canopy_gnss canopy_toml_text)
