@@ -6,7 +6,9 @@
 namespace canopy::device {
 namespace {
 
-constexpr unsigned kFormat = 5;
+constexpr unsigned kFormat = 6;
+// In this earlier format only pilots are integrated, and over fewer blocks.
+constexpr unsigned kFormatOfShortSums = 5;
 // Logs from before release 0.3.0 hold this format, which has the vote on the time and the requests too.
 constexpr unsigned kFormatWithRemarks = 4;
 constexpr unsigned kFormatBits = 4;
@@ -130,7 +132,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.has_gap = in.get_flag();
   const std::uint64_t format = in.get(kFormatBits);
   const bool has_remarks = format == kFormatWithRemarks;
-  if ((format != kFormat && !has_remarks) || grid.lock_state > LockState::kConfirmed) return std::nullopt;
+  if ((format != kFormat && format != kFormatOfShortSums && !has_remarks) || grid.lock_state > LockState::kConfirmed) return std::nullopt;
   if (has_remarks && in.get_flag()) in.skip(kBlocksBits);
   grid.reference = read_reference(in, epoch);
   if (has_remarks) read_time_vote(in);
@@ -141,7 +143,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   read_basis(in, grid, has_remarks);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;
-  read_slices(in, grid);
+  read_slices(in, grid, format != kFormat);
   return in.is_done() ? std::optional(std::move(grid)) : std::nullopt;
 }
 

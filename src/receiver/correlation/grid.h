@@ -18,6 +18,11 @@ inline constexpr double kHalfBlockS = gnss::kBitS / 2;
 // many times its imaginary part.
 inline constexpr float kPilotTurnGain = 4;
 
+// Noise that is integrated coherently is a sum of few squares, and at the extreme exponential. This widens its
+// deviation until it passes five of them no more often than a sum of plain blocks does. `skew` is half the
+// skewness that the integration adds: one over the root of the number of squares.
+inline double tail_factor(double skew) { return std::max(0.75 + 1.15 * std::min(skew, 1.0), 1.0); }
+
 // One satellite's power around the expected peak.
 struct Slice {
   gnss::SatelliteId id;
@@ -29,12 +34,18 @@ struct Slice {
   float level = 0;  // the power expected from earlier epochs, so a weight that this epoch's noise cannot bias
   float step = 0;   // of the quantiser; set by decoding
   // Noise alone has a variance of 1 / looks at each tap. Beside a peak of power p, the variance of the slope
-  // is 1 + gain * p times what it is without. Both rise when a pilot's blocks are integrated together.
+  // is 1 + gain * p times what it is without. Both rise when blocks are integrated together.
   float looks = 0;
   float gain = 1;
   float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
   std::uint32_t prediction =
       0;  // the low bits of the range that the sender predicted, if its grid states them
+
+  // The deviation of a tap without signal, widened for its tail. One slice is tested against this.
+  double noise_sigma() const {
+    const double sigma = 1 / std::sqrt(looks);
+    return sigma * tail_factor((gain - 1) * sigma);
+  }
 };
 
 // What a device that has signal to spare leaves out at the start of its window.

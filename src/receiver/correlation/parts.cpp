@@ -5,12 +5,15 @@ namespace {
 
 // `turn_share` is the part's share of the blocks, which is what a Doppler turn's noise depends on.
 void add_slice(Slice& sum, const Slice& part, float turn_share) {
-  const float share = part.looks / (sum.looks + part.looks);
+  const auto weight = [&](const Slice& slice) { return slice.looks / (1 + slice.gain * sum.level); };
+  const float share = weight(part) / (weight(sum) + weight(part));
+  const float sums_noise = (1 - share) * (1 - share) / sum.looks;
+  const float parts_noise = share * share / part.looks;
   sum.taps += share * (part.taps - sum.taps);
   sum.level += share * (part.level - sum.level);
-  sum.gain += share * (part.gain - sum.gain);
   sum.step = std::hypot((1 - share) * sum.step, share * part.step);
-  sum.looks += part.looks;
+  sum.looks = 1 / (sums_noise + parts_noise);
+  sum.gain += parts_noise * sum.looks * (part.gain - sum.gain);
   sum.turn += turn_share * (part.turn - sum.turn);
   sum.turn_variance =
       (1 - turn_share) * (1 - turn_share) * sum.turn_variance + turn_share * turn_share * part.turn_variance;

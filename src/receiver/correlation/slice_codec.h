@@ -11,7 +11,8 @@ inline constexpr unsigned kMostCoarseness = 7;
 
 // Writes all of the grid's slices but their ids. `looks` is the grid's, as its reader will have it.
 void write_slices(BitWriter& out, const Grid& grid, double looks, unsigned coarseness);
-// Fills in slices that have their ids, in a grid that has its looks. Also reads the band.
-void read_slices(BitReader& in, Grid& grid);
+// Fills in slices that have their ids, in a grid that has its looks. Also reads the band. Formats 4 and 5
+// have `short_sums`: they state the noise of the pilots alone, and on shorter scales.
+void read_slices(BitReader& in, Grid& grid, bool short_sums);
 
 }  // namespace canopy::device

@@ -51,6 +51,7 @@ Window::Window(const Reference& reference, const Sky& sky, double from_s, double
     const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, from_s, to_s);
     for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
     tracks_.push_back({satellite.id, {}});
+    tracks_.back().bits = satellite.bits;
     tracks_.back().blocks.reserve(blocks.size());
     std::vector<hal::Replica>& lookout = lookouts_.emplace_back();
     if (gnss::signal_of(satellite.id).has_pilot()) continue;
@@ -142,6 +143,16 @@ void Window::blank_bursts() {
   }
 }
 
+Taps mean_power(std::span<const Block> blocks) {
+  Taps sum = Taps::Zero();
+  float looks = 0;
+  for (const Block& block : blocks) {
+    for (int k = 0; k < hal::kTaps; ++k) sum[k] += std::norm(block.taps[k]) - block.fill;
+    looks += block.fill * block.fill;
+  }
+  return sum / std::max(looks, 1.0F);
+}
+
 Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> tracks) {
   Grid grid;
   grid.reference = reference;
@@ -151,14 +162,13 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
     slice.id = track.id;
     float looks = 0;
     for (const Block& block : track.part()) {
-      for (int k = 0; k < hal::kTaps; ++k) slice.taps[k] += std::norm(block.taps[k]) - block.fill;
       slice.turn +=
           2.0F * std::conj(block.quarters[0] + block.quarters[1]) * (block.quarters[2] + block.quarters[3]);
       looks += block.fill * block.fill;
     }
     // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
     if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
-    slice.taps /= looks;
+    slice.taps = mean_power(track.part());
     if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) {
       ++outshone;
       continue;

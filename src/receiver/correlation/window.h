@@ -24,6 +24,7 @@ struct BlockSeries {
   hal::Band band = hal::Band::kNarrow;
   std::size_t part_from = 0;             // the first block of the part that is being taken
   std::vector<std::size_t> part_ends{};  // the blocks up to the end of each part that has been cut
+  gnss::KnownBits bits{};                // as predicted, for GPS
 
   std::span<const Block> first_parts(std::size_t parts) const {
     return std::span(blocks).first(part_ends[parts - 1]);
@@ -71,6 +72,9 @@ class Window {
   std::vector<BlockSeries> tracks_;
   LeakCanceller canceller_;
 };
+
+// At each tap, over the noise. It is zero where the blocks have no samples.
+Taps mean_power(std::span<const Block> blocks);
 
 // The mean power of each track's blocks in the present part. Levels, lock state and time are left for the
 // caller.

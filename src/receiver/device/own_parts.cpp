@@ -31,7 +31,7 @@ std::optional<hal::GridRecord> OwnParts::cut(double to_s, bool is_sent, const An
   }
   if (part.slices.empty()) return std::nullopt;
   levels_.apply(part);
-  if (coherent_) pilots_.integrate(window_->tracks(), part);
+  if (coherent_) integrator_.integrate(window_->tracks(), part);
   annotate(window_->tracks(), part);
   if (part.slices.empty()) return std::nullopt;
   part.to_s = to_s;

@@ -4,14 +4,14 @@
 #include <functional>
 
 #include "correlation/parts.h"
-#include "correlation/pilot_integration.h"
+#include "correlation/coherent_integration.h"
 #include "correlation/power_history.h"
 
 namespace canopy::device {
 
 class OwnParts {
  public:
-  // Pilots are integrated past 20 ms if `coherent`.
+  // Signals are integrated past 20 ms if `coherent`.
   OwnParts(DeviceId self, bool coherent) : self_(self), coherent_(coherent) {}
 
   // Starts an epoch, which has no window if the device has no reference or takes no signal.
@@ -26,7 +26,7 @@ class OwnParts {
   std::optional<hal::GridRecord> cut(double to_s, bool is_sent, const Annotate& annotate);
 
   const Window* window() const { return window_ ? &*window_ : nullptr; }
-  double carrier_offset_hz() const { return pilots_.offset_hz(); }
+  double carrier_offset_hz() const { return integrator_.offset_hz(); }
   std::size_t count() const { return sums_.size(); }
   // The sum of the first `parts` as a replay will read them from the log, or null if there are not so many.
   const NamedGrid* sum(std::size_t parts) const;
@@ -37,7 +37,7 @@ class OwnParts {
   DeviceId self_;
   bool coherent_;
   PowerHistory levels_;
-  PilotIntegrator pilots_;
+  CoherentIntegrator integrator_;
   std::optional<Window> window_;
   std::vector<NamedGrid> sums_;  // up to each part
 };

@@ -46,6 +46,8 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
   JointImage image = weigh(contributions, s, joint);
   std::complex<float> turn;
   double noise = 0;
+  double beside = 0;
+  double skew = 0;
   double turn_noise = 0;
   double squared_shares = 0;
   for (std::size_t i = 0; i < contributions.size(); ++i) {
@@ -56,18 +58,23 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
     image.taps += weight * slice.taps;
     image.expected_power += weight * slice.level;
     turn += weight * slice.turn;
-    noise += square(weight) / slice.looks;
+    const double sigma2 = 1 / double{slice.looks};
+    const double added = square(weight) * sigma2;
+    noise += added;
+    beside += added * (slice.gain - 1) * slice.level;
+    skew += added * (slice.gain - 1) * weight * sigma2;
     image.rounding_variance += square(weight * slice.step) / 12;
     turn_noise += square(weight) * slice.turn_variance;
     squared_shares += square(weight * slice.level);
   }
   if (noise == 0) return image;
   image.noise_sigma = std::sqrt(noise);
+  image.gain = 1 + beside / (noise * image.expected_power);
   image.advance_m = image.shape->find_peak_m(image.taps, image.shape->search_reach_m());
   // Whatever all devices have in common at every tap, such as a weak jammer line, is no signal.
   const double floor = std::max(0.0, image.taps.minCoeff() - image.noise_sigma);
   image.power = image.shape->value_weights(image.advance_m).dot(image.taps) - floor;
-  image.deflection = image.power / (image.noise_sigma * (1 + floor));
+  image.deflection = image.power / (image.noise_sigma * tail_factor(skew / (noise * image.noise_sigma)) * (1 + floor));
   image.readable = image.deflection >= integrity::kLeastDeflection &&
                    std::abs(image.advance_m) <= image.shape->readable_reach_m();
   image.is_sure = image.deflection >= kSureDeflection;

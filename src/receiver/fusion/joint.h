@@ -20,7 +20,8 @@ struct JointImage {
   double rounding_variance = 0;  // of a tap, from the slices' encoding
   double power = 0;
   double expected_power = 0;  // from the senders' earlier epochs
-  double deflection = 0;      // power over noise_sigma
+  double gain = 1;            // as in Slice
+  double deflection = 0;      // power over noise_sigma, widened for the noise's tail
   bool readable = false;      // whether the peak stands out and lies well inside the image
   bool is_sure = false;       // a peak that may be noise may have any frequency
   double advance_m = 0;
@@ -33,6 +34,9 @@ struct JointImage {
   double doppler_hz2 = 0;
   double most_information = 0;  // that any one slice counts for
   double total_weight = 0;
+
+  // The deviation of the peak's power, as far as coherent integration raises it over `noise_sigma`.
+  double peak_sigma() const { return noise_sigma * std::sqrt(1 + 2 * (gain - 1) * std::max(power, 0.0)); }
 };
 
 struct Joint {

@@ -3,6 +3,12 @@
 namespace canopy::device {
 namespace {
 
+// How far noise bends a peak. Coherent integration lowers the noise beside a peak far less than that without one.
+// The part that only scales the peak bends nothing, so a quarter of the product counts.
+double shape_sigma(const JointImage& image) {
+  return image.noise_sigma * std::sqrt(1 + (image.gain - 1) * image.power / 2);
+}
+
 // A peak that is wider than one signal's, because the slices disagree, moves further for the same slope.
 double curvature(const JointImage& image) {
   const auto at = [&](double offset_m) {
@@ -12,7 +18,7 @@ double curvature(const JointImage& image) {
   const double ideal_drop = 1 - image.shape->peak()[hal::kPromptTap + 1];
   const double power_from_drop = (at(0) - (at(tap_m) + at(-tap_m)) / 2) / ideal_drop;
   return 2 * image.shape->sharpness() *
-         std::clamp(power_from_drop + image.noise_sigma, 0.2 * image.power, image.power);
+         std::clamp(power_from_drop + shape_sigma(image), 0.2 * image.power, image.power);
 }
 
 // A step of the oscillators within the window leaves two peaks in one image, and each satellite may be read
@@ -27,7 +33,7 @@ double power_beside(const JointImage& image, int taps) {
 double second_peak_m2(const JointImage& image) {
   constexpr double kMostShoulder = 0.6;
   const double shoulder =
-      (std::max(power_beside(image, 2), power_beside(image, -2)) - 2 * image.noise_sigma) /
+      (std::max(power_beside(image, 2), power_beside(image, -2)) - 2 * shape_sigma(image)) /
       power_beside(image, 0);
   return square(kSigmaOfTwinsM * std::max(shoulder - kMostShoulder, 0.0) / (1 - kMostShoulder));
 }
@@ -61,7 +67,7 @@ double scatter_by_shape_m2(const JointImage& image) {
   const Taps centred = image.shape->shifted(image.taps, image.advance_m);
   const Taps fitted = ideal * (ideal.dot(centred) / ideal.squaredNorm());
   const double noise =
-      kNoiseMisfit * (square(image.noise_sigma) * (1 + image.power) + image.rounding_variance);
+      kNoiseMisfit * (square(image.noise_sigma) * (1 + image.gain * image.power) + image.rounding_variance);
   const double misfit2 = std::max((centred - fitted).squaredNorm() - noise, 0.0) / fitted.squaredNorm();
   return std::min(square(kMisfitM) * misfit2, square(kMostShareOfReach * image.shape->readable_reach_m()));
 }
@@ -82,11 +88,11 @@ double common_second_peak_m2(std::span<const JointImage> images) {
   double variance = 0;
   for (const JointImage& image : images) {
     if (!image.readable || image.shape->has_side_peaks()) continue;
-    const double weight = image.expected_power / square(image.noise_sigma);
+    const double weight = image.expected_power / square(shape_sigma(image));
     shoulders += weight * (power_beside(image, 2) + power_beside(image, -2));
     power += weight * power_beside(image, 0);
     expected += weight * image.expected_power;
-    variance += 2 * square(weight * image.noise_sigma);
+    variance += 2 * square(weight * shape_sigma(image));
   }
   if (!(power > 0)) return 0;
   const auto ramp = [](double excess) { return std::clamp(excess / kRamp, 0.0, 1.0); };

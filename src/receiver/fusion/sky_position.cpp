@@ -118,7 +118,7 @@ PowerShare power_share(std::span<const Reading> readings, const Vec3& state) {
     const double weight = reading.weight * square(response.dot(reading.gradient));
     sum += weight * power_at(reading, state) / reading.level;
     weights += weight;
-    variance += square(weight) * (1 / (reading.slice->looks * square(reading.level)) + square(kFading));
+    variance += square(weight) * ((1 + 2 * (reading.slice->gain - 1) * reading.level) / (reading.slice->looks * square(reading.level)) + square(kFading));
   }
   return weights > 0 ? PowerShare{sum / weights, std::sqrt(variance) / weights} : PowerShare{};
 }
@@ -170,7 +170,7 @@ bool locate(Fit& fit, double scale) {
     if (!has_power(fit.readings)) return false;
   }
   std::erase_if(fit.readings, [](const Reading& reading) {
-    return reading.slice->taps.maxCoeff() + 1 / std::sqrt(reading.slice->looks) <
+    return reading.slice->taps.maxCoeff() + reading.slice->noise_sigma() <
            kLeastPowerShare * reading.level;
   });
   climb(fit, fit.readings, scale);
@@ -234,7 +234,7 @@ std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
   std::vector<SkyRange> ranges;
   ranges.reserve(fit.readings.size());
   for (const Reading& reading : fit.readings) {
-    const double sigmas = std::sqrt(reading.slice->looks);
+    const double sigmas = 1 / reading.slice->noise_sigma();
     ranges.push_back({reading.slice->id, sky[reading.satellite].direction, reading.residual_m,
                       1 / reading.weight - kTypicalScatterM2, sigmas * reading.level,
                       sigmas * power_at(reading, fit.state)});

@@ -21,6 +21,9 @@ constexpr int kShownForEpochs = integrity::kEnvelope.witness_s;
 struct Strength {
   double cn0_hz = 0;
   double sigma_hz = 0;
+  double gain_s = 0;  // what each hertz of signal adds to the variance, as a share, by coherent integration
+
+  double sigma_with_signal_hz() const { return sigma_hz * std::sqrt(1 + gain_s * std::max(cn0_hz, 0.0)); }
 };
 
 Strength strength_of(const Grid& grid) {
@@ -28,13 +31,15 @@ Strength strength_of(const Grid& grid) {
   static const double most_hz = 4 * std::pow(10, integrity::kEnvelope.witness_cn0_dbhz / 10);
   double sum = 0;
   double weights = 0;
+  double gains_s = 0;
   for (const Slice& slice : grid.slices) {
     const double hz_per_power = 1 / (gnss::kBitS * gnss::signal_of(slice.id).tracked_share());
     const double weight = slice.looks / square(hz_per_power);
     sum += weight * std::min(slice.taps[hal::kPromptTap] * hz_per_power, most_hz);
     weights += weight;
+    gains_s += weight * 2 * (slice.gain - 1) / hz_per_power;
   }
-  return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights)} : Strength{0, most_hz};
+  return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights), gains_s / weights} : Strength{0, most_hz};
 }
 
 // The share of a horizontal level that remains at the risk of the threat of a ride.
@@ -105,7 +110,7 @@ void Monitor::count_witnesses(const Observation& observation) {
   for (const NamedGrid* peer : observation.peers) {
     const Strength strength = strength_of(peer->grid);
     const bool knows_time = !peer->provisional && peer->grid.time.status != TimeStatus::kDoubted;
-    census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz, knows_time);
+    census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_with_signal_hz(), knows_time);
   }
   witnesses_ = census_.count(assistance_.link_kbit_s, observation.sample,
                              observation.own && observation.own->knows_time);

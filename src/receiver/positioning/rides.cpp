@@ -73,13 +73,15 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
     integrity::Prompts& satellite = satellites.emplace_back();
     satellite.direction = seen->direction.head<2>();
     satellite.is_coherent = is_pilot;
+    const std::span<const Block> blocks = track.first_parts(parts);
     // A track without a slice may have been left out as a Doppler sidelobe, and then speaks for a ride.
     if (const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id); slice != grid.slices.end()) {
-      satellite.floor = std::max(slice->taps.minCoeff(), 0.0F);
+      // Wiping the bits off spreads a jammer's line, and wrong bits hide power, but the blocks hold both.
+      const Taps taps = is_pilot ? slice->taps : mean_power(blocks);
+      satellite.floor = std::max(taps.minCoeff(), 0.0F);
       satellite.usual = slice->level;
-      satellite.highest = slice->taps[hal::kPromptTap] - satellite.floor;
+      satellite.highest = taps[hal::kPromptTap] - satellite.floor;
     }
-    const std::span<const Block> blocks = track.first_parts(parts);
     satellite.usual = std::max(satellite.usual, carrier_power(blocks));
     satellite.highest = std::max(satellite.highest, satellite.usual);
     satellite.values.reserve(blocks.size());

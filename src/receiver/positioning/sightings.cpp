@@ -18,7 +18,7 @@ template <typename Power>
 bool have_most(const Grid& grid, const Power& power) {
   constexpr double kLeastSigmas = 2;
   const auto shown = std::ranges::count_if(
-      grid.slices, [&](const Slice& slice) { return power(slice) * std::sqrt(slice.looks) > kLeastSigmas; });
+      grid.slices, [&](const Slice& slice) { return power(slice) > kLeastSigmas * slice.noise_sigma(); });
   return shown > static_cast<std::ptrdiff_t>(kLeastSatellites) && 2 * shown > std::ssize(grid.slices);
 }
 

@@ -113,7 +113,7 @@ std::vector<integrity::Power> powers_of(const Joint& joint) {
   for (const JointImage& image : joint.images) {
     // The highest point of mere noise would pass for power.
     const double found = image.readable ? image.power : image.taps[hal::kPromptTap];
-    powers.push_back({found, image.expected_power, image.noise_sigma});
+    powers.push_back({found, image.expected_power, image.peak_sigma()});
   }
   return powers;
 }

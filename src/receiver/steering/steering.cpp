@@ -33,7 +33,7 @@ bool is_shown_by_own_signal(const Fusion& fusion, const Tracker& tracker) {
 std::optional<bool> shows_own_signal(const FusionInput& input) {
   constexpr double kClearSigmas = 4;
   const auto is_clear = [](const Slice& slice) {
-    return slice.taps[hal::kPromptTap] * std::sqrt(slice.looks) > kClearSigmas;
+    return slice.taps[hal::kPromptTap] > kClearSigmas * slice.noise_sigma();
   };
   for (const NamedGrid* named : input.grids) {
     const std::vector<Slice>& slices = named->grid.slices;

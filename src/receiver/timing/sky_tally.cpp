@@ -32,7 +32,7 @@ void SkyTally::observe(const Grid& grid) {
   for (const Slice& slice : grid.slices) {
     const auto found = std::ranges::find(sums_, slice.id, &Sum::id);
     const Sum before = found != sums_.end() ? *found : Sum{};
-    sums.push_back({slice.id, kMemory * before.sigmas + slice.taps[hal::kPromptTap] * std::sqrt(slice.looks),
+    sums.push_back({slice.id, kMemory * before.sigmas + slice.taps[hal::kPromptTap] / slice.noise_sigma(),
                     square(kMemory) * before.variance + 1});
   }
   sums_ = std::move(sums);

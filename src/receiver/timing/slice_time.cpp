@@ -31,8 +31,10 @@ void SliceTime::observe(const Grid& own, const Sky& sky) {
     const auto satellite = std::ranges::find(sky, slice.id, &Satellite::id);
     if (slice.id.system != gnss::System::kGps || satellite == sky.end()) continue;
     Sum& sum = sums_[slice.id.prn];
-    sum.taps += slice.looks * slice.taps;
-    sum.looks += slice.looks;
+    // Beside a peak, integrated blocks are little quieter than plain ones.
+    const float looks = std::min(slice.looks, static_cast<float>(own.looks));
+    sum.taps += looks * slice.taps;
+    sum.looks += looks;
     sum.rate_m_s = satellite->rate_m_s;
   }
   // An error that is larger parts the satellites further, so it is ruled out too.

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "correlation/parts.h"
-#include "correlation/pilot_integration.h"
+#include "correlation/coherent_integration.h"
 
 namespace canopy::device {
 namespace {
@@ -39,7 +39,7 @@ std::vector<BlockSeries> tracks_of(const Signal& signal, std::mt19937_64& random
   return tracks;
 }
 
-Grid integrated(std::span<const BlockSeries> tracks, float level, PilotIntegrator& integrator) {
+Grid integrated(std::span<const BlockSeries> tracks, float level, CoherentIntegrator& integrator) {
   Reference reference;
   reference.ecef = {6378137, 0, 0};
   Grid grid = slice_tracks(reference, tracks);
@@ -48,12 +48,12 @@ Grid integrated(std::span<const BlockSeries> tracks, float level, PilotIntegrato
   return grid;
 }
 
-Grid integrated(const Signal& signal, float level, PilotIntegrator& integrator, std::mt19937_64& random) {
+Grid integrated(const Signal& signal, float level, CoherentIntegrator& integrator, std::mt19937_64& random) {
   return integrated(tracks_of(signal, random), level, integrator);
 }
 
 // The sum of a window that is cut into three parts.
-Grid summed(const std::vector<BlockSeries>& whole, float level, PilotIntegrator& integrator) {
+Grid summed(const std::vector<BlockSeries>& whole, float level, CoherentIntegrator& integrator) {
   constexpr std::size_t kPartBlocks = kBlocks / 3;
   Grid sum;
   for (std::size_t first = 0; first < kBlocks; first += kPartBlocks) {
@@ -72,8 +72,8 @@ Grid summed(const std::vector<BlockSeries>& whole, float level, PilotIntegrator&
 
 TEST(PilotParts, TheirSumIsAsCoherentAsTheWholeWindowAndStatesItsNoise) {
   std::mt19937_64 random(1);
-  PilotIntegrator in_parts;
-  PilotIntegrator at_once;
+  CoherentIntegrator in_parts;
+  CoherentIntegrator at_once;
   double power = 0;
   double looks_ratio = 0;
   double noise = 0;
@@ -88,7 +88,7 @@ TEST(PilotParts, TheirSumIsAsCoherentAsTheWholeWindowAndStatesItsNoise) {
       power += (sum.slices[s].taps[hal::kPromptTap] - whole.slices[s].taps[hal::kPromptTap]) / kSlices;
       looks_ratio += sum.slices[s].looks / whole.slices[s].looks / kSlices;
     }
-    PilotIntegrator copy = in_parts;
+    CoherentIntegrator copy = in_parts;
     for (const Slice& slice : summed(tracks_of({}, random), 0.4F, copy).slices)
       noise += square(slice.taps[hal::kPromptTap]) * slice.looks / kSlices;
   }
@@ -120,7 +120,7 @@ TEST(PilotShape, ASidePeakIsNotReadWhileTheMainOneReachesTheLastTap) {
 
 TEST(PilotIntegration, FittingTheFrequencyMakesNoPeakOutOfNoise) {
   std::mt19937_64 random(1);
-  PilotIntegrator integrator;
+  CoherentIntegrator integrator;
   double sum = 0;
   double squares = 0;
   constexpr int kEpochs = 200;
@@ -138,7 +138,7 @@ TEST(PilotIntegration, FittingTheFrequencyMakesNoPeakOutOfNoise) {
 TEST(PilotIntegration, FindsTheCarrierAndKeepsItsPowerThroughAGrid) {
   for (const double offset_hz : {0.0, -6.0, 11.0}) {
     std::mt19937_64 random(2);
-    PilotIntegrator integrator;
+    CoherentIntegrator integrator;
     Taps mean = Taps::Zero();
     constexpr int kEpochs = 20;
     for (int epoch = 0; epoch < kEpochs; ++epoch) {
