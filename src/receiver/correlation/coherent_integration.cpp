@@ -16,8 +16,9 @@ constexpr float kFadingMemory = 0.8F;
 // blocks speak against no path by more than this.
 constexpr float kLogHidden = -2;
 constexpr float kLogWrongBits = -3;
-// The same for a wrong time or a stale file, which makes the bits of all satellites wrong.
-constexpr float kLogAllBitsWrong = -3;
+// The same for all satellites at once. A wrong time or a stale file makes all bits wrong, and a wrong velocity
+// leaves the carriers no common path.
+constexpr float kLogAllWrong = -3;
 // Page's test for a satellite's predicted bits. One window of a strong signal passes the limit. Even a stale
 // record predicts two words of each subframe, so trust comes back more slowly than it goes.
 constexpr float kDoubtLimit = 2.5F;
@@ -88,6 +89,10 @@ void hear(Witness& witness, const PathSearch& search, const Expectation& expecte
 
 }  // namespace
 
+bool CoherentIntegrator::Memory::trusts_bits(int prn) const {
+  return std::max(doubts.at(prn), common_doubt) < kDoubtLimit;
+}
+
 void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& grid) {
   if (tracks.front().part_from == 0) remembered_ = latest_;
   offset_hz_ = 0;
@@ -98,23 +103,27 @@ void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& gr
   if (witnesses.empty()) return;
 
   const auto is_trusted = [&](const Witness& witness) {
-    return witness.is_pilot || remembered_.doubts[witness.slice->id.prn] < kDoubtLimit;
+    return witness.is_pilot || remembered_.trusts_bits(witness.slice->id.prn);
   };
   const float middle = middle_of(witnesses);
   const PathSearch search(middle);
   PathTable by_pilots = path_prior(kFadingMemory * remembered_.fadings + (1 - kFadingMemory) / static_cast<float>(kFadings));
   PathTable by_gps = PathTable::Zero();
-  float plain = 0;
+  float gps_plain = 0;
+  float pilots_plain = 0;
   for (Witness& witness : witnesses) {
     hear(witness, search, witness.is_pilot ? of_pilots : of_gps);
     if (!is_trusted(witness)) continue;
     (witness.is_pilot ? by_pilots : by_gps) += witness.paths;
-    plain += witness.is_pilot ? 0 : witness.plain;
+    (witness.is_pilot ? pilots_plain : gps_plain) += witness.plain;
   }
   const PathTable all = by_pilots + by_gps;
   const PathBelief by_all(all);
-  const float all_wrong = kLogAllBitsWrong + PathBelief(by_pilots).log_evidence() + plain;
+  const float without_path = kLogAllWrong + gps_plain + pilots_plain;
+  const float without_bits =
+      std::max(kLogAllWrong + gps_plain + PathBelief(by_pilots).log_evidence(), without_path);
 
+  float common_relief = 0;
   for (const Witness& witness : witnesses) {
     const bool trusted = is_trusted(witness);
     const PathBelief other(trusted ? PathTable(all - witness.paths) : PathTable(all + witness.paths));
@@ -123,10 +132,13 @@ void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& gr
       const float relief = std::min(added - witness.plain + kDoubtSlack, kMostRelief);
       const int prn = witness.slice->id.prn;
       latest_.doubts[prn] = std::clamp(remembered_.doubts[prn] - relief, 0.0F, kMostDoubt);
-      if (!trusted || other.log_evidence() < all_wrong - witness.plain) continue;
+      common_relief += added - witness.plain;
     }
+    if (!trusted || other.log_evidence() + witness.plain < (witness.is_pilot ? without_path : without_bits))
+      continue;
     integrate_slice(witness.carrier, other, middle, witness.is_pilot ? of_pilots : of_gps, *witness.slice);
   }
+  latest_.common_doubt = std::clamp(remembered_.common_doubt - common_relief, 0.0F, kMostDoubt);
   latest_.fadings = by_all.fadings();
   offset_hz_ = by_all.offset_hz();
 }

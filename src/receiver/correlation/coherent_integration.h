@@ -24,6 +24,9 @@ class CoherentIntegrator {
     FadingOdds fadings = FadingOdds::Constant(1.0F / static_cast<float>(kFadings));
     // By PRN, the log of the odds that the signal has given against the predicted bits.
     std::array<float, gnss::kMaxPrn + 1> doubts{};
+    float common_doubt = 0;  // the same against those of all satellites together
+
+    bool trusts_bits(int prn) const;
   };
 
  private:

@@ -74,12 +74,14 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
     satellite.direction = seen->direction.head<2>();
     satellite.is_coherent = is_pilot;
     const std::span<const Block> blocks = track.first_parts(parts);
+    const auto sign_of = [&](const Block& block) { return is_pilot ? 1 : track.bits.at(block.bit); };
     // A track without a slice may have been left out as a Doppler sidelobe, and then speaks for a ride.
     if (const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id); slice != grid.slices.end()) {
       // Wiping the bits off spreads a jammer's line, and wrong bits hide power, but the blocks hold both.
       const Taps taps = is_pilot ? slice->taps : mean_power(blocks);
       satellite.floor = std::max(taps.minCoeff(), 0.0F);
       satellite.usual = slice->level;
+      satellite.is_coherent |= slice->gain > 1 && std::ranges::all_of(blocks, sign_of);
       satellite.highest = taps[hal::kPromptTap] - satellite.floor;
     }
     satellite.usual = std::max(satellite.usual, carrier_power(blocks));
@@ -87,8 +89,9 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
     satellite.values.reserve(blocks.size());
     for (std::complex<float> unturn = 1; const Block& block : blocks) {
       unturn *= step;
+      const auto sign = static_cast<float>(satellite.is_coherent ? sign_of(block) : 1);
       satellite.values.push_back(
-          block.fill >= kLeastFill ? std::optional(unturn * block.taps[hal::kPromptTap]) : std::nullopt);
+          block.fill >= kLeastFill ? std::optional(sign * unturn * block.taps[hal::kPromptTap]) : std::nullopt);
     }
   }
   integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s(), grid.reference.velocity_m_s);
