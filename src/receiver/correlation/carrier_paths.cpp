@@ -41,7 +41,8 @@ PathTable path_prior(const FadingOdds& fadings) {
     Row frequencies = (1 + (frequencies_hz() / (2 * kReferenceHz)).square()).pow(-2.5F);
     frequencies[0] /= 2;  // both halves have it
     PathTable odds = frequencies.replicate<2, kCourses>() / (2 * frequencies.sum());
-    for (int r = 0; r < kRamps; ++r) odds.col(r) *= std::exp(-hz_s_of(r) * hz_s_of(r) / (2 * kRampSigmaHzS * kRampSigmaHzS));
+    for (int r = 0; r < kRamps; ++r)
+      odds.col(r) *= std::exp(-hz_s_of(r) * hz_s_of(r) / (2 * kRampSigmaHzS * kRampSigmaHzS));
     odds.leftCols<kRamps>() /= odds.leftCols<kRamps>().sum();
     return PathTable(odds.log());
   }();

@@ -13,8 +13,8 @@ namespace canopy::device {
 // A steady carrier is tried at five ramps. The other fadings are wider than any ramp makes them.
 inline constexpr int kRamps = 5;
 inline constexpr int kCourses = kRamps + kFadings - 1;
-// A value for each path. A column is a course: a fading and a ramp. Its first half has the frequencies above the
-// reference's, and its second half those below.
+// A value for each path. A column is a course: a fading and a ramp. Its first half has the frequencies above
+// the reference's, and its second half those below.
 using PathTable = Eigen::Array<float, 2 * kLags, kCourses>;
 using FadingOdds = Eigen::Array<float, kFadings, 1>;
 
@@ -74,7 +74,8 @@ class PathBelief {
   float ramp_hz_s_ = 0;
   float offset_hz_ = 0;
   FadingOdds fadings_ = FadingOdds::Zero();
-  std::array<ComplexRow, kFadings> turns_;  // the mean turn of the phase over each lag, times the fading's odds
+  std::array<ComplexRow, kFadings>
+      turns_;  // the mean turn of the phase over each lag, times the fading's odds
 };
 
 }  // namespace canopy::device

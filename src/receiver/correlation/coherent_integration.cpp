@@ -12,12 +12,12 @@ constexpr float kMostLevel = 6;
 constexpr float kLeastKnownBlocks = 4;
 // People stop and start every few seconds.
 constexpr float kFadingMemory = 0.8F;
-// The logs of the prior odds that a satellite is hidden, and that its predicted bits are wrong. Either way its
-// blocks speak against no path by more than this.
+// The logs of the prior odds that a satellite is hidden, and that its predicted bits are wrong. Either way
+// its blocks speak against no path by more than this.
 constexpr float kLogHidden = -2;
 constexpr float kLogWrongBits = -3;
-// The same for all satellites at once. A wrong time or a stale file makes all bits wrong, and a wrong velocity
-// leaves the carriers no common path.
+// The same for all satellites at once. A wrong time or a stale file makes all bits wrong, and a wrong
+// velocity leaves the carriers no common path.
 constexpr float kLogAllWrong = -3;
 // Page's test for a satellite's predicted bits. One window of a strong signal passes the limit. Even a stale
 // record predicts two words of each subframe, so trust comes back more slowly than it goes.
@@ -34,8 +34,8 @@ struct Witness {
   Carrier carrier;
   Slice* slice;
   bool is_pilot;
-  PathTable paths = PathTable::Zero();   // the log-likelihood of each
-  float plain = 0;     // that of blocks with unknown bits
+  PathTable paths = PathTable::Zero();  // the log-likelihood of each
+  float plain = 0;                      // that of blocks with unknown bits
 
   float known_fill() const { return (carrier.signs.abs() * carrier.fills).sum(); }
 };
@@ -62,7 +62,8 @@ Expectation gather(std::span<const BlockSeries> tracks, Grid& grid, bool pilots,
     most_known = std::max(most_known, witness.known_fill());
     if (witness.known_fill() < kLeastKnownBlocks) witnesses.pop_back();
   }
-  return most_known < kLeastKnownBlocks ? Expectation{} : Expectation(level, static_cast<int>(std::lround(most_known)));
+  return most_known < kLeastKnownBlocks ? Expectation{}
+                                        : Expectation(level, static_cast<int>(std::lround(most_known)));
 }
 
 // The block about which a ramp does not change the mean frequency.
@@ -81,8 +82,8 @@ void hear(Witness& witness, const PathSearch& search, const Expectation& expecte
   const ByBlock wipes = carrier.signs * (counted < energy ? std::sqrt(counted / energy) : 1);
   prompts.re *= wipes;
   prompts.im *= wipes;
-  witness.plain =
-      std::max(counted * expected.level / (1 + expected.level) - fill * std::log1p(expected.level), kLogHidden);
+  witness.plain = std::max(
+      counted * expected.level / (1 + expected.level) - fill * std::log1p(expected.level), kLogHidden);
   const float least = witness.is_pilot ? kLogHidden : std::max(witness.plain + kLogWrongBits, kLogHidden);
   witness.paths = search.log_likelihoods(prompts, carrier.count, fill, expected).max(least);
 }
@@ -107,7 +108,8 @@ void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& gr
   };
   const float middle = middle_of(witnesses);
   const PathSearch search(middle);
-  PathTable by_pilots = path_prior(kFadingMemory * remembered_.fadings + (1 - kFadingMemory) / static_cast<float>(kFadings));
+  PathTable by_pilots =
+      path_prior(kFadingMemory * remembered_.fadings + (1 - kFadingMemory) / static_cast<float>(kFadings));
   PathTable by_gps = PathTable::Zero();
   float gps_plain = 0;
   float pilots_plain = 0;

@@ -1,5 +1,6 @@
-// A slice's power is the quadratic form z' W z of its blocks. A block whose bit has the mean m holds a coherent
-// share m^2 of the signal, and the rest acts as noise. With D = 1 + level (1 - m^2), the Wiener filter is
+// A slice's power is the quadratic form z' W z of its blocks. A block whose bit has the mean m holds a
+// coherent share m^2 of the signal, and the rest acts as noise. With D = 1 + level (1 - m^2), the Wiener
+// filter is
 //
 //   W = diag(1 - 1 / D) + G F G,   where G = diag(m / D) and F is the filter of a pilot.
 //
@@ -103,8 +104,8 @@ Phasors Carrier::tap(int k) const {
   return values;
 }
 
-void integrate_slice(const Carrier& carrier, const PathBelief& belief, float middle, const Expectation& expected,
-                     Slice& slice) {
+void integrate_slice(const Carrier& carrier, const PathBelief& belief, float middle,
+                     const Expectation& expected, Slice& slice) {
   const Form form(carrier, belief, expected);
   const Moments whole = form.moments(carrier.count);
   const Moments earlier = form.moments(carrier.first);

@@ -1,4 +1,5 @@
-// Sums one satellite's blocks along the paths that its carrier may have taken, and states the noise of that sum.
+// Sums one satellite's blocks along the paths that its carrier may have taken, and states the noise of that
+// sum.
 #pragma once
 
 #include "correlation/carrier_paths.h"
@@ -21,7 +22,7 @@ struct Carrier {
 
 // Sets the slice's taps, looks and gain. A part has the products whose later block it holds, so the sum of a
 // window's parts integrates across their edges. `middle` is that of the belief's ramp.
-void integrate_slice(const Carrier& carrier, const PathBelief& belief, float middle, const Expectation& expected,
-                     Slice& slice);
+void integrate_slice(const Carrier& carrier, const PathBelief& belief, float middle,
+                     const Expectation& expected, Slice& slice);
 
 }  // namespace canopy::device

@@ -8,7 +8,8 @@ constexpr float kWhiteShare = 0.03F;
 
 // A line and a broad base, each with the deviation of its frequency.
 Row spread(float line_hz, float base_hz, float base_share) {
-  const Row half_rad2 = (Row::LinSpaced(0, kLags - 1) * static_cast<float>(2 * kPi * gnss::kBitS)).square() / 2;
+  const Row half_rad2 =
+      (Row::LinSpaced(0, kLags - 1) * static_cast<float>(2 * kPi * gnss::kBitS)).square() / 2;
   const auto gauss = [&](float hz) -> Row { return (-hz * hz * half_rad2).max(-30.0F).exp(); };
   Row correlation = (1 - kWhiteShare) * ((1 - base_share) * gauss(line_hz) + base_share * gauss(base_hz));
   correlation[0] = 1;
@@ -21,9 +22,9 @@ const Row& correlation_of(Fading fading) {
   static const std::array<Row, kFadings> all = {
       // A TCXO's flicker leaves about a tenth of the power outside any path of one frequency and one ramp.
       spread(0.15F, 2, 0.12F),
-      // A walker's direct path is off by the error of dead reckoning, and its echoes by up to twice its speed.
-      spread(1, 5.5F, 1.0F / 3),
-      spread(4, 4, 0)};
+      // A walker's direct path is off by the error of dead reckoning, and its echoes by up to twice its
+      // speed.
+      spread(1, 5.5F, 1.0F / 3), spread(4, 4, 0)};
   return all[fading];
 }
 

@@ -132,7 +132,9 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.has_gap = in.get_flag();
   const std::uint64_t format = in.get(kFormatBits);
   const bool has_remarks = format == kFormatWithRemarks;
-  if ((format != kFormat && format != kFormatOfShortSums && !has_remarks) || grid.lock_state > LockState::kConfirmed) return std::nullopt;
+  if ((format != kFormat && format != kFormatOfShortSums && !has_remarks) ||
+      grid.lock_state > LockState::kConfirmed)
+    return std::nullopt;
   if (has_remarks && in.get_flag()) in.skip(kBlocksBits);
   grid.reference = read_reference(in, epoch);
   if (has_remarks) read_time_vote(in);

@@ -10,8 +10,8 @@ namespace canopy::device {
 // A window holds at most a second.
 inline constexpr int kMostBlocks = gnss::kBitsPerSecond;
 
-// Element d is for a lag of d blocks, or for a frequency of d * kStepHz. Half a step costs a whole window 7% of
-// its power, and past the last step a block itself loses 1.5 dB.
+// Element d is for a lag of d blocks, or for a frequency of d * kStepHz. Half a step costs a whole window 7%
+// of its power, and past the last step a block itself loses 1.5 dB.
 inline constexpr int kLags = 48;
 inline constexpr float kStepHz = 1.0F / 3;
 using Row = Eigen::Array<float, kLags, 1>;

@@ -230,7 +230,8 @@ struct Heading {
 void write_family(BitWriter& out, Family family, std::span<const Slice> slices) {
   const bool is_integrated = std::ranges::any_of(slices, [](const Slice& slice) { return slice.gain > 1; });
   out.put_flag(is_integrated);
-  if (is_integrated) family.integrate(put_noise(out, common_noise(slices, family.grid_looks), family.grid_looks));
+  if (is_integrated)
+    family.integrate(put_noise(out, common_noise(slices, family.grid_looks), family.grid_looks));
   std::vector<double> levels;
   levels.reserve(slices.size());
   for (const Slice& slice : slices) levels.push_back(slice.level);
@@ -244,8 +245,9 @@ void write_family(BitWriter& out, Family family, std::span<const Slice> slices) 
                                            -kMostLevelCode, kMostLevelCode);
     const Noise noise = noise_of(slice, family.grid_looks);
     const bool is_usual = noise.is_near(family.noise);
-    headings.push_back(
-        {level_code, own_step(family, slice, is_usual ? family.noise : noise, family.level(level_code)), !is_usual});
+    headings.push_back({level_code,
+                        own_step(family, slice, is_usual ? family.noise : noise, family.level(level_code)),
+                        !is_usual});
   }
   const bool has_own_steps = std::ranges::any_of(headings, &Heading::own_step);
   const bool has_own_noises = std::ranges::any_of(headings, &Heading::has_own_noise);
@@ -257,8 +259,9 @@ void write_family(BitWriter& out, Family family, std::span<const Slice> slices) 
     put_small(out, level_code, 0);
     if (has_own_steps) out.put_signed(own, 0);
     if (has_own_noises) out.put_flag(has_own_noise);
-    const Noise noise =
-        has_own_noise ? put_noise(out, noise_of(slices[s], family.grid_looks), family.grid_looks) : family.noise;
+    const Noise noise = has_own_noise
+                            ? put_noise(out, noise_of(slices[s], family.grid_looks), family.grid_looks)
+                            : family.noise;
     const double level = family.level(level_code);
     const double step = family.step(noise, level, own);
     const double turn_step = family.turn_step(level, own, step);
@@ -298,8 +301,9 @@ void read_family(BitReader& in, Family family, std::span<Slice> slices, bool sho
     const double turn_step = family.turn_step(level, static_cast<int>(own), step);
     for (int tap = 0; tap < hal::kTaps; ++tap)
       slice.taps[tap] = static_cast<float>(std::max(cells[tap] * step, floor));
-    slice.turn = {family.is_pilot ? slice.taps[hal::kPromptTap] / 2 : static_cast<float>(cells[kReal] * turn_step),
-                  static_cast<float>(cells[kImaginary] * turn_step)};
+    slice.turn = {
+        family.is_pilot ? slice.taps[hal::kPromptTap] / 2 : static_cast<float>(cells[kReal] * turn_step),
+        static_cast<float>(cells[kImaginary] * turn_step)};
     slice.level = static_cast<float>(level);
     slice.step = static_cast<float>(step);
     slice.looks = static_cast<float>(noise.looks);
@@ -312,7 +316,9 @@ Family gps_family(double looks, bool has_pilots, unsigned coarseness) {
   return {false, looks, has_pilots ? kGpsStepSigmasBesidePilots : kGpsStepSigmas, coarseness};
 }
 
-Family pilot_family(double looks, unsigned coarseness) { return {true, looks, kIntegratedStepSigmas, coarseness}; }
+Family pilot_family(double looks, unsigned coarseness) {
+  return {true, looks, kIntegratedStepSigmas, coarseness};
+}
 
 }  // namespace
 

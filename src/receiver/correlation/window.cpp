@@ -37,6 +37,15 @@ std::complex<float> pilot_turn(const BlockSeries& track) {
   return std::complex(sum.real() / 2, sum.imag() / kPilotTurnGain) / std::max(pairs, 1.0F);
 }
 
+// Until the time is known, a bit may change inside a block. That shrinks the product of the halves, or
+// reverses it, which reads as 50 Hz. Only one of the quarters' three products has the change, so they give
+// the phase then.
+std::complex<float> unstraddled_turn(const Slice& slice, double quarters_hz) {
+  const auto phase = std::polar(1.0F, static_cast<float>(2 * kPi * quarters_hz * kHalfBlockS));
+  const float size = slice.taps[hal::kPromptTap] / 2;
+  return size > 0 && (slice.turn * std::conj(phase)).real() < size / 2 ? size * phase : slice.turn;
+}
+
 }  // namespace
 
 hal::Interval samples_in(const Reference& reference, double from_s, double to_s) {
@@ -167,7 +176,8 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
       looks += block.fill * block.fill;
     }
     // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
-    if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
+    const std::optional<double> quarters_hz = common_offset_hz({&track, 1});
+    if (looks < 1 || std::abs(quarters_hz.value_or(0)) > kMainLobeHz) continue;
     slice.taps = mean_power(track.part());
     if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) {
       ++outshone;
@@ -177,6 +187,8 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
     if (gnss::signal_of(track.id).has_pilot()) {
       slice.turn = pilot_turn(track);
       grid.band = track.band;
+    } else if (quarters_hz) {
+      slice.turn = unstraddled_turn(slice, *quarters_hz);
     }
     slice.looks = looks;
     grid.looks += looks;

@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "correlation/parts.h"
 #include "correlation/coherent_integration.h"
+#include "correlation/parts.h"
 #include "correlation/power_history.h"
 
 namespace canopy::device {

@@ -74,7 +74,8 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
   // Whatever all devices have in common at every tap, such as a weak jammer line, is no signal.
   const double floor = std::max(0.0, image.taps.minCoeff() - image.noise_sigma);
   image.power = image.shape->value_weights(image.advance_m).dot(image.taps) - floor;
-  image.deflection = image.power / (image.noise_sigma * tail_factor(skew / (noise * image.noise_sigma)) * (1 + floor));
+  image.deflection =
+      image.power / (image.noise_sigma * tail_factor(skew / (noise * image.noise_sigma)) * (1 + floor));
   image.readable = image.deflection >= integrity::kLeastDeflection &&
                    std::abs(image.advance_m) <= image.shape->readable_reach_m();
   image.is_sure = image.deflection >= kSureDeflection;

@@ -3,8 +3,8 @@
 namespace canopy::device {
 namespace {
 
-// How far noise bends a peak. Coherent integration lowers the noise beside a peak far less than that without one.
-// The part that only scales the peak bends nothing, so a quarter of the product counts.
+// How far noise bends a peak. Coherent integration lowers the noise beside a peak far less than that without
+// one. The part that only scales the peak bends nothing, so a quarter of the product counts.
 double shape_sigma(const JointImage& image) {
   return image.noise_sigma * std::sqrt(1 + (image.gain - 1) * image.power / 2);
 }

@@ -118,7 +118,9 @@ PowerShare power_share(std::span<const Reading> readings, const Vec3& state) {
     const double weight = reading.weight * square(response.dot(reading.gradient));
     sum += weight * power_at(reading, state) / reading.level;
     weights += weight;
-    variance += square(weight) * ((1 + 2 * (reading.slice->gain - 1) * reading.level) / (reading.slice->looks * square(reading.level)) + square(kFading));
+    variance += square(weight) * ((1 + 2 * (reading.slice->gain - 1) * reading.level) /
+                                      (reading.slice->looks * square(reading.level)) +
+                                  square(kFading));
   }
   return weights > 0 ? PowerShare{sum / weights, std::sqrt(variance) / weights} : PowerShare{};
 }
@@ -170,8 +172,7 @@ bool locate(Fit& fit, double scale) {
     if (!has_power(fit.readings)) return false;
   }
   std::erase_if(fit.readings, [](const Reading& reading) {
-    return reading.slice->taps.maxCoeff() + reading.slice->noise_sigma() <
-           kLeastPowerShare * reading.level;
+    return reading.slice->taps.maxCoeff() + reading.slice->noise_sigma() < kLeastPowerShare * reading.level;
   });
   climb(fit, fit.readings, scale);
   return fit.sigma_m() < kMostStepM && fit.state.norm() < kMostStepM + kElsewhereSigmas * fit.sigma_m();

@@ -39,7 +39,8 @@ Strength strength_of(const Grid& grid) {
     weights += weight;
     gains_s += weight * 2 * (slice.gain - 1) / hz_per_power;
   }
-  return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights), gains_s / weights} : Strength{0, most_hz};
+  return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights), gains_s / weights}
+                     : Strength{0, most_hz};
 }
 
 // The share of a horizontal level that remains at the risk of the threat of a ride.

@@ -90,8 +90,9 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
     for (std::complex<float> unturn = 1; const Block& block : blocks) {
       unturn *= step;
       const auto sign = static_cast<float>(satellite.is_coherent ? sign_of(block) : 1);
-      satellite.values.push_back(
-          block.fill >= kLeastFill ? std::optional(sign * unturn * block.taps[hal::kPromptTap]) : std::nullopt);
+      satellite.values.push_back(block.fill >= kLeastFill
+                                     ? std::optional(sign * unturn * block.taps[hal::kPromptTap])
+                                     : std::nullopt);
     }
   }
   integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s(), grid.reference.velocity_m_s);

@@ -96,6 +96,22 @@ TEST(Grid, ASignalThatHasVanishedIsRoundedAsFinelyAsNoise) {
   EXPECT_LT(decode_grid(encode_grid(grid), kEpoch).value_or(Grid{}).slices.at(0).step, 1 / std::sqrt(42));
 }
 
+TEST(Slice, ReadsTheDopplerShiftOfBlocksThatStraddleChangingBits) {
+  constexpr double kOffsetHz = 6;
+  BlockSeries track{{gnss::System::kGps, 1}, std::vector<Block>(42)};
+  for (int b = 0; Block & block : track.blocks) {
+    block.fill = 1;
+    for (int q = 0; q < hal::kQuarters; ++q) {
+      const double sign = q >= 2 && b % 3 != 0 ? -1 : 1;
+      block.quarters[q] = sign * std::polar(5.0, 2 * kPi * kOffsetHz * (b + q / 4.0) * gnss::kBitS);
+      block.taps[hal::kPromptTap] += block.quarters[q];
+    }
+    ++b;
+  }
+  const Slice slice = slice_tracks(some_reference(), {&track, 1}).slices.at(0);
+  EXPECT_NEAR(std::arg(slice.turn) / (2 * kPi * kHalfBlockS), kOffsetHz, 0.5);
+}
+
 TEST(Reference, RoundingLosesNoSlowTravelAnywhere) {
   for (const gnss::Geodetic& place : {gnss::Geodetic{47.6, -122.3, 20}, {90, 0, 0}, {-33, 179.99999, 3000}}) {
     Reference reference = some_reference();

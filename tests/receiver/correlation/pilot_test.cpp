@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "correlation/parts.h"
 #include "correlation/coherent_integration.h"
+#include "correlation/parts.h"
 
 namespace canopy::device {
 namespace {
