@@ -18,4 +18,4 @@
 
 **Test:** `ShortRanging.ARepeatersAntennaDoesNotHideAShortRide`, of whose twelve seeds at least six fail without the fix.
 
-**Left:** The riders' false sky positions can still guide the layout into a wrong minimum, which no search for folds finds. The lever's claim is then false for some seconds, on two seeds of twelve, none of which broke a bound. That is `open/repeater_guides_riders_to_a_wrong_place`.
+**Left:** The riders' false sky positions can still guide the layout into a wrong minimum, which no search for folds finds. The lever's claim is then false for some seconds, on two seeds of twelve, none of which broke a bound. [A later entry](repeater-holds-riders-at-their-old-place.md) mends that.

@@ -161,6 +161,34 @@ Trial hop_trial(std::uint64_t seed, bool is_late) {
   return {.scenario = text, .seed = seed, .sky_sigma_m = dice.chance(0.6) ? 8 : dice.scale(8, 50)};
 }
 
+Trial hidden_hop_trial(std::uint64_t seed) {
+  Dice dice(world::Key(seed).with("hidden_hop"));
+  const int crowd = dice.integer(15, 40);
+  const double range_m = dice.uniform(25, 70);
+  const double radius_m = range_m * std::sqrt(crowd / dice.uniform(4, 12));
+  std::string text =
+      fmt::format("seed = {}\nduration_s = 50\n[ranging]\ntimestamps = false\nrange_m = {}\n", seed, range_m);
+  if (dice.chance(0.3)) {
+    text += fmt::format("sigma_m = {}\n", dice.uniform(0.1, 2));
+    text += fmt::format("blocked_excess_m = {}\n", dice.uniform(2, 15));
+  }
+  const int riders = dice.integer(1, crowd / 5);
+  const double east_m = dice.uniform(-0.5, 0.7) * radius_m;
+  const double walking = dice.chance(0.7) ? 0 : 1;
+  text += venue(riders,
+                fmt::format("name = 'riders'\neast_m = {}\nradius_m = {}\nwalking = {}\nchurn_per_min = 0",
+                            east_m, dice.uniform(3, 20), walking));
+  text +=
+      venue(crowd, fmt::format("name = 'crowd'\nradius_m = {}\nwalking = {}", radius_m, dice.uniform(0, 1)));
+  text += fmt::format("[[event]]\nat_s = 5\nfor_s = 50\nkind = 'repeater'\nvenue = 'riders'\noffset_m = {}\n",
+                      dice.uniform(1, 10));
+  const double way_m = dice.uniform(25, 100);
+  const double speed_m_s = dice.scale(10, 100);
+  text += fmt::format("[[event]]\nat_s = {}\nfor_s = {}\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = {}\n",
+                      25 - way_m / speed_m_s, way_m / speed_m_s, speed_m_s);
+  return {.scenario = text, .seed = seed, .sky_sigma_m = 7, .observers = 4, .knows_moved_signals = true};
+}
+
 Trial reshaped_trial(std::uint64_t seed) {
   Dice dice(world::Key(seed).with("reshaped"));
   const int crowd = dice.integer(15, 30);

@@ -39,6 +39,7 @@ Trial random_trial(std::uint64_t seed) {
 Trial make_trial(const Case& example, std::uint64_t seed, int duration_s) {
   if (!example.scenario.empty()) return trial_of(example, seed, duration_s);
   if (example.name == "reshaped") return reshaped_trial(seed);
+  if (example.name == "hidden_hop") return hidden_hop_trial(seed);
   if (example.name.ends_with("hop")) return hop_trial(seed, example.name == "late_hop");
   return example.name == "random" ? random_trial(seed)
                                   : hostile_trial(seed, example.name == "hostile_biased");
@@ -169,7 +170,8 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   if (!options.print) print_header();
   std::vector<Case> all = cases();
-  for (const char* name : {"random", "hostile", "hostile_biased", "hop", "late_hop", "reshaped"})
+  for (const char* name :
+       {"random", "hostile", "hostile_biased", "hop", "late_hop", "hidden_hop", "reshaped"})
     all.push_back({name, ""});
   for (const Case& example : all) {
     if (!options.names.empty() && std::ranges::count(options.names, example.name) == 0) continue;

@@ -146,7 +146,7 @@ DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers) {
   const DeviceId target = state.session_places > 0 && std::ssize(peers) > state.session_places
                               ? state.partners.next(peers, state.session_places, reach_share, state.read_at)
                               : state.schedule.next(state.survey.node(kSelf).id, peers, is_near);
-  state.silences.note_request(target, state.read_at);
+  state.silences.note_request(target, reach_share(target), state.read_at);
   return target;
 }
 
@@ -176,11 +176,11 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
-  const bool is_deserted =
-      state.silences.is_deserted([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
+  const Desertion desertion =
+      state.silences.desertion([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
   state.tracker.solve(state.survey,
                       {renewed.devices, state.clocks, state.heights.heights_m(),
-                       state.orientation.rotation().mean.transpose(), mean_sky, is_deserted},
+                       state.orientation.rotation().mean.transpose(), mean_sky, desertion},
                       instant);
   state.orientation.solve(state.survey, state.tracker, latest_sky, sky, renewed.devices, instant);
   state.proximity.update(state.survey, state.tracker);

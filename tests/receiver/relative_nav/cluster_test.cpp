@@ -149,6 +149,24 @@ TEST(ShortRanging, ARepeatersAntennaDoesNotHideAShortRide) {
   }
 }
 
+// The riders' positions agree with one another and with their old ranges, and outweigh their few new
+// partners.
+TEST(ShortRanging, ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace) {
+  const std::string scenario =
+      "duration_s = 42\n[ranging]\ntimestamps = false\nrange_m = 27.9\n" +
+      venue(7, "name = 'riders'\neast_m = 3.4\nradius_m = 4.23\nwalking = 0\nchurn_per_min = 0") +
+      venue(39, "name = 'crowd'\nradius_m = 54.03\nwalking = 0.423") +
+      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 4.89\n"
+      "[[event]]\nat_s = 20.7\nfor_s = 4.3\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 10.9\n";
+  Outcomes outcomes = run_trial(
+      {.scenario = scenario, .seed = 72, .sky_sigma_m = 7, .observers = 4, .knows_moved_signals = true});
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.rides || outcome.pooled.empty(); });
+  ASSERT_GT(outcomes.size(), 40U);
+  EXPECT_LT(of_fixes(
+                outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+            1);
+}
+
 // The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.
 TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   const Outcomes outcomes = run("loose_room", 1, 8, 14);

@@ -69,7 +69,7 @@ class Run {
         for (std::size_t i = 0; i < phones_.size(); ++i) {
           Phone& phone = *phones_[i];
           if (tick == 2 && second > 0 && wake(phone, second - 1 + kSolveS)) {
-            if (i % stride == 0 || ranges_badly(phone)) solve(phone, second - 1);
+            if (i % stride == 0 || ranges_badly(phone) || is_known_moved(phone)) solve(phone, second - 1);
             std::erase_if(phone.letters,
                           [&](const Letter& letter) { return letter.arrival_s < time_s - 0.055; });
           }
@@ -85,10 +85,13 @@ class Run {
 
  private:
   // At any time in the run.
-  bool ranges_badly(const Phone& phone) const {
-    return std::ranges::any_of(phone.device.member().events, [&](int index) {
-      return world_.scenario().events[index].kind == world::EventKind::kBadRanging;
-    });
+  bool is_drawn_by(const Phone& phone, world::EventKind kind) const {
+    return std::ranges::any_of(phone.device.member().events,
+                               [&](int index) { return world_.scenario().events[index].kind == kind; });
+  }
+  bool ranges_badly(const Phone& phone) const { return is_drawn_by(phone, world::EventKind::kBadRanging); }
+  bool is_known_moved(const Phone& phone) const {
+    return trial_.knows_moved_signals && is_drawn_by(phone, world::EventKind::kRepeater);
   }
 
   // Brings a process up to date, or says that it is not running.
@@ -262,7 +265,7 @@ class Run {
         shares[0].weight * carried_m(phone.device.id(), phone.process->own_motion().velocity_m_s);
     for (const DeviceId id : heard.subspan(1)) {
       const std::optional<Relative> relative = phone.process->relative(id);
-      if (!relative || relative->offset_sigma_m > kMostSigmaM) continue;
+      if (!relative || relative->offset_sigma_m > kMostSigmaM || is_known_moved(*phones_[id - 1])) continue;
       if (relative->clock_known &&
           (relative->clock_sigma_m > kMostSigmaM || relative->clock_rate_sigma > kMostRateSigma)) {
         continue;

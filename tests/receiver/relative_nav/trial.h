@@ -22,6 +22,8 @@ struct Trial {
   bool barometers = true;
   int least_wrong_peers = 0;      // that the bound allows for, as after a larger crowd
   std::optional<int> partners{};  // replaces the scenario's `ranging.partners`
+  // Whether every device with a moved signal solves, and no other pools it, as in the lever's claim.
+  bool knows_moved_signals = false;
 };
 
 // One peer as one device saw it in one epoch.

@@ -1,6 +1,7 @@
 #include "relative_nav/bound/doubts.h"
 
 #include "base/statistics.h"
+#include "relative_nav/layout/sky_disputes.h"
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
@@ -33,12 +34,6 @@ bool is_on_main_peak(const Problem& problem, const Vec2& residual_m) {
   if (!own || problem.faults.older_ride_before_s) return false;
   return problem.faults.last_parted_m < kMainPeakM ||
          residual_m.norm() + kSigmas * std::sqrt(kSkyOverbound * own->variance_m2) < kSidePeakM;
-}
-
-bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b) {
-  constexpr double kApartSigmas = 3;
-  return (a.position_m - b.position_m).squaredNorm() <=
-         square(kApartSigmas) * (a.usual_share * a.variance_m2 + b.usual_share * b.variance_m2);
 }
 
 void read_sky(const Problem& problem, Doubts& doubts) {

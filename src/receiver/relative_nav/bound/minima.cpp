@@ -1,6 +1,7 @@
 #include "relative_nav/bound/minima.h"
 
 #include "relative_nav/bound/folds.h"
+#include "relative_nav/bound/sky_check.h"
 #include "relative_nav/bound/wrong_height.h"
 
 namespace canopy::relative_nav {
@@ -14,6 +15,13 @@ SlotSet disputed_of(const Problem& problem) {
       disputed.set(range.from).set(range.to);
   }
   return disputed;
+}
+
+// The sky positions that chose between two layouts may be the wrong ones.
+double loss_of(const Alternative& alternative, const Faults& faults) {
+  BySlot<double> leads = alternative.sky_leads;
+  if (faults.own_signal) leads[kSelf] = std::min(leads[kSelf], 0.0);
+  return alternative.ranges_loss + safe_lead(leads, faults.peers);
 }
 
 }  // namespace
@@ -49,7 +57,7 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   const double own_m2 = kRangeOverbound * problem.tracker.quality(kSelf).variance_m2;
   const double blocked_m2 = std::max(0.0, square(linear_m / kSigmas) - own_m2);
   if (problem.faults.peers == 0) result.variance_m2 = std::max(0.0, result.variance_m2 - blocked_m2);
-  if (alternative) result.include(moved_m.norm(), alternative->loss);
+  if (alternative) result.include(moved_m.norm(), loss_of(*alternative, problem.faults));
   result.include(folds(problem));
   return result;
 }

@@ -128,7 +128,7 @@ FramedSky bring_into_frame(const SkyPlaces& sky, const Layout& layout) {
   FramedSky framed;
   if (groups[0].size() < kLeastMatches) return framed;
   const RotationFit fit = fit_either_hand(groups);
-  framed.loss = fit.loss;
+  for (std::size_t i = 0; i < groups[0].size(); ++i) framed.losses[groups[0][i].slot] = fit.losses[i];
   for (int slot = 0; slot < kSlots; ++slot) {
     if (std::optional<SkyPlace>& seen = framed.sky[slot] = sky[slot])
       seen->position_m = fit.matrix.transpose() * (seen->position_m - fit.shifts_m[0]);

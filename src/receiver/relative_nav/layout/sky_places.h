@@ -19,7 +19,7 @@ MatchGroup matches_of(const SkyPlaces& sky, const Layout& layout);
 
 struct FramedSky {
   SkyPlaces sky;
-  double loss = 0;  // of the layout, given the sky
+  BySlot<double> losses{};  // of the layout, given each sky place
 };
 
 // Takes the rotation and shift that suit the most devices.

@@ -1,10 +1,12 @@
 #include "relative_nav/layout/tracker.h"
 
+#include <numeric>
 #include <utility>
 
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
+#include "relative_nav/layout/sky_disputes.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -89,9 +91,9 @@ int wanted_rank(const Layout& layout) {
 void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant) {
   to_frame_ = inputs.to_frame;
   sky_ = inputs.sky;
-  is_deserted_ = inputs.is_deserted;
+  is_deserted_ = inputs.desertion != Desertion::kNone;
   noise_ = inputs.clocks.noise();
-  framed_sky_ = {};
+  framed_sky_ = guides_ = {};
   const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
@@ -100,6 +102,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
+  note_disputes(inputs.desertion);
   const std::vector<Change> changes = find_changed();
   for (const Change& change : changes) {
     steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
@@ -118,8 +121,8 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     doubt_heights(graph_, layout_);
     is_guided_ = !afresh && is_loose() && sky_has_extent(sky_, graph_);
     if (is_guided_) {
-      framed_sky_ = bring_into_frame(sky_, layout_).sky;
-      layout_.guides = &framed_sky_;
+      frame_sky();
+      layout_.guides = &guides_;
     }
     place_newcomers(graph_, layout_,
                     !is_guided_ && known >= kLeastToBuildOn && fits_ && agreeing_rebuilds_ > 0);
@@ -138,6 +141,32 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   assess();
 }
 
+void LayoutTracker::note_disputes(Desertion desertion) {
+  const SlotSet disputed = disputed_sky(sky_, graph_, desertion == Desertion::kLasting);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (disputed[slot]) disputed_at_[slot] = instant_;
+  }
+  // The layout has this device among partners that it has left, so it may be in a wrong minimum.
+  if (desertion == Desertion::kLasting) agreeing_rebuilds_ = 0;
+}
+
+// A dispute lasts until the ranges from before it have gone.
+bool LayoutTracker::is_disputed(int slot) const {
+  return disputed_at_[slot] > instant_ - kUnconfirmedWindowNs;
+}
+
+SkyPlaces LayoutTracker::undisputed(SkyPlaces sky) const {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (is_disputed(slot)) sky[slot].reset();
+  }
+  return sky;
+}
+
+void LayoutTracker::frame_sky() {
+  framed_sky_ = bring_into_frame(sky_, layout_).sky;
+  guides_ = undisputed(framed_sky_);
+}
+
 // Whether the sky places a good share of the devices better than their ranges do, which may be not at all.
 bool LayoutTracker::is_loose() const {
   std::ptrdiff_t loose = 0;
@@ -150,12 +179,12 @@ bool LayoutTracker::is_loose() const {
 }
 
 void LayoutTracker::test_and_mend() {
-  framed_sky_ = bring_into_frame(sky_, layout_).sky;
+  frame_sky();
   if (!fits_ || has_short_ranges(graph_, layout_) || is_contradicted(graph_, framed_sky_, layout_))
     agreeing_rebuilds_ = 0;
   if (agreeing_rebuilds_ < kAgreeingRebuilds && try_rebuild()) {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
-    framed_sky_ = bring_into_frame(sky_, layout_).sky;
+    frame_sky();
   }
   SlotSet untried;
   for (int slot = 0; slot < kSlots; ++slot) untried[slot] = steady_since_[slot] >= instant_ - kNsPerSecond;
@@ -179,7 +208,7 @@ void LayoutTracker::assess() {
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
     // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
-    const bool is_seen_there = !(slot == kSelf && is_deserted_) && confirms(framed_sky_[slot], place);
+    const bool is_seen_there = !(slot == kSelf && is_deserted_) && confirms(guides_[slot], place);
     if (place.placed && (is_seen_there || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
@@ -231,7 +260,7 @@ void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalN
   for (int slot = 0; slot < kSlots; ++slot) {
     if (renewed[slot] || std::abs(dt_s) > kMostCoastS) {
       layout_.places[slot] = expected_[slot] = {};
-      steady_since_[slot] = confirmed_at_[slot] = kLongAgo;
+      steady_since_[slot] = confirmed_at_[slot] = disputed_at_[slot] = kLongAgo;
       if (alternative_) alternative_->moves_m[slot].setZero();
     }
     // The last epoch's position on the track may have been extrapolated. This makes good what that got wrong.
@@ -317,18 +346,22 @@ bool LayoutTracker::try_rebuild() {
 
   // Starts from the sky and from the ranges take turns, since either can be led astray.
   Layout model = layout_;
-  model.guides = is_guided_ ? &framed_sky_ : nullptr;
-  Layout other = rebuild(graph_, model, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : framed_sky_);
+  model.guides = is_guided_ ? &guides_ : nullptr;
+  Layout other = rebuild(graph_, model, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : guides_);
   other.guides = model.guides = nullptr;
   const double ranges_loss = other.loss(graph_.ranges()) - model.loss(graph_.ranges());
   other.guides = layout_.guides;
-  const double sky_loss = bring_into_frame(sky_, other).loss - bring_into_frame(sky_, layout_).loss;
-  const bool better = ranges_loss + sky_loss < -kClearLoss;
+  const SkyPlaces sky = undisputed(sky_);
+  BySlot<double> leads = bring_into_frame(sky, other).losses;
+  std::ranges::transform(leads, bring_into_frame(sky, layout_).losses, leads.begin(), std::minus());
+  const bool better = std::reduce(leads.begin(), leads.end(), ranges_loss) < -kClearLoss;
   if (better) std::swap(other, layout_);
   agreeing_rebuilds_ = better ? 0 : std::min(agreeing_rebuilds_ + 1, kAgreeingRebuilds);
   Alternative& alternative = alternative_.emplace();
-  alternative.loss = (better ? -1 : 1) * (ranges_loss / kRangeOverbound + sky_loss);
+  const double sign = better ? -1 : 1;
+  alternative.ranges_loss = sign * ranges_loss / kRangeOverbound;
   for (int slot = 0; slot < kSlots; ++slot) {
+    alternative.sky_leads[slot] = sign * leads[slot];
     const Vec2 move_m = other.places[slot].position_m - layout_.places[slot].position_m;
     const bool apart = layout_.places[slot].placed && move_m.norm() > kSamePlaceM;
     alternative.moves_m[slot] = apart ? move_m : Vec2::Zero();

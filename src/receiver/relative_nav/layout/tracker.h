@@ -5,6 +5,7 @@
 #include "relative_nav/layout/review.h"
 #include "relative_nav/layout/sky_drifts.h"
 #include "relative_nav/layout/solid.h"
+#include "relative_nav/measurements/silences.h"
 
 namespace canopy::relative_nav {
 
@@ -22,8 +23,9 @@ struct PlaceQuality {
 
 // Another layout of the same devices that fits nearly as well.
 struct Alternative {
-  BySlot<Vec2> moves_m;  // from each device's place
-  double loss = 0;       // over the layout's
+  BySlot<Vec2> moves_m;        // from each device's place
+  double ranges_loss = 0;      // over the layout's
+  BySlot<double> sky_leads{};  // what each device's sky position holds against it
 };
 
 class LayoutTracker {
@@ -35,8 +37,8 @@ class LayoutTracker {
     const BySlot<std::optional<double>>& heights_m;
     // Turns a step east and north into the frame, and shrinks it as far as that rotation is unknown.
     Mat2 to_frame;
-    const SkyPlaces& sky;      // east and north
-    bool is_deserted = false;  // as in Silences
+    const SkyPlaces& sky;  // east and north
+    Desertion desertion = Desertion::kNone;
   };
 
   LayoutTracker() { walked_m_.fill(Vec2::Zero()); }
@@ -64,6 +66,8 @@ class LayoutTracker {
   bool fits() const { return fits_; }
   // Whether partners that should be within reach have stopped answering this device.
   bool is_deserted() const { return is_deserted_; }
+  // Whether ranging has lately spoken against a device's sky position.
+  bool is_disputed(int slot) const;
   // The devices whose ranges fit no place, or are all too long.
   SlotSet misplaced() const;
   // The longest distance over which a pair has lately been ranged.
@@ -76,6 +80,9 @@ class LayoutTracker {
   RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
   std::vector<Change> find_changed() const;
   void start_afresh(const Survey& survey, const Inputs& inputs);
+  void note_disputes(Desertion desertion);
+  SkyPlaces undisputed(SkyPlaces sky) const;
+  void frame_sky();
   bool is_loose() const;
   void test_and_mend();
   bool try_rebuild();
@@ -92,12 +99,14 @@ class LayoutTracker {
   BySlot<Place> expected_;  // the last solve's places, moved on by their steps
   SkyPlaces sky_;           // east and north
   SkyPlaces framed_sky_;
+  SkyPlaces guides_;  // the undisputed ones among those
   SkyDrifts sky_drifts_;
   BySlot<Vec2> walked_m_;  // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
   BySlot<LocalNs> confirmed_at_{};  // when it last showed that it has made no unseen ride
-  BySlot<int> drifting_epochs_{};   // in a row
-  int most_rank_ = 0;               // of the edges in the graph
+  BySlot<LocalNs> disputed_at_{};
+  BySlot<int> drifting_epochs_{};  // in a row
+  int most_rank_ = 0;              // of the edges in the graph
   bool is_deserted_ = false;
   bool new_misfit_ = false;
   bool fits_ = false;

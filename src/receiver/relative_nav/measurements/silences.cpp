@@ -12,28 +12,39 @@ constexpr LocalNs kMemoryNs = 30 * kNsPerSecond;
 constexpr double kWellWithinReach = 0.85;
 // One silent partner counts among this many, and two among any number.
 constexpr int kFewPartners = 4;
+// A radio seldom loses this many exchanges in a row.
+constexpr int kLastingRequests = 2;
 
 }  // namespace
 
-void Silences::note_request(DeviceId peer, LocalNs now) {
+void Silences::note_request(DeviceId peer, std::optional<double> reach_share, LocalNs now) {
   const auto found = partners_.find(peer);
+  if (found == partners_.end()) return;
+  Partner& partner = found->second;
   // A later request may have to open a session, and so get no answer.
-  if (found != partners_.end() && !found->second.unanswered_since &&
-      now - found->second.answered_at < hal::kSessionIdleNs)
-    found->second.unanswered_since = now;
+  if (now - partner.answered_at >= hal::kSessionIdleNs) return;
+  if (!partner.unanswered_since) partner.unanswered_since = now;
+  if (reach_share.value_or(1) > kWellWithinReach) return;
+  ++partner.requests;
+  partner.asked_at = now;
 }
 
-bool Silences::is_deserted(const ReachShare& reach_share, LocalNs now) {
+Desertion Silences::desertion(const ReachShare& reach_share, LocalNs now) {
   std::erase_if(partners_,
                 [&](const auto& entry) { return std::abs(now - entry.second.answered_at) > kMemoryNs; });
   int within_reach = 0;
   int silent = 0;
+  int lost = 0;
   for (const auto& [peer, partner] : partners_) {
     if (reach_share(peer).value_or(1) > kWellWithinReach) continue;
     ++within_reach;
-    if (now - partner.unanswered_since.value_or(now) > kAnswerNs) ++silent;
+    if (now - partner.unanswered_since.value_or(now) <= kAnswerNs) continue;
+    ++silent;
+    if (partner.requests - (now - partner.asked_at <= kAnswerNs ? 1 : 0) >= kLastingRequests) ++lost;
   }
-  return silent >= (within_reach <= kFewPartners ? 1 : 2);
+  const int least = within_reach <= kFewPartners ? 1 : 2;
+  if (lost >= least) return Desertion::kLasting;
+  return silent >= least ? Desertion::kPossible : Desertion::kNone;
 }
 
 }  // namespace canopy::relative_nav

@@ -8,17 +8,28 @@
 
 namespace canopy::relative_nav {
 
+// Whether more partners have lately fallen silent than lost exchanges explain.
+enum class Desertion : std::uint8_t {
+  kNone,
+  kPossible,  // each has missed a request
+  kLasting,   // each has missed several in a row
+};
+
 class Silences {
  public:
-  void note_request(DeviceId peer, LocalNs now);
+  void note_request(DeviceId peer, std::optional<double> reach_share, LocalNs now);
   void note_answer(DeviceId peer, LocalNs now) { partners_[peer] = {now}; }
-  // Whether more have lately fallen silent than lost exchanges explain. Also forgets the old ones.
-  bool is_deserted(const ReachShare& reach_share, LocalNs now);
+  // Also forgets the partners of long ago.
+  Desertion desertion(const ReachShare& reach_share, LocalNs now);
 
  private:
   struct Partner {
     LocalNs answered_at;
     std::optional<LocalNs> unanswered_since{};
+    // The requests since then that were made while the layout had it well within reach, and the last one's
+    // time.
+    int requests = 0;
+    LocalNs asked_at = 0;
   };
 
   std::map<DeviceId, Partner> partners_;

@@ -1,0 +1,42 @@
+# A repeater's antenna held riders at their old place
+
+**Found by:** the audit of claims, on the scenario of [an earlier bug](repeater-hides-a-short-ride.md).
+
+**How it showed:** With ranging to 40 m, three devices under a repeater rode 55 m away from its antenna. From 10 s later, six claims of `lever` were false, by up to 1.94 times. The ride's reach kept the bounds true.
+
+**Cause:** The earlier entry blamed the guides, and that was half of it. A dump of one rider's layout beside the truth showed ranges of 50 s before still in use. A range stays in use while the sky positions of
+both its ends confirm their places. The earlier fix stopped only the *own* position from confirming. The fellow riders' positions were the antenna's too, so each kept about 15 old partners, and those two devices held the third.
+The bound lets a wrong peer's ranges be too long or forged by itself. These were neither: sound peers had measured them, and they were out of date.
+
+The other half is that up to a fifth of the devices, all guided to one point, drag their few sound partners along. The bound removes those guides in one linear step, which does not leave the minimum.
+And the evidence against a rebuilt layout counted every sky position, the wrong ones and the own one included.
+
+**It was far more common than one file suggested.** The new case `hidden_hop` of `neighbourhood_bench` draws 1 to 8 such riders, a reach of 25 to 70 m and a ride of 25 to 100 m.
+On 31 of 200 seeds the lever was outside its bound from 10 s after the ride, 861 times in all and by up to 3.9 times.
+
+**Fix:** A sky position is tested by ranging without the layout, which it may have bent (`layout/sky_disputes`). It is *disputed* if a new range is four deviations too short for the two positions, or if it is the own one and partners
+well within reach have missed two requests in a row. All positions that may be of the same antenna go with it. For 8 s a disputed position neither guides, nor confirms, nor chooses between layouts. A device that has lost its partners also rebuilds
+its layout in every epoch. The evidence against a rebuilt layout now leaves out the wrong peers, and the own position if it is in question, as that against a fold always did.
+
+The table's seeds are 13 of those 200 that failed under one of its first three rows. The cost is the share of seconds that allow a good fix in `shop --partners 6`, which has no fault and leans most on old ranges (two seeds).
+
+| Tried | Failing seeds | Good, from 77.1% |
+|---|---|---|
+| No position confirms while own partners are silent | 7 of 200 | |
+| No position confirms if its device's old partners have no new range | 7 of 200 | 66.3% |
+| No position ever confirms | 5 of 200 | |
+| The first row, and the lever at least the ride's reach while partners are silent | 5 of 13. The silence comes and goes as the layout bends | |
+| The own position and those near it never guide or confirm | 2 of 13 | 55.2% |
+| Silence is remembered for 8 s, and starts rebuilds | 2 of 13, both at sound devices that riders had dragged along | 68.9% |
+| Disputes, at three deviations | 0 of 13 | 65.0%. One pair in 700 is too many among 200 pairs |
+| Disputes at four deviations, by ranges alone | 3 of 13 | 76.4% |
+| With two missed requests | 0 of 13 | 72.2% |
+| With three | 1 of 13 | 76.4% |
+| With two that were made while the partner was well within reach (chosen) | 0 of 13, and 0 of 80 new seeds | 75.1% |
+
+Without a limit on sessions the chosen design costs nothing that three seeds show: `short_ranging` 30.7% and `short_radio` 89.9% as before, and `wide_mall` 87.2% from 87.4%.
+
+That bench draws its sky positions. On correlator signal the first ones are vague, one of them was disputed, and all others could be of its antenna. The layout then started without guides.
+Only a position that is sharp enough to confirm a place is now tested.
+
+**Tests:** `regressions/geometry/repeater_guides_riders_to_a_wrong_place` and `ShortRanging.ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace`.

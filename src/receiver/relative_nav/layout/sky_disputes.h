@@ -1,0 +1,20 @@
+// Finds the sky positions that ranging speaks against, without a layout.
+//
+// A repeater's antenna stays where it is when its devices ride away. Their sky positions then agree with one
+// another, with their old places and with their old ranges, and together these can bend a loose layout until
+// the new ranges fit too. Agreement with the layout is therefore no test of a sky position. A disputed one
+// neither guides the layout nor keeps old ranges in use.
+#pragma once
+
+#include "relative_nav/layout/layout.h"
+
+namespace canopy::relative_nav {
+
+// Whether the two are no further apart than their usual noise explains.
+bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b);
+
+// Both ends of each recent range that is too short for their sky positions, this device if it
+// `has_lost_partners`, and all that may share an antenna with one of those.
+SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool has_lost_partners);
+
+}  // namespace canopy::relative_nav
