@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "os/file.h"
+#include "plan/anchor_need.h"
 #include "plan/page.h"
 #include "plan/tables.h"
 #include "run/folder.h"
@@ -57,7 +58,8 @@ void run_plan(Arguments& arguments) {
   }
 
   const auto start = std::chrono::steady_clock::now();
-  const std::vector<plan::Case> cases = plan::run_plan(request, [&](std::size_t done, std::size_t total) {
+  const auto run = request.anchors_for ? plan::run_with_more_anchors : plan::run_plan;
+  const std::vector<plan::Case> cases = run(request, [&](std::size_t done, std::size_t total) {
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
     if (!arguments.quiet) show_progress(done, total, elapsed.count());
   });
@@ -90,6 +92,12 @@ void add_plan_command(CLI::App& app) {
   command->add_option("--first-sky", request.first_sky, "The first sky's number, which is its seed")
       ->check(sky_numbers)
       ->capture_default_str();
+  command
+      ->add_option_function<double>(
+          "--anchors-for", [&request](double percent) { request.anchors_for = percent / 100; },
+          "Find the fewest anchors that give each venue this good-fix rate")
+      ->check(CLI::Range(1.0, 100.0))
+      ->type_name("PERCENT");
   add_span_options(*command, request.span);
   command->add_flag("--keep-origin", request.keep_origin, "Stay at the scenario's own place on Earth");
   command->add_option("--signal", arguments->signal, "IQ samples, or correlator outputs drawn directly")

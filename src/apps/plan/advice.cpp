@@ -21,7 +21,8 @@ enum Remedy {
   kRanging,
   kTimestamps,
   kDisk,
-  kAssistance
+  kAssistance,
+  kAnchors
 };
 
 struct Advice {
@@ -45,10 +46,13 @@ const std::vector<Advice>& all_advice() {
       {{"own_signal", "own_signal_suspect"},
        "the device cannot rule out that its signal comes from a repeater, since its peers place it too "
        "loosely",
-       {kRanging, kMulticast, kDevices}},
+       {kRanging, kMulticast, kDevices, kAnchors}},
       {{"geometry", "no_geometry"},
        "the ranges leave open where the device stands among its peers",
-       {kRanging, kDevices, kLink}},
+       {kRanging, kDevices, kLink, kAnchors}},
+      {{"anchors"},
+       "the anchors in reach are too few, or all to one side, once those that may be wrong are left out",
+       {kAnchors, kRanging}},
       {{"ride"},
        "the signal is too weak, or ends too early in the second, to show that no train or lift has carried "
        "the device off",
@@ -104,6 +108,8 @@ std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
       return scenario.ranging.timestamps ? "" : "ranging with timestamps (ranging.timestamps)";
     case kDisk:
       return "a disk that syncs faster and has room";
+    case kAnchors:
+      return "more anchors (--anchors-for)";
     case kAssistance:
       return "closer assistance (assist.frequency_ppm, assist.time_ms)";
   }

@@ -139,7 +139,7 @@ std::string format_page(const Request& request, std::span<const Case> cases) {
     html += fmt::format("<h2>{}</h2>\n<div class=wide>{}{}</div>\n", escaped(table.title),
                         table.venue ? draw_plot(table) : "", draw_table(table));
   }
-  const std::vector<std::string> advice = advice_lines(cases);
+  const std::vector<std::string> advice = advice_lines(request, cases);
   if (!advice.empty()) html += "<h2>What to change</h2>\n";
   for (const std::string& line : advice) html += fmt::format("<p>{}</p>\n", escaped(line));
   return html + "</html>\n";

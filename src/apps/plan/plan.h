@@ -20,6 +20,7 @@ struct Request {
   run::Options options;
   check::Span span;
   int jobs = 1;
+  std::optional<double> anchors_for;  // the good-fix rate for which each venue's anchors are to be counted
 };
 
 // What one sky gave.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "plan/advice.h"
+#include "plan/anchor_need.h"
 
 namespace canopy::plan {
 namespace {
@@ -126,7 +127,7 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
   return tables;
 }
 
-std::vector<std::string> advice_lines(std::span<const Case> cases) {
+std::vector<std::string> advice_lines(const Request& request, std::span<const Case> cases) {
   std::vector<std::string> lines;
   std::set<std::string> explained;
   for (const Case& one : cases) {
@@ -138,6 +139,7 @@ std::vector<std::string> advice_lines(std::span<const Case> cases) {
   }
   if (std::ranges::none_of(cases, [](const Case& one) { return assumptions(one.setting).empty(); }))
     lines.emplace_back(assumptions(cases.front().setting));
+  for (const AnchorNeed& need : anchor_needs(request, cases)) lines.push_back(describe(need));
   std::erase(lines, "");
   return lines;
 }
@@ -158,7 +160,7 @@ std::vector<std::string> fault_lines(std::span<const Case> cases) {
 std::string describe(const Request& request, std::span<const Case> cases) {
   std::string out = label(request) + "\n";
   for (const Table& table : make_tables(request, cases)) out += aligned(table);
-  const std::vector<std::string> advice = advice_lines(cases);
+  const std::vector<std::string> advice = advice_lines(request, cases);
   if (!advice.empty()) out += fmt::format("\n{}\n", fmt::join(advice, "\n"));
   out += passed(cases) ? "\nNo promise was broken.\n" : "\n";
   for (const std::string& line : fault_lines(cases))
@@ -173,7 +175,13 @@ std::string format_json(const Request& request, std::span<const Case> cases) {
               {"coherent", request.options.coherent},
               {"span", in_words(request.span)},
               {"passed", passed(cases)},
-              {"advice", advice_lines(cases)}};
+              {"advice", advice_lines(request, cases)}};
+  for (const AnchorNeed& need : anchor_needs(request, cases)) {
+    all["anchors_needed"].push_back({{"scenario", need.scenario},
+                                     {"changes", need.changes},
+                                     {"venue", need.venue},
+                                     {"anchors", need.is_met ? json(need.anchors) : json()}});
+  }
   for (const Case& one : cases) {
     const auto modes = [&](const std::string& name, bool is_group = false) {
       json both = {{"pooled", one.figures(name, is_group ? &Sky::pooled_groups : &Sky::pooled)}};

@@ -19,8 +19,8 @@ struct Table {
 std::string label(const Request& request);
 // For each scenario, a table for each venue, one for the whole, and one of a rider's figures.
 std::vector<Table> make_tables(const Request& request, std::span<const Case> cases);
-// A line for each cause that limits a venue when it pools, and then the plan's assumptions.
-std::vector<std::string> advice_lines(std::span<const Case> cases);
+// A line for each cause that limits a venue when it pools, the plan's assumptions, and the anchors needed.
+std::vector<std::string> advice_lines(const Request& request, std::span<const Case> cases);
 // Each broken promise, with the case and the sky.
 std::vector<std::string> fault_lines(std::span<const Case> cases);
 

@@ -41,6 +41,7 @@ std::vector<Figure> figures(const Status& status) {
        "Ranging results dropped as of unknown or too great an age"},
       {"sensor_lines_dropped_total", status.inputs.dropped_sensor_lines,
        "Sensor lines dropped as malformed or not of this run"},
+      {"anchors_answering", health.anchors_answering, "Anchors that have answered in the last 10 s"},
       {"ranging_has_timestamps", health.ranging == relative_nav::RangingState::kTimestamps ? 1 : 0,
        "1 if ranging gives the peers' clocks as well as their distances"},
       {"log_failing", status.log_failing ? 1 : 0, "1 if the log's latest write or sync failed"},
@@ -190,6 +191,7 @@ std::string status_json(const Status& status) {
                               {"reason_code", hal::reason_code(reason)},
                               {"hint", hint(status)},
                               {"repeater_test", status.health.repeater_test},
+                              {"anchors", name_of(status.health.anchors)},
                               {"problems", nlohmann::json::array()}};
   for (const Problem problem : status.problems) json["problems"].push_back(text_of(problem).code);
   if (has_bound(status)) {

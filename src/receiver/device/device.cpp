@@ -36,6 +36,8 @@ constexpr double kNarrowingShare = 0.93;
 constexpr std::size_t kMostHeardInFull = 96;
 // A hurried device takes in its samples and messages this long before it stops, so that few are left by then.
 constexpr LocalNs kLastIntakeNs = 50 * kNsPerMs;
+// Anchors are asked this long before it stops, so that their results cross a link of 300 ms in time.
+constexpr LocalNs kAnchorsLeadNs = 303 * kNsPerMs;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
@@ -82,6 +84,7 @@ class Device::Core {
       if (!navigator_.assisted() || lacks_delay_) return wake_at_ = guard_.plan(now() + kIdleStepNs);
       take_in();
     }
+    range_anchors();
     if (!settings_.solo) range();
     ports_.network.flush();
     const LocalNs present = now();
@@ -106,6 +109,8 @@ class Device::Core {
     health.grids_gated = navigator_.grids_gated();
     health.repeater_test = navigator_.repeater_test();
     health.bound_cause = navigator_.bound_cause();
+    health.anchors = navigator_.anchors().state();
+    health.anchors_answering = navigator_.anchors().answering();
     health.link = link_.counters();
     health.false_bulletin_parts = relay_.false_parts();
     health.epochs_behind = cpu_.epochs_behind();
@@ -138,6 +143,7 @@ class Device::Core {
   void take_readings() {
     hal::Readings readings = ports_.hardware.poll();
     requests_.close(readings.ranging);
+    navigator_.anchors().take_from(readings, now());
     if (readings.assistance)
       lacks_delay_ = !(readings.assistance->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
@@ -176,14 +182,30 @@ class Device::Core {
     (epoch < clock_.epoch ? late_grid_at_ : timely_grid_at_) = now();
   }
 
+  void range_anchors() {
+    Anchoring& anchors = navigator_.anchors();
+    anchors_at_.reset();
+    if (anchors.waiting() == 0) return;
+    const int turns = link_.ranging_turns();
+    anchors_at_ = pace_.round_at(fuse_at_ - kAnchorsLeadNs, anchors.waiting(), turns);
+    if (now() < *anchors_at_) return;
+    anchors_at_.reset();
+    for (const DeviceId anchor : anchors.take_round(pace_.free_turns(now(), turns))) {
+      ports_.hardware.request_ranging(anchor, requests_.open(anchor, now()));
+      pace_.note_anchor_request(now());
+    }
+  }
+
   void range() {
-    const int rate = link_.rangings_per_second();
+    const int turns = link_.ranging_turns();
+    const int rate = std::min(link_.rangings_per_second(), turns - navigator_.anchors().turns());
     range_at_.reset();
-    if (rate == 0 || link_.peers().empty()) return;
+    if (rate <= 0 || link_.peers().empty()) return;
     const auto burst_end =
         table_.ranging_s ? std::optional(clock_.local_at(*table_.ranging_s)) : std::nullopt;
     const LocalNs present = now();
-    for (; (range_at_ = pace_.next(present, rate, burst_end)) == present; pace_.note_request(present)) {
+    for (; (range_at_ = pace_.next(pace_.free_at(present, turns), rate, burst_end)) == present;
+         pace_.note_request(present)) {
       if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers())) {
         const hal::RangingToken token = requests_.open(peer, now());
         ports_.hardware.request_ranging(peer, token);
@@ -246,6 +268,8 @@ class Device::Core {
     work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
     fuse_at_ = clock_.local_at(table_.fuse_s);
     publisher_.begin(clock_, table_);
+    navigator_.anchors().set_venues(shelf_.held().venues_in(epoch));
+    navigator_.anchors().begin(epoch, clock_.local_at(1), {link_.ranging_turns(), link_.peers().size()});
     has_rebuilt_ = false;
     is_open_ = true;
   }
@@ -354,6 +378,7 @@ class Device::Core {
     LocalNs next = std::min(range_at_.value_or(present + kIdleStepNs), present + kIdleStepNs);
     next =
         std::min(next, present < work_from_ ? work_from_ : publisher_.next_step(present).value_or(fuse_at_));
+    next = std::min(next, anchors_at_.value_or(next));
     if (cpu_.is_hurried() && present < fuse_at_ - kLastIntakeNs)
       next = std::min(next, fuse_at_ - kLastIntakeNs);
     return std::max(next, present + 1);
@@ -379,6 +404,7 @@ class Device::Core {
   RangingPace pace_;
   OpenRequests requests_;
   std::optional<LocalNs> range_at_;
+  std::optional<LocalNs> anchors_at_;
   Schedule schedule_;
   LoadShedder cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;

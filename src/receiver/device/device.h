@@ -12,6 +12,7 @@
 #include "hal/network.h"
 #include "hal/output.h"
 #include "link/peer_link.h"
+#include "positioning/anchored_fix.h"
 #include "positioning/bound_cause.h"
 #include "relative_nav/neighbourhood.h"
 
@@ -21,7 +22,7 @@ struct Settings {
   DeviceId id = 0;
   link::NetworkKey key{};     // used only without `keyring`: every device then holds the operator's key
   std::uint64_t entropy = 0;  // fresh for each start of the process
-  bool solo = false;          // no datagrams and no ranging
+  bool solo = false;          // no datagrams, and no ranging but to anchors
   bool audit = false;         // keep each fix's alignment
   bool coherent = true;       // integrates pilots past 20 ms
   std::optional<link::Keyring> keyring{};  // from link::MemberList
@@ -62,6 +63,8 @@ struct Health {
   std::uint64_t undated_rangings = 0;
   std::string_view repeater_test = "no_five_apart";  // the outcome of the latest test for a wide repeater
   BoundCause bound_cause = BoundCause::kNarrow;      // of the latest fix
+  AnchorState anchors = AnchorState::kNone;          // likewise
+  int anchors_answering = 0;
   link::LinkCounters link;
   std::uint64_t false_bulletin_parts = 0;
   std::optional<double>

@@ -210,7 +210,16 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
   effort_ = std::move(effort);
   choose_grids(inbox, durable_parts);
   update_monitor(tracker().clock(epoch_), inbox, places_, sample);
+  anchors_.prepare(monitor_.witnesses(), own_ride_.felt);
   steering_.prepare(input(), inbox);
+}
+
+// Only the output takes their level, so the device steers, sleeps and refuses as it would without them.
+void Navigator::apply_anchors(Answer& answer) const {
+  const Tracker& viewed = *answer.view.tracker;
+  const AnchorEvidence evidence = anchors_.evidence(viewed.clock(epoch_).local_at(1), viewed.time_limit_s());
+  answer.anchors = hold_to_anchors(evidence, answer.output.fix, settings_.audit);
+  if (settings_.audit) record_anchors(evidence, answer.alignment);
 }
 
 Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
@@ -232,6 +241,7 @@ Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
     const hal::Reason cause = own_ != nullptr && durable_parts_ == 0 && grids_.empty() ? unlogged : reason;
     answer.output = (cause == hal::Reason::kLate ? hal::missed : hal::no_fix)(settings_.id, epoch_, cause);
   }
+  if (answer.output.status == hal::Status::kFix) apply_anchors(answer);
   return answer;
 }
 
@@ -246,7 +256,9 @@ void Navigator::commit(Answer& answer) {
         fusion_.fix->position.height_m - solution.position_m.z() + solution.signal_up_m,
         solution.signal_up_sigma_m, solution.lasting_up_sigma_m);
   }
-  if (answer.output.status == hal::Status::kFix) monitor_.note(answer.output.fix);
+  if (answer.output.status != hal::Status::kFix) return;
+  monitor_.note(answer.output.fix, answer.anchors);
+  anchors_.note(answer.output.fix, answer.anchors);
 }
 
 void Navigator::close(const Inbox& inbox) {

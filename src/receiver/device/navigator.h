@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bulletin/orbit_source.h"
+#include "device/anchoring.h"
 #include "device/device.h"
 #include "device/duty_cycle.h"
 #include "device/own_parts.h"
@@ -42,6 +43,8 @@ class Navigator {
   std::uint64_t grids_gated() const { return grids_gated_; }
   std::string_view repeater_test() const { return name_of(monitor_.repeater()); }
   BoundCause bound_cause() const { return monitor_.bound_cause(); }
+  Anchoring& anchors() { return anchors_; }
+  const Anchoring& anchors() const { return anchors_; }
 
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
   void begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
@@ -75,6 +78,7 @@ class Navigator {
     Bytes alignment{};
     Steering::View view;
     bool is_of_view = false;  // the output is the view's own fix
+    AnchorFinding anchors{};
   };
   // `unlogged` says why no own part is durable, if none is.
   Answer answer(hal::Reason unlogged) const;
@@ -91,6 +95,7 @@ class Navigator {
   void update_monitor(const Reference& clock, const Inbox& inbox,
                       std::span<const relative_nav::SkyPosition> places, const link::Sample& sample);
   hal::Reason objection(const Fusion& fusion, const Tracker& tracker) const;
+  void apply_anchors(Answer& answer) const;
   std::optional<Fusion> fuse_without_trust(const Steering::View& view) const;
 
   Settings settings_;
@@ -110,6 +115,7 @@ class Navigator {
   Monitor monitor_;
   integrity::Accelerometer accelerometer_;
   DutyCycle duty_cycle_;
+  Anchoring anchors_{settings_.solo};
 
   // Of the open epoch.
   Epoch epoch_ = 0;

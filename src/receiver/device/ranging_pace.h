@@ -17,11 +17,17 @@ class RangingPace {
   LocalNs next(LocalNs now, int rate, std::optional<LocalNs> burst_end) const;
   void note_request(LocalNs now);
 
- private:
-  // The time of the request that is `count` from the last, which is 1.
-  LocalNs before(int count) const;
+  // Anchors are asked all at once, and share the radio's `turns` in each second with the peers.
+  // The time of a round of `count` requests that is wanted at `wanted`. It waits a little for its turns.
+  LocalNs round_at(LocalNs wanted, int count, int turns) const;
+  // When the radio next has a turn, and how many it has now.
+  LocalNs free_at(LocalNs now, int turns) const;
+  int free_turns(LocalNs now, int turns) const;
+  void note_anchor_request(LocalNs now);
 
-  std::deque<LocalNs> requests_;  // the latest first
+ private:
+  std::deque<LocalNs> requests_;  // to peers, the latest first
+  std::deque<LocalNs> turns_;     // to peers and anchors, likewise
 };
 
 }  // namespace canopy::device

@@ -168,7 +168,7 @@ class Hardware {
   // A second clock that never steps, if the host has one.
   virtual std::optional<std::int64_t> host_now_ns() { return std::nullopt; }
   virtual Readings poll() = 0;
-  // The result must carry `token`. Requests past 8 in a second are dropped.
+  // The result must carry `token`. Requests past 8 in 0.999 s are dropped.
   virtual void request_ranging(DeviceId peer, RangingToken token) = 0;
 };
 

@@ -71,6 +71,7 @@ enum class Threat : std::uint8_t {
   kTimeStepAndSatellite,
   kRide,
   kIonosphere,
+  kAnchors,
 };
 
 // A threat with a prior of 1 may last for any time, beside all others of its kind. Exactly one combination
@@ -85,13 +86,15 @@ inline constexpr double kLastingRisk = 3.2e-8;
 inline constexpr double kRareRisk = 4e-9;
 // That a sample of the neighbours holds more wrong peers than the last rung of WrongPeers.
 inline constexpr double kSampleRisk = 4e-9;
+// That the anchors' region misses the device.
+inline constexpr double kAnchorRisk = 1e-9;
 // A first lock counts as true, and pilots as on their main peaks, once the evidence has these odds. A false
 // lock passes with less than their inverse, which is a rare threat's risk if one epoch in 250 looks far from
 // the signal.
 inline constexpr double kTrueLockOdds = 1e6;
 
 // In the order of Threat. The barometer has no row, because no bound rests on it.
-inline constexpr std::array<ThreatRow, 10> kThreats = {{
+inline constexpr std::array<ThreatRow, 11> kThreats = {{
     // Reflections, side peaks, false peaks or wrong orbits, on VenueLimits::wrong_satellites.
     {"satellites", 1, kLastingRisk},
     // The worst fifth of the neighbours, beside those satellites.
@@ -114,6 +117,8 @@ inline constexpr std::array<ThreatRow, 10> kThreats = {{
     // A storm gives the ionosphere a level and slopes that are far from its model's. The prior is for an hour
     // in a solar cycle.
     {"ionosphere", 1e-5, 0.5 * kRareRisk},
+    // So many anchors are wrong as their lists allow for, beside anything else.
+    {"anchors", 1, kAnchorRisk},
 }};
 static_assert(
     [] {

@@ -387,6 +387,7 @@ void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalN
 
 std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
+int PeerLink::ranging_turns() const { return state_->end.budget.rangings_per_second(); }
 const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
 
 void PeerLink::note_signal(bool shows_signal) {

@@ -89,6 +89,8 @@ class PeerLink {
   std::span<const DeviceId> peers() const;
   // The number of ranging exchanges a second that the budget has room for.
   int rangings_per_second() const;
+  // The same, for its peers and anchors together. It does not depend on what peers offer to answer.
+  int ranging_turns() const;
   // Once an epoch: whether this device's own grid shows signal.
   void note_signal(bool shows_signal);
   // Once an epoch: rough distances to the neighbours, by which a full link may choose its peers.

@@ -29,6 +29,7 @@ constexpr auto kTexts = std::to_array<BoundCauseText>({
     {"crowd_too_weak", "the peers give too little signal without those of them that could be wrong"},
     {"vehicle", "a vehicle may have started or stopped unseen"},
     {"ranging", "the ranges place this device only loosely among its peers"},
+    {"anchors", "the bound rests on anchors, and those that answer are few, late, or all to one side"},
     {"weak_signal", "the signal is weak or full of echoes, or there are few satellites"},
 });
 static_assert(kTexts.size() == static_cast<std::size_t>(kWeakSignal) + 1);
@@ -53,6 +54,7 @@ BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions) {
   const auto is_set_by = [&](Threat threat) {
     return fix.bound_h_hypothesis == integrity::row_of(threat).name;
   };
+  if (is_set_by(Threat::kAnchors)) return kAnchors;
   if (is_set_by(Threat::kRide)) return kVehicle;
   if (is_set_by(Threat::kGeometry)) return kRanging;
   // In a crowd the own signal's hypothesis sets nearly every bound, even where it adds little to a wide one.

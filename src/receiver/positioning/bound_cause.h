@@ -18,6 +18,7 @@ enum class BoundCause : std::uint8_t {
   kCrowdTooWeak,
   kVehicle,
   kRanging,
+  kAnchors,
   kWeakSignal,
 };
 

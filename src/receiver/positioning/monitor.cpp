@@ -16,6 +16,8 @@ constexpr double kAssistanceAgeS = 2;
 constexpr int kRepeatedInARow = 3;
 // Lost grids can hide a repeater that has been shown, so the row outlasts this many epochs that show nothing.
 constexpr int kShownForEpochs = integrity::kEnvelope.witness_s;
+// Anchors that agree with a fix to within this end the doubt that they had raised.
+constexpr double kClearingLevelM = 100;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -230,6 +232,14 @@ integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integri
     moved.device.reset();
   }
   moved.is_displaced = moved.is_displaced || repeated_epochs_ > 0;
+  // The peers did not show what the anchors have shown, so they may have been moved too.
+  if (age_s_ - moved_by_anchors_s_ < integrity::kEnvelope.first_inquiry_s) {
+    moved = {.is_open = true,
+             .is_displaced = true,
+             .is_refused = moved.is_refused,
+             .wrong_peers = std::max(moved.wrong_peers, witnesses_.neighbours),
+             .left = moved.left};
+  }
   moved.is_refused = moved.is_refused || repeated_epochs_ == kRepeatedInARow;
   return moved;
 }
@@ -312,8 +322,11 @@ void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
   }
 }
 
-void Monitor::note(const hal::Fix& fix) {
-  recent_.add(epoch_, fix);
+void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
+  recent_.add(epoch_, fix, anchors.plain_bound_m);
+  if (anchors.state == AnchorState::kSignalMoved) moved_by_anchors_s_ = age_s_;
+  if (anchors.state == AnchorState::kAgree && anchors.level_m < kClearingLevelM)
+    moved_by_anchors_s_ = -integrity::kUnbounded;
   const integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own_);
   const bool is_clear = own_signal_.latch() == integrity::OwnSignal::Latch::kClear;
   bound_cause_ =

@@ -6,6 +6,7 @@
 #include "integrity/own_signal.h"
 #include "integrity/repeater.h"
 #include "integrity/venue_noise.h"
+#include "positioning/anchored_fix.h"
 #include "positioning/bound_cause.h"
 #include "positioning/fix.h"
 #include "positioning/recent_fixes.h"
@@ -89,7 +90,7 @@ class Monitor {
   void follow_unlogged(const Own& own);
   // Ends the epoch.
   void learn(const Findings& findings);
-  void note(const hal::Fix& fix);
+  void note(const hal::Fix& fix, const AnchorFinding& anchors = {});
   // Of the last fix that was noted.
   BoundCause bound_cause() const { return bound_cause_; }
 
@@ -126,6 +127,7 @@ class Monitor {
   BoundCause bound_cause_ = BoundCause::kNarrow;
   int repeated_epochs_ = 0;  // in a row that have shown a wide repeater at the own signal's place
   int unshown_epochs_ = 0;   // since the last of those
+  double moved_by_anchors_s_ = -integrity::kUnbounded;  // the `age_s_` at which they last showed a move
   hal::Assistance assistance_;
   bool list_is_exact_ = false;
   std::optional<double> last_s_;      // the last epoch, on the oscillator

@@ -12,10 +12,11 @@ namespace canopy::device {
 
 class RecentFixes {
  public:
-  void add(Epoch epoch, const hal::Fix& fix) {
+  // `plain_bound_m` is the bound that the fix had before anchors, which may have widened it.
+  void add(Epoch epoch, const hal::Fix& fix, double plain_bound_m = integrity::kUnbounded) {
     const Vec3 velocity_m_s = gnss::enu_from_ecef(fix.position).transpose() * fix.velocity_enu_m_s;
     fixes_.push_back({epoch, fix.peers, fix.confidence, gnss::to_ecef(fix.position), velocity_m_s,
-                      fix.bound_h_m, fix.velocity_enu_m_s.head<2>()});
+                      std::min(fix.bound_h_m, plain_bound_m), fix.velocity_enu_m_s.head<2>()});
     if (std::ssize(fixes_) > kEpochs) fixes_.pop_front();
   }
 

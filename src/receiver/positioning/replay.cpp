@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "correlation/parts.h"
+#include "positioning/anchored_fix.h"
 #include "positioning/fix.h"
 
 namespace canopy::device {
@@ -87,6 +88,16 @@ void visit_record(Archive& archive, Record& record) {
   }
 }
 
+// It follows the record of a fix that had ranges to anchors.
+template <typename Archive>
+void visit_anchors(Archive& archive, AnchorEvidence& anchors) {
+  const auto fields = [&](auto&... values) { (archive.field(values), ...); };
+  fields(anchors.age_s, anchors.ride_m, anchors.stands_alone);
+  archive.length(anchors.discs);
+  for (auto& [ecef, range_m, exchanges, list, wrong] : anchors.discs)
+    fields(ecef, range_m, exchanges, list, wrong);
+}
+
 struct Writer {
   ByteWriter out;
   template <typename T>
@@ -151,6 +162,7 @@ class Replay {
           format, kFormat));
     }
     visit_record(reader, record_);
+    if (reader.in.remaining() > 0) visit_anchors(reader, anchors);
     if (!reader.in.ok() || reader.in.remaining() != 0 || setting().sky.size() > kMaxSatellites ||
         setting().wrong_peers.rungs.empty()) {
       throw InputError("the alignment record is damaged");
@@ -181,6 +193,7 @@ class Replay {
   std::vector<const Contribution*> pooled;
   std::vector<const Contribution*> dissenting;
   std::vector<const Contribution*> own;
+  AnchorEvidence anchors;
 
  private:
   Record record_;
@@ -210,6 +223,11 @@ Bytes record_alignment(const Setting& setting, const Sums& sums) {
   return bytes;
 }
 
+void record_anchors(AnchorEvidence evidence, Bytes& alignment) {
+  Writer writer{ByteWriter(alignment)};
+  if (!evidence.discs.empty()) visit_anchors(writer, evidence);
+}
+
 std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::GridId> grids,
                                       const GridLookup& lookup) {
   const Replay replay(alignment, grids, lookup);
@@ -217,7 +235,9 @@ std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::G
   const Sums sums{solve_sum(replay.own, setting.sky, setting.priors),
                   solve_sum(replay.pooled, setting.sky, setting.priors), replay.dissenting};
   if (!sums.own && !sums.pool) return std::nullopt;
-  return make_fix(setting, sums).fix;
+  hal::Fix fix = make_fix(setting, sums).fix;
+  hold_to_anchors(replay.anchors, fix);
+  return fix;
 }
 
 std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal::GridId> grids,

@@ -29,6 +29,7 @@ class Faults {
   void channel();
   void short_ranging();
   void hop();
+  void anchors();
   void felt_ride();
   void storm();
   void first_fix();

@@ -44,6 +44,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"overload", &Faults::overload, true},
     {"bulletins", &Faults::bulletins, true},
     {"storm", &Faults::storm, false},
+    {"anchors", &Faults::anchors, false},
 });
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {

@@ -4,6 +4,7 @@
 
 #include "gnss/time.h"
 #include "sweep/daemon_inputs.h"
+#include "sweep/random_anchors.h"
 #include "sweep/random_events.h"
 #include "sweep/riders_day.h"
 #include "world/envelope.h"
@@ -173,6 +174,7 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   if (venue.walking == 0) kinds.emplace_back("with nobody walking");
   if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
   if (!scenario.ranging.timestamps) kinds.emplace_back("with distances alone");
+  if (venue.anchors > 0) kinds.emplace_back("with anchors");
   if (scenario.link.multicast) kinds.emplace_back("with multicast");
   if (!scenario.assist.follows) kinds.emplace_back(kDaemonKind);
   const world::EnvelopeLimits limits = world::envelope_limits(scenario.systems);
@@ -221,6 +223,11 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   if (Dice storm_dice(world::Key(seed).with("storm"));
       !scenario.events.empty() && storm_dice.chance(kStormShare))
     add_near_others(storm_dice, world::EventKind::kStorm, scenario);
+  if (Dice anchor_dice(world::Key(seed).with("anchors"));
+      anchor_dice.chance(kAnchorsShare) || std::ranges::any_of(scenario.events, world::draws_anchors)) {
+    place_anchors(anchor_dice, scenario);
+    if (focus.empty()) add_anchor_faults(anchor_dice, scenario);
+  }
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   return scenario;
 }

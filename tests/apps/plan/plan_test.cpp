@@ -8,6 +8,7 @@
 
 #include "integrity/threats.h"
 #include "plan/advice.h"
+#include "plan/anchor_need.h"
 #include "plan/page.h"
 #include "plan/tables.h"
 #include "support/scratch.h"
@@ -132,6 +133,32 @@ TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   EXPECT_THAT(
       format_page(request, cases),
       ::testing::AllOf(HasSubstr("<circle"), HasSubstr("&#60;street&#62;"), Not(HasSubstr("<street>"))));
+}
+
+TEST(Plan, CountsTheAnchorsThatEachVenueNeeds) {
+  const testing::Scratch scratch;
+  std::ofstream(scratch / "site.toml") << R"(
+      duration_s = 30
+      venue = [{name = "street", devices = 1, cn0_dbhz = 40, churn_per_min = 0},
+               {name = "hall", devices = 1, cn0_dbhz = 40, churn_per_min = 0, radius_m = 15, east_m = 5000},
+               {name = "vault", devices = 1, cn0_dbhz = -20, churn_per_min = 0, east_m = 10000}]
+      event = [{kind = "fade", venue = "hall", at_s = 11, for_s = 6, db = 99}])";
+  Request request;
+  request.scenarios = {scratch / "site.toml"};
+  request.skies = 1;
+  request.solo = false;
+  request.options.signal = run::Signal::kCorrelator;
+  request.span = {23};
+  request.anchors_for = 0.7;
+  const auto quietly = [](std::size_t, std::size_t) {};
+  const std::vector<Case> cases = run_with_more_anchors(request, quietly);
+  EXPECT_EQ(cases.size(), 2);
+  EXPECT_THAT(describe(request, cases),
+              ::testing::AllOf(HasSubstr("street, needs no anchors"), HasSubstr("hall, needs 3 anchors"),
+                               HasSubstr("vault, falls short")));
+  EXPECT_EQ(nlohmann::json::parse(format_json(request, cases))["anchors_needed"][1]["anchors"], 3);
+  request.sets = {"venue.hall.anchors=4"};
+  EXPECT_THROW(run_with_more_anchors(request, quietly), InputError);
 }
 
 TEST(Plan, FollowsAVenueWhoseNameIsVaried) {

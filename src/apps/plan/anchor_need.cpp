@@ -1,0 +1,87 @@
+#include "plan/anchor_need.h"
+
+#include <fmt/format.h>
+
+namespace canopy::plan {
+namespace {
+
+constexpr std::array kCounts{0, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, world::kMaxAnchorsInVenue};
+constexpr std::string_view kKey = "venue.anchors=";
+
+double best_rate(const Figures& figures) {
+  double rate = figures["good_fix_rate"];
+  for (const auto& [cause, share] : figures.limits) rate += cause.starts_with("bound over") ? share : 0;
+  return rate;
+}
+
+}  // namespace
+
+std::vector<Case> run_with_more_anchors(const Request& request,
+                                        const std::function<void(std::size_t, std::size_t)>& progress) {
+  const auto sets = [&](std::string_view key) {
+    return std::ranges::any_of(request.sets,
+                               [&](const std::string& set) { return set.find(key) != std::string::npos; });
+  };
+  if (sets(".anchors="))
+    throw InputError("--anchors-for chooses the anchors itself; leave them out of --set");
+  const bool lacks_lists =
+      !sets("bulletin.reach=") && std::ranges::any_of(request.scenarios, [](const auto& file) {
+        return world::load_scenario(file).bulletin.reach == 0;
+      });
+
+  std::vector<std::vector<Case>> ladders;  // one for each scenario and combination of the other keys
+  std::vector<Case> cases;
+  for (const int count : kCounts) {
+    Request rung = request;
+    if (lacks_lists) rung.sets.emplace_back("bulletin.reach=1");
+    rung.sets.push_back(fmt::format("{}{}", kKey, count));
+    std::vector<Case> run = run_plan(rung, progress);
+    ladders.resize(run.size());
+    cases.clear();
+    for (std::size_t index = 0; index < run.size(); ++index) {
+      ladders[index].push_back(std::move(run[index]));
+      std::ranges::copy(ladders[index], std::back_inserter(cases));
+    }
+    const auto needs_more = [&](const AnchorNeed& need) {
+      return !need.is_met && need.best_rate >= request.anchors_for;
+    };
+    if (std::ranges::none_of(anchor_needs(request, cases), needs_more)) break;
+  }
+  return cases;
+}
+
+std::vector<AnchorNeed> anchor_needs(const Request& request, std::span<const Case> cases) {
+  std::vector<AnchorNeed> needs;
+  if (!request.anchors_for) return needs;
+  for (const Case& one : cases) {
+    const int anchors = one.setting.venues.front().anchors;
+    if (anchors == kCounts.front()) needs.resize(needs.size() + one.venues.size());
+    const std::string changes = one.changes.substr(0, std::max<std::size_t>(one.changes.rfind(kKey), 1) - 1);
+    for (std::size_t index = 0; AnchorNeed & need : std::span(needs).last(one.venues.size())) {
+      const std::string& venue = one.venues[index++];
+      const Figures figures = one.figures(venue, &Sky::pooled);
+      const double rate = figures["good_fix_rate"];
+      if (!need.is_met)
+        need = {
+            one.scenario, changes, venue, anchors, rate, best_rate(figures), rate >= *request.anchors_for};
+    }
+  }
+  return needs;
+}
+
+std::string describe(const AnchorNeed& need) {
+  const std::string where = fmt::format("{}{}{}, venue {}", need.scenario, need.changes.empty() ? "" : " ",
+                                        need.changes, need.venue);
+  if (std::isnan(need.good_fix_rate))
+    return where + ", has no seconds to count, so no need of anchors shows.";
+  if (need.is_met)
+    return fmt::format("{}, needs {} anchors, and then has {:.1f}% good fixes.", where,
+                       need.anchors == 0 ? "no" : std::to_string(need.anchors), 100 * need.good_fix_rate);
+  return fmt::format(
+      "{}, falls short: it has {:.1f}% good fixes with {} anchors. Anchors only narrow bounds, which could "
+      "give "
+      "it {:.1f}% at most.",
+      where, 100 * need.good_fix_rate, need.anchors, 100 * need.best_rate);
+}
+
+}  // namespace canopy::plan

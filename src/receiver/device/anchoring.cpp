@@ -1,0 +1,124 @@
+#include "device/anchoring.h"
+
+#include <utility>
+
+namespace canopy::device {
+namespace {
+
+// Anchors seldom give a narrower bound than this. A bound that was wider in one of the last epochs may be so
+// in the next.
+constexpr double kWideBoundM = 65;
+constexpr int kWideEpochs = 5;
+// After a fix that the anchors dispute, the bound rests on them for as long as that round's ranges last.
+constexpr int kDisputedEpochs = 4;
+// A device with a narrow bound still asks this often, so that it always has ranges that would show a jump.
+constexpr int kWatchEpochs = 3;
+// A fix says where to find anchors for this long.
+constexpr int kFixLifeEpochs = 5;
+// The turns that peers keep. A small group has few pairs to range. A crowd's layout needs more, and so does a
+// search for the signal.
+constexpr int kGroupTurns = 1;
+constexpr int kCrowdTurns = 3;
+
+}  // namespace
+
+void Anchoring::set_venues(std::shared_ptr<const bulletin::Venues> venues) {
+  if (venues == venues_) return;
+  venues_ = std::move(venues);
+  listed_.clear();
+  if (!venues_) return;
+  for (int list = 0; const bulletin::Venue& venue : *venues_) {
+    const auto& [wrong, anchors] = venue.anchors;
+    // A list whose anchors may all be wrong says nothing.
+    if (std::ssize(anchors) <= wrong) continue;
+    for (const bulletin::Anchor& anchor : anchors)
+      listed_.insert({anchor.id, {.ecef = anchor.ecef, .exchanges = 0, .list = list, .wrong = wrong}});
+    ++list;
+  }
+}
+
+void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
+  if (readings.assistance) {
+    assistance_ = *readings.assistance;
+    if (int& places = readings.assistance->ranging_partners; places > 0)
+      places = std::max(places - choice_.sessions(), 1);
+  }
+  const double delay_s = std::min(assistance_.sample_delay_s.value_or(INFINITY), hal::kMostSampleDelayS);
+  std::erase_if(readings.ranging, [&](const hal::RangingResult& result) {
+    if (!listed_.contains(result.peer)) return false;
+    if (const auto range_m = ranges_.add(result, now, std::llround(delay_s * 1e9)))
+      choice_.note_answer(result.peer, *range_m);
+    return true;
+  });
+}
+
+// The last fix, unless it lies far from the discs of all the anchors that answer.
+Vec3 Anchoring::likely_ecef() const {
+  const std::vector<integrity::AnchorDisc> heard = choice_.answering(listed_);
+  const auto is_near_fix = [&](const integrity::AnchorDisc& disc) {
+    return (disc.ecef - *fix_ecef_).norm() < disc.range_m + kWideBoundM;
+  };
+  if (fix_ecef_ && epochs_since_fix_ <= kFixLifeEpochs &&
+      (heard.empty() || std::ranges::any_of(heard, is_near_fix)))
+    return *fix_ecef_;
+  return heard.empty() ? gnss::to_ecef(assistance_.position)
+                       : std::ranges::min_element(heard, {}, &integrity::AnchorDisc::range_m)->ecef;
+}
+
+void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
+  epoch_ = epoch;
+  ranges_.begin(epoch, fix_at);
+  choice_.tick();
+  const bool had_fix = fix_ecef_ && epochs_since_fix_++ == 0;
+  for (int* left : {&wide_epochs_, &disputed_epochs_}) *left = std::max(*left - 1, 0);
+  round_.clear();
+  turns_ = 0;
+  const bool is_needed = stands_alone() || wide_epochs_ > 0;
+  if (listed_.empty() || (had_fix && !is_needed && ++epochs_since_round_ < kWatchEpochs)) return;
+  epochs_since_round_ = 0;
+
+  const bool is_crowd = radio.peers >= integrity::kEnvelope.sound_neighbours;
+  const int peers = static_cast<int>(radio.peers);
+  const int for_peers = std::min({peers, radio.turns / 2, is_crowd || !had_fix ? kCrowdTurns : kGroupTurns});
+  const int places = assistance_.ranging_partners;
+  round_ = choice_.choose(listed_, {.ecef = likely_ecef(),
+                                    .turns = radio.turns - for_peers,
+                                    .sessions = places - std::min(peers, places / 2),
+                                    .only_watches = had_fix ? !is_needed : is_crowd,
+                                    .spares_turns = is_crowd});
+  // On the thinnest links the radio has one turn, and the peers keep it.
+  if (peers > 0 && radio.turns < 2) round_.clear();
+  turns_ = waiting();
+}
+
+std::vector<DeviceId> Anchoring::take_round(int most) {
+  round_.resize(std::clamp(most, 0, waiting()));
+  for (const DeviceId anchor : round_) choice_.note_request(anchor, assistance_.ranging_partners > 0);
+  return std::exchange(round_, {});
+}
+
+// A solo device knows of no neighbour, and beacons list none whose datagrams are all lost. Unless it hears a
+// crowd of its own, such a device may be covered by one that it knows nothing of.
+void Anchoring::prepare(const integrity::Witnesses& witnesses, const integrity::FeltRide& felt) {
+  const auto crowd = static_cast<double>(integrity::kEnvelope.sound_neighbours);
+  may_miss_crowd_ = solo_ || (witnesses.is_discovered && witnesses.heard() < crowd);
+  speed_.feel(epoch_, felt);
+}
+
+AnchorEvidence Anchoring::evidence(LocalNs fix_at, double doubt_s) const {
+  AnchorEvidence evidence = ranges_.evidence(listed_, {fix_at, doubt_s, speed_.most_m_s()});
+  evidence.stands_alone = stands_alone();
+  return evidence;
+}
+
+void Anchoring::note(const hal::Fix& fix, const AnchorFinding& finding) {
+  state_ = finding.state;
+  fix_ecef_ = gnss::to_ecef(fix.position);
+  epochs_since_fix_ = 0;
+  if (finding.plain_bound_m > kWideBoundM) wide_epochs_ = kWideEpochs + 1;
+  if (state_ == AnchorState::kDisagree || state_ == AnchorState::kSignalMoved)
+    disputed_epochs_ = kDisputedEpochs;
+  if (finding.level_m < integrity::kUnbounded) speed_.place({*fix_ecef_, finding.level_m});
+}
+
+}  // namespace canopy::device

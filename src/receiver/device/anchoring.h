@@ -1,0 +1,67 @@
+// A device's use of anchors from epoch to epoch: how many of the radio's turns they get, and when its bound
+// must rest on them alone.
+#pragma once
+
+#include "bulletin/venues.h"
+#include "device/anchor_choice.h"
+#include "integrity/anchor_speed.h"
+#include "integrity/census.h"
+
+namespace canopy::device {
+
+class Anchoring {
+ public:
+  explicit Anchoring(bool solo) : solo_(solo) {}
+
+  // Null if no list is in force.
+  void set_venues(std::shared_ptr<const bulletin::Venues> venues);
+  // Takes the anchors' results out of the readings, and their sessions out of those that peers may have.
+  void take_from(hal::Readings& readings, LocalNs now);
+
+  struct Radio {
+    int turns = 0;  // in a second, for anchors and peers together
+    std::size_t peers = 0;
+  };
+  // Opens an epoch whose fix is for `fix_at`, and plans its round.
+  void begin(Epoch epoch, LocalNs fix_at, const Radio& radio);
+  // How many turns that round takes, and the requests that it has still to make.
+  int turns() const { return turns_; }
+  int waiting() const { return static_cast<int>(round_.size()); }
+  // The anchors to ask now, of which the radio has time for `most`.
+  std::vector<DeviceId> take_round(int most);
+
+  // Before the epoch's fix.
+  void prepare(const integrity::Witnesses& witnesses, const integrity::FeltRide& felt);
+  // The device takes `fix_at` for the fix's instant, and may be `doubt_s` off.
+  AnchorEvidence evidence(LocalNs fix_at, double doubt_s) const;
+  // If the epoch has a fix.
+  void note(const hal::Fix& fix, const AnchorFinding& finding);
+
+  AnchorState state() const { return listed_.empty() ? AnchorState::kNone : state_; }
+  int answering() const { return static_cast<int>(choice_.answering(listed_).size()); }
+
+ private:
+  bool stands_alone() const { return may_miss_crowd_ || disputed_epochs_ > 0; }
+  Vec3 likely_ecef() const;
+
+  bool solo_;
+  std::shared_ptr<const bulletin::Venues> venues_;
+  ListedAnchors listed_;
+  hal::Assistance assistance_;
+  AnchorRanges ranges_;
+  AnchorChoice choice_;
+  integrity::AnchorSpeed speed_;
+  Epoch epoch_ = 0;
+  std::vector<DeviceId> round_;
+  int turns_ = 0;
+  int epochs_since_round_ = 0;
+  bool may_miss_crowd_ = solo_;
+  AnchorState state_ = AnchorState::kTooFew;  // at the last fix
+  std::optional<Vec3> fix_ecef_;
+  int epochs_since_fix_ = 0;
+  // Each counts down from the last fix that was so.
+  int wide_epochs_ = 0;
+  int disputed_epochs_ = 0;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,149 @@
+// Devices among anchors, in the simulated world.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "check/verdict.h"
+#include "sweep/alone.h"
+#include "sweep/checked_run.h"
+
+namespace canopy::device {
+namespace {
+
+using world::EventKind;
+
+struct Outcome {
+  check::Tally tally;
+  sweep::SecondsByDevice seconds;
+  Epoch first_epoch = 0;
+
+  // Of all devices, for the epochs that start in [from_s, to_s).
+  std::vector<check::Second> fixes(int from_s = 0, int to_s = 1000) const {
+    std::vector<check::Second> found;
+    for (const auto& [device, epochs] : seconds) {
+      for (const auto& [epoch, second] : epochs) {
+        if (second.fix && epoch >= first_epoch + from_s && epoch < first_epoch + to_s)
+          found.push_back(second);
+      }
+    }
+    return found;
+  }
+  double median_bound_m(int from_s, int to_s = 1000) const {
+    std::vector<check::Second> found = fixes(from_s, to_s);
+    std::ranges::sort(found, {}, &check::Second::bound_h_m);
+    return found.empty() ? NAN : found[found.size() / 2].bound_h_m;
+  }
+  std::ptrdiff_t covered_errors_over(double error_m) const {
+    return std::ranges::count_if(
+        fixes(), [&](const check::Second& fix) { return fix.covered && fix.error_h_m > error_m; });
+  }
+};
+
+// No promise and no claim may be broken.
+Outcome run(const world::Scenario& scenario, bool solo = false) {
+  const world::World world(scenario);
+  Outcome outcome;
+  outcome.first_epoch = world.first_epoch();
+  outcome.tally =
+      check::conclude(
+          sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo, .audit = true},
+                                    sweep::keep_in(outcome.seconds)))
+          .tally;
+  EXPECT_THAT(check::broken_lines(outcome.tally), ::testing::IsEmpty());
+  return outcome;
+}
+
+// Strong devices in a venue of 50 m radius with six anchors.
+world::Scenario hall(int devices, int duration_s, const std::string& more) {
+  return world::parse_scenario(fmt::format(
+      "duration_s = {}\nbulletin.reach = 1\n{}\n[[venue]]\nradius_m = 50\ndevices = {}\nchurn_per_min = 0\n"
+      "cn0_dbhz = [30, 35]\nanchors = 6\n",
+      duration_s, more, devices));
+}
+
+constexpr const char* kTunnel = "{kind = 'fade', at_s = 11, for_s = 6, db = 99}";
+
+// A scenario of an open bug, with anchors in its first venue. One of them is 60 m from its signed place.
+world::Scenario with_anchors(const std::string& file, int anchors) {
+  world::Scenario scenario = world::load_scenario(CANOPY_SOURCE_DIR "/tests/verify/sweep/" + file + ".toml");
+  scenario.bulletin.reach = 1;
+  scenario.venues.front().anchors = anchors;
+  world::Event& misplaced = scenario.events.emplace_back();
+  misplaced.kind = EventKind::kBadAnchor;
+  misplaced.at_s = misplaced.share = 0;
+  misplaced.for_s = scenario.duration_s;
+  misplaced.offset_m = 60;
+  return scenario;
+}
+
+TEST(Anchors, NarrowASmallGroupsBoundAfterATunnelUntilTheyDie) {
+  const Outcome outcome =
+      run(hall(3, 40, fmt::format("event = [{}, {{kind = 'dead_anchor', at_s = 30}}]", kTunnel)));
+  EXPECT_LT(outcome.median_bound_m(20, 30), 65);
+  EXPECT_THAT(outcome.fixes(20, 30),
+              ::testing::Each(::testing::Field(&check::Second::hypothesis, "anchors")));
+  EXPECT_EQ(outcome.fixes(34, 37).size(), 9);
+  EXPECT_GT(outcome.median_bound_m(34), 10'000);
+}
+
+TEST(Anchors, CountForNothingOnceTheirListHasExpired) {
+  const Outcome outcome = run(hall(1, 40, fmt::format("bulletin.life_s = 30\nevent = [{}]", kTunnel)));
+  EXPECT_LT(outcome.median_bound_m(20, 29), 75);
+  EXPECT_GT(outcome.median_bound_m(31, 33), 10'000);
+}
+
+TEST(Anchors, ShareTheSessionsOfARadioThatGivesOnlyDistances) {
+  const Outcome outcome =
+      run(hall(3, 32, fmt::format("ranging = {{partners = 8, timestamps = false}}\nevent = [{}]", kTunnel)));
+  EXPECT_LT(outcome.median_bound_m(20), 70);
+  EXPECT_THAT(outcome.fixes(24), ::testing::Contains(::testing::Field(&check::Second::peers, 2)));
+}
+
+// The train passes the middle of the hall at 20 s, and hears its anchors for 4 s on each side.
+TEST(Anchors, HoldRidersAtTheFastestSpeedWhoseResultsComeLate) {
+  const Outcome outcome = run(world::parse_scenario(R"(
+      duration_s = 28
+      bulletin.reach = 1
+      link.delay_ms = [700, 700]
+      ranging = {sigma_m = 2, blocked = 0}
+      venue = [{name = "car", devices = 4, radius_m = 20, east_m = -1000, cn0_dbhz = 35, churn_per_min = 0},
+               {name = "hall", devices = 0, radius_m = 150, anchors = 40, anchors_wrong = 0, anchor_layout = "floor"}]
+      event = [{kind = "carry", at_s = 10, for_s = 100, speed_m_s = 100}])"),
+                              true);
+  EXPECT_GE(std::ranges::count(outcome.fixes(), "anchors", &check::Second::hypothesis), 16);
+}
+
+TEST(Anchors, AnAccelerometerTakesMostOfARideOutOfTheirLevel) {
+  world::Scenario scenario = hall(1, 30, "");
+  // A walker's sharp turn saturates the sensor, which then says nothing for some seconds.
+  scenario.venues.front().walking = 0;
+  const double plain_m = run(scenario, true).median_bound_m(18);
+  scenario.device.accelerometer = true;
+  EXPECT_NEAR(run(scenario, true).median_bound_m(18), plain_m - 7.5, 2);
+}
+
+TEST(AnchoredTwins, TenUnderALiarMeetALargerCrowd) {
+  const Outcome outcome = run(with_anchors("open/ten_under_a_liar_meet_a_larger_crowd", 6));
+  EXPECT_GT(outcome.covered_errors_over(300), 0);
+  for (const check::Second& fix : outcome.fixes()) EXPECT_LT(fix.error_h_m, fix.bound_h_m);
+}
+
+TEST(AnchoredTwins, ASoloDeviceIsUnderALiarInACrowd) {
+  EXPECT_GT(run(with_anchors("twins/solo_under_a_liar", 6), true).covered_errors_over(300), 0);
+}
+
+TEST(AnchoredTwins, BeaconsListOnlyTheLiars) {
+  EXPECT_GT(run(with_anchors("open/beacons_list_only_the_liars", 6)).covered_errors_over(80), 0);
+}
+
+// Their ranging reaches 1 m, so that no device can be ranged. At 25 m that is still so, and anchors can be.
+TEST(AnchoredTwins, ARepeatersFifthIsUnlisted) {
+  for (const char* file : {"open/unlisted_fifth_breaks_a_bound", "open/unlisted_fifth_under_a_repeater"}) {
+    world::Scenario scenario = with_anchors(file, 200);
+    scenario.venues.front().anchor_layout = world::AnchorLayout::kFloor;
+    scenario.ranging.range_m = 25;
+    EXPECT_GT(run(scenario).covered_errors_over(150), 0);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
