@@ -39,4 +39,10 @@ Without a limit on sessions the chosen design costs nothing that three seeds sho
 That bench draws its sky positions. On correlator signal the first ones are vague, one of them was disputed, and all others could be of its antenna. The layout then started without guides.
 Only a position that is sharp enough to confirm a place is now tested.
 
+The first version broke the earlier bug's test, by 1.09 times on one seed. Dropping old ranges shortened the longest known range, the silent partners no longer counted as within reach, and the antenna tied the ride again.
+A disputed own position now ties no ride either.
+
+**Cost under a fault:** A range cannot say which of its ends is wrong, so the riders' sound partners lose their guides and old ranges too. In the regression's scenario the crowd's good fixes fall from 85% to about 72% while the repeater lasts.
+Acquitting the end that the layout confirms was not tried: it is the riders whom a bent layout confirms.
+
 **Tests:** `regressions/geometry/repeater_guides_riders_to_a_wrong_place` and `ShortRanging.ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace`.

@@ -41,6 +41,8 @@ void read_sky(const Problem& problem, Doubts& doubts) {
   const MatchGroup matches = matches_of(problem.evidence.latest_sky, problem.layout());
   const Vec2 shift_m = median_shift_m(matches, turn);
   const std::optional<SkyPlace>& own = problem.evidence.latest_sky[kSelf];
+  const bool may_have_left_antenna =
+      problem.faults.own_signal && (problem.tracker.is_deserted() || problem.tracker.is_disputed(kSelf));
   doubts.sky_residuals_m.fill(Vec2::Zero());
   for (const Match& match : matches) {
     const SkyPlace seen{turn.transpose() * (match.target_m - shift_m),
@@ -52,8 +54,7 @@ void read_sky(const Problem& problem, Doubts& doubts) {
     usual.variance_m2 -= kSkyOverbound * (1 - latest.usual_share) * match.variance_m2;
     doubts.elsewhere[match.slot] = seen.is_elsewhere(match.source_m);
     doubts.confirmed[match.slot] = !usual.is_elsewhere(match.source_m) && !latest.has_lost_signal;
-    doubts.at_own_antenna[match.slot] =
-        problem.faults.own_signal && problem.tracker.is_deserted() && own && may_be_one_antenna(*own, latest);
+    doubts.at_own_antenna[match.slot] = may_have_left_antenna && own && may_be_one_antenna(*own, latest);
     doubts.sky_residuals_m[match.slot] = seen.position_m - match.source_m;
   }
   if (!is_on_main_peak(problem, doubts.sky_residuals_m[kSelf])) doubts.confirmed.reset(kSelf);
