@@ -8,8 +8,8 @@ namespace {
 // A neighbour that cannot hear this device never displaces one that can.
 constexpr int kDeafPenalty = 10'000;
 constexpr LocalNs kHoldNs = 7 * kNsPerSecond;
-// A device has at most one guest for this many places.
-constexpr std::size_t kPlacesPerGuest = 8;
+// A device has at most one listener for this many places.
+constexpr std::size_t kPlacesPerListener = 8;
 
 int standing(const Contact* contact) {
   return contact->terms.hearing ? contact->standing(contact->chosen) : contact->rank + kDeafPenalty;
@@ -137,9 +137,9 @@ void Roster::choose(LocalNs now, const Room& room) {
   const int own_demand = room.own_demand;
   const std::size_t places = std::min<std::size_t>(std::max(room.bytes_s, 0) / (2 * own_demand), room.peers);
   hold_places(now, places, room.is_short_of_bytes);
-  const std::size_t max_peers = room.peers - std::min(guests_.size() + held_places_, room.peers);
+  const std::size_t max_peers = room.peers - std::min(listeners_.size() + held_places_, room.peers);
   chosen_.clear();
-  spare_bytes_s_ = room.bytes_s - static_cast<int>(guests_.size()) * (own_demand + room.greeting_bytes) -
+  spare_bytes_s_ = room.bytes_s - static_cast<int>(listeners_.size()) * (own_demand + room.greeting_bytes) -
                    held_places_ * 2 * own_demand;
   next_probe_ = kLongAgo;
   candidates_.clear();
@@ -172,27 +172,27 @@ void Roster::choose(LocalNs now, const Room& room) {
   free_places_ = std::min(spare_bytes_s_ / (2 * own_demand), static_cast<int>(max_peers - chosen_.size()));
   const bool can_evict = !chosen_.empty() && (evictions_.available() > 0 || !chosen_.back()->terms.hearing);
   cut_ = can_evict ? standing(chosen_.back()) : 0;
-  choose_guests(places);
+  choose_listeners(places);
 }
 
-// Two devices in one crowd give each other about the same rank, so a guest's must be far better than this
+// Two devices in one crowd give each other about the same rank, so a listener's must be far better than this
 // device's.
-void Roster::choose_guests(std::size_t places) {
+void Roster::choose_listeners(std::size_t places) {
   std::vector<Contact*> asking;
   std::ranges::copy_if(candidates_, std::back_inserter(asking), [&](const Contact* contact) {
     return !contact->chosen && contact->terms.grant > 0 && std::cmp_greater_equal(contact->rank, places) &&
            std::cmp_less(2 * contact->terms.rank + kRankStep, places);
   });
   std::ranges::stable_sort(asking, {}, [](const Contact* contact) {
-    return std::tuple(!contact->is_guest, !contact->terms.hearing, contact->terms.rank);
+    return std::tuple(!contact->is_listener, !contact->terms.hearing, contact->terms.rank);
   });
-  asking.resize(std::min(asking.size(), (places + kPlacesPerGuest / 2) / kPlacesPerGuest));
-  for (Contact* former : guests_) {
-    former->is_guest = false;
+  asking.resize(std::min(asking.size(), (places + kPlacesPerListener / 2) / kPlacesPerListener));
+  for (Contact* former : listeners_) {
+    former->is_listener = false;
     if (std::ranges::find(asking, former) == asking.end()) former->owed_answer = true;
   }
-  guests_ = std::move(asking);
-  for (Contact* guest : guests_) guest->is_guest = true;
+  listeners_ = std::move(asking);
+  for (Contact* listener : listeners_) listener->is_listener = true;
 }
 
 bool Roster::is_welcome(const Contact& contact) const {

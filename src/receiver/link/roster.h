@@ -87,7 +87,7 @@ struct Contact {
 
   bool chosen = false;
   std::optional<LocalNs> held_until;  // of a peer that has gone silent: its place is kept until then
-  bool is_guest = false;              // it gets this device's messages, and no grant for its own
+  bool is_listener = false;           // it gets this device's messages, and no grant for its own
   bool owed_answer = false;           // it should be told of a change now, not with the next message
   LocalNs sent_at = kLongAgo;
   Terms told;                 // the terms last sent to it
@@ -107,7 +107,7 @@ struct Contact {
     constexpr int kLongestS = kReservedS + kRotationLeaseS;
     return granted.highest(now, now - rotated_at < kLongestS * kNsPerSecond ? kLongestS : kReservedS);
   }
-  bool is_served() const { return chosen || is_guest; }
+  bool is_served() const { return chosen || is_listener; }
   // Of one that is not willing: it has not refused, but neither does it answer.
   bool silent() const { return unanswered > 0 || terms.wanted; }
   // One that has not said yet is taken to be like this device.
@@ -146,7 +146,7 @@ class Roster {
   std::span<Contact* const> chosen() const { return chosen_; }
   // Neighbours that are not chosen, and say that they have few better peers than this device. A device at the
   // edge of a crowd would otherwise hear no one. A member that says so falsely is not heard for it.
-  std::span<Contact* const> guests() const { return guests_; }
+  std::span<Contact* const> listeners() const { return listeners_; }
   // Those that wanted a link when the peers were chosen, by rank.
   std::span<Contact* const> candidates() const { return candidates_; }
   // By rank.
@@ -167,7 +167,7 @@ class Roster {
   void drop_worst(int own_demand);
   void rank_listed();
   void hold_places(LocalNs now, std::size_t places, bool is_short_of_bytes);
-  void choose_guests(std::size_t places);
+  void choose_listeners(std::size_t places);
 
   DeviceId self_;
   std::unordered_map<DeviceId, Contact> contacts_;
@@ -175,7 +175,7 @@ class Roster {
   std::vector<DeviceId> preferred_;
   std::vector<Contact*> listed_;
   std::vector<Contact*> chosen_;
-  std::vector<Contact*> guests_;
+  std::vector<Contact*> listeners_;
   std::vector<Contact*> candidates_;
   std::vector<Contact*> subscriptions_;
   LocalNs next_probe_ = kLongAgo;  // none is due before then, unless the choice changes

@@ -39,15 +39,15 @@ bool Unicast::plan(LocalNs now) {
     channel_.note_signal_share(static_cast<double>(with_signal) / static_cast<double>(peers.size()));
   }
   update_channel();
-  const std::size_t guests = end_.roster.guests().size();
+  const std::size_t listeners = end_.roster.listeners().size();
   end_.roster.choose(now, {.bytes_s = allowance_.bytes_s,
                            .peers = most_peers(),
                            .own_demand = demand_,
                            .greeting_bytes = end_.wire_bytes(Cast::kUnicast, 0),
                            .is_short_of_bytes = is_short_of_bytes()});
   update_channel();
-  // The next plan makes room for new guests.
-  plan_is_old_ = end_.roster.guests().size() > guests;
+  // The next plan makes room for new listeners.
+  plan_is_old_ = end_.roster.listeners().size() > listeners;
   granted_total_ = end_.roster.granted_total(now);
 
   // Room that no neighbour needs lets peers' messages grow without asking first.
@@ -67,7 +67,7 @@ void Unicast::offer(std::size_t body_bytes, bool pulses, LocalNs now) {
 }
 
 int Unicast::grant_for(Contact& contact, LocalNs now) const {
-  if (contact.is_guest) return 0;
+  if (contact.is_listener) return 0;
   // A grant that is not heard cannot be used, and would keep room from peers that do hear.
   if (contact.willing(now) && now - contact.deaf_since.value_or(now) > lease_ns(contact.told)) return 0;
   const int held = contact.held_grant(now);
@@ -136,7 +136,7 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
 // and has an early turn with some senders and a late one with others.
 std::vector<Contact*> Unicast::unserved(std::optional<Epoch> epoch) const {
   std::vector<Contact*> peers;
-  for (const std::span<Contact* const> contacts : {end_.roster.chosen(), end_.roster.guests()}) {
+  for (const std::span<Contact* const> contacts : {end_.roster.chosen(), end_.roster.listeners()}) {
     std::ranges::copy_if(contacts, std::back_inserter(peers), [&](const Contact* contact) {
       return (!epoch || contact->served_early != epoch) && channel_.is_due(contact->id, round_epoch_);
     });

@@ -60,7 +60,7 @@ class Unicast {
   bool is_needless(const Terms& terms) const { return terms.multicasting && allowance_.multicasting; }
 
  private:
-  std::size_t served() const { return end_.roster.chosen().size() + end_.roster.guests().size(); }
+  std::size_t served() const { return end_.roster.chosen().size() + end_.roster.listeners().size(); }
   std::size_t most_peers() const { return std::min(allowance_.peers, channel_.most_peers()); }
   int grant_for(Contact& contact, LocalNs now) const;
   void begin_sends(const LinkTime& now, bool has_grid);
