@@ -98,9 +98,9 @@ FiguresByVenue measure(const check::Verdict& verdict, const sweep::SecondsByDevi
   std::map<std::string, Counts> counts{{"", {}}};
   for (const auto& [id, of_device] : seconds) {
     for (const auto& [epoch, second] : of_device) {
-      for (Counts* sum : {&counts[""], &counts[verdict.run.without_copy_number(second.venue)]}) {
-        if (second.eligible) sum->add(second);
-      }
+      Counts& venue = counts[second.guest ? kGuests : verdict.run.without_copy_number(second.venue)];
+      if (second.eligible) venue.add(second);
+      if (second.eligible && !second.guest) counts[""].add(second);
     }
   }
   FiguresByVenue by_venue;
@@ -115,6 +115,10 @@ FiguresByVenue measure(const check::Verdict& verdict, const sweep::SecondsByDevi
                               {"violations", static_cast<double>(tally.violations)},
                               {"breaches", static_cast<double>(tally.breaches())}});
   add_riders(tally.riders, by_venue[""]);
+  if (by_venue.contains(kGuests)) {
+    add_riders(verdict.guests.riders, by_venue[kGuests]);
+    by_venue[kGuests].values["link_kbit_s"] = verdict.guests.link_kbit_s.value;
+  }
   for (const auto& [venue, riders] : verdict.riders.by_venue) add_riders(riders, by_venue[venue]);
   drop_unmeasured(by_venue);
   return by_venue;

@@ -55,6 +55,8 @@ struct Figures {
 
 // By the venue's name. The whole scenario has the empty name, which no venue can have.
 using FiguresByVenue = std::map<std::string, Figures>;
+// The guests of all venues are measured apart, under this name.
+inline constexpr const char* kGuests = "(guests)";
 
 FiguresByVenue measure(const check::Verdict& verdict, const sweep::SecondsByDevice& seconds);
 FiguresByVenue measure_groups(const check::Verdict& verdict);

@@ -133,6 +133,12 @@ std::vector<Case> run_plan(const Request& request,
       for (const world::Venue& venue : world.scenario().venues) added.venues.push_back(venue.name);
     }
   }
+  const auto has_guests = [](const Case& one) {
+    return std::ranges::any_of(one.setting.venues, &world::Venue::guests);
+  };
+  if (std::ranges::any_of(cases, has_guests)) {
+    for (Case& one : cases) one.venues.emplace_back(kGuests);
+  }
 
   const std::size_t total = cases.size() * request.skies;
   const auto number_of = [&](std::size_t job) {

@@ -7,6 +7,8 @@
 #include "bulletin/relay.h"
 #include "device/cpu_probe.h"
 #include "device/epoch_guard.h"
+#include "device/guest_clock.h"
+#include "device/guest_partners.h"
 #include "device/load_shedder.h"
 #include "device/navigator.h"
 #include "device/open_requests.h"
@@ -48,6 +50,10 @@ constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 // where ranging gives no clocks.
 constexpr std::size_t kSoundPeers = 13;
 constexpr std::size_t kSoundPeersWithoutClocks = 18;
+// Two thirds of the results of ranging come back within this on a link of 300 ms.
+constexpr double kGuestRangingLeadS = 0.21;
+// A pass that waits to be read loosens a guest's time by as much.
+constexpr LocalNs kGuestStepNs = 30 * kNsPerMs;
 
 }  // namespace
 
@@ -60,7 +66,7 @@ class Device::Core {
         stagger_(static_cast<LocalNs>(std::mt19937_64(settings.entropy)() % kMostStaggerNs)),
         link_(settings.id,
               settings.keyring ? *settings.keyring : link::shared_keyring(settings.key, settings.id),
-              settings.entropy, ports.network),
+              settings.entropy, ports.network, settings.guest ? link::Role::kGuest : link::Role::kReceiver),
         neighbourhood_(settings.id),
         shelf_(settings.keyring.value_or(link::Keyring())),
         navigator_(settings, neighbourhood_, shelf_.held()),
@@ -136,8 +142,13 @@ class Device::Core {
     const Tracker& tracker = navigator_.tracker();
     const Reference clock =
         tracker.knows_time() ? tracker.clock(clock_.epoch) : tracker.assisted(clock_.epoch);
-    return {now(), clock.middle_time() + clock.since_middle_s(now()), tracker.assistance().time_limit_s,
-            tracker.knows_time(), tracker.assistance().sample_delay_s != 0.0 || is_too_slow_};
+    link::LinkTime time{now(), clock.middle_time() + clock.since_middle_s(now()),
+                        std::max(tracker.assistance().time_limit_s, tracker.lag_s()), tracker.knows_time(),
+                        tracker.assistance().sample_delay_s != 0.0 || is_too_slow_};
+    time.gps = guest_clock_.likely_at(time.local).value_or(time.gps);
+    if (const auto range = guard_.sure_present(); range && guest_clock_.is_steady(time.local))
+      time.sure_range_s = {range->least_s, range->most_s};
+    return time;
   }
 
   void take_readings() {
@@ -148,17 +159,28 @@ class Device::Core {
       lacks_delay_ = !(readings.assistance->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     readings.neighbours = link_.take_neighbours();
-    readings.foreign_timestamps |= navigator_.tracker().refutes_timestamps();
+    readings.foreign_timestamps |= settings_.guest || navigator_.tracker().refutes_timestamps();
+    if (readings.assistance) link_.set_ranging_sessions(readings.assistance->ranging_partners);
+    const LocalNs stepped_at = navigator_.tracker().stepped_at();
     navigator_.add_readings(readings, now());
     neighbourhood_.add_readings(readings, now());
+    // Without a second clock, a step of the assistance may be one of the oscillator.
+    if (shows_step(readings) ||
+        (stepped_at != navigator_.tracker().stepped_at() && !ports_.hardware.host_now_ns())) {
+      guest_clock_.forget(now());
+      if (settings_.guest && is_open_) navigator_.borrow_time(std::nullopt, now());
+    }
     if (navigator_.assisted()) link_.set_budget(navigator_.tracker().assistance().link_kbit_s);
   }
 
   void listen() {
     const link::LinkTime time = link_time();
     for (const link::Received& received : link_.poll(time)) {
+      // No exchange gives a guest its peers' clocks, and by their arrival their ranges would seem too new.
+      const double age_s = settings_.guest ? std::max(received.age_s.value_or(0), 0.0) : 0;
       if (!received.message.report.empty())
-        neighbourhood_.add_report(received.from, received.message.report, time.local);
+        neighbourhood_.add_report(received.from, received.message.report,
+                                  time.local - std::llround(age_s * 1e9));
       if (received.message.grid) time_grid(received.message.grid->epoch);
       heard_at_ = time.local;
       inbox_.add(received);
@@ -196,9 +218,18 @@ class Device::Core {
     }
   }
 
+  DeviceId next_ranging_target(LocalNs present) {
+    if (!settings_.guest) return neighbourhood_.next_ranging_target(link_.peers());
+    const DeviceId host = partners_.next(link_.guest().ranging_hosts(present), present);
+    if (host == 0) return 0;
+    link_.guest().note_ranging(host, present);
+    return neighbourhood_.next_ranging_target({&host, 1});
+  }
+
   void range() {
     const int turns = link_.ranging_turns();
-    const int rate = std::min(link_.rangings_per_second(), turns - navigator_.anchors().turns());
+    const int rate =
+        std::min(settings_.guest ? turns : link_.rangings_per_second(), turns - navigator_.anchors().turns());
     range_at_.reset();
     if (rate <= 0 || link_.peers().empty()) return;
     const auto burst_end =
@@ -206,7 +237,7 @@ class Device::Core {
     const LocalNs present = now();
     for (; (range_at_ = pace_.next(pace_.free_at(present, turns), rate, burst_end)) == present;
          pace_.note_request(present)) {
-      if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers())) {
+      if (const DeviceId peer = next_ranging_target(present)) {
         const hal::RangingToken token = requests_.open(peer, now());
         ports_.hardware.request_ranging(peer, token);
       }
@@ -232,12 +263,23 @@ class Device::Core {
                                                               : guard_.lead_s();
   }
 
+  void borrow_time() {
+    for (const link::HostTime& time : link_.guest().take_times()) guest_clock_.add(time);
+    guest_clock_.update(
+        now(), [this](std::span<const DeviceId> hosts) { return navigator_.most_wrong_among(hosts); });
+    navigator_.borrow_time(guest_clock_.sure(), now());
+    link_.guest().favour(partners_.favourites(link_.peers()));
+    link_.guest().want_predictions(navigator_.records().needs_predictions());
+  }
+
   void open_epoch() {
+    if (settings_.guest) borrow_time();
     const Tracker& tracker = navigator_.tracker();
     Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
     // Behind late samples, an epoch is answered before the clock has left it.
     if (is_open_ && epoch == clock_.epoch &&
-        now() >= tracker.clock(epoch).local_at(std::min(table_.sent_s.back(), table_.fuse_s)))
+        (settings_.guest ||
+         now() >= tracker.clock(epoch).local_at(std::min(table_.sent_s.back(), table_.fuse_s))))
       ++epoch;
     clock_ = tracker.clock(epoch);
     const bool is_tracking =
@@ -252,24 +294,29 @@ class Device::Core {
         cpu_.is_hurried() && tracker.reference() && (tracker.knows_time() || !is_alone(epoch));
     const Shedding& shedding = cpu_.shedding();
     link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
-    table_ =
-        schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
-                        navigator_.needs_ranges(), link_.counters().multicast, navigator_.has_witnesses(),
-                        hurries, has_lost_start || (shedding.signal && tracker.knows_time())});
+    // A guest has no window to limit a ride with, so it needs fresh ranges among its hosts.
+    const bool needs_ranges =
+        navigator_.needs_ranges() || (tracker.knows_time() && link_.counters().guests > 0);
+    table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
+                             needs_ranges, link_.counters().multicast, navigator_.has_witnesses(), hurries,
+                             has_lost_start || (shedding.signal && tracker.knows_time())});
+    if (settings_.guest) table_.ranging_s = table_.fuse_s - kGuestRangingLeadS;
     // A device that holds a clear signal needs only an epoch or two of searching for the time.
     const bool lacks_only_time =
         !tracker.knows_time() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
     table_.may_search = (!shedding.searches || lacks_only_time) && !has_lost_start;
     const double from_s = has_lost_start && table_.skips_start ? kGapS : 0;
-    navigator_.begin(epoch, table_, now() > clock_.local_at(from_s + kLatestOpenS),
+    navigator_.begin(epoch, table_, settings_.guest || now() > clock_.local_at(from_s + kLatestOpenS),
                      ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
     fuse_at_ = clock_.local_at(table_.fuse_s);
-    publisher_.begin(clock_, table_);
     navigator_.anchors().set_venues(shelf_.held().venues_in(epoch));
     navigator_.anchors().begin(epoch, clock_.local_at(1), {link_.ranging_turns(), link_.peers().size()});
+    // A guest's clock can leap ahead when it is lent, which is no lateness of its own.
+    if (settings_.guest) fuse_at_ = std::max(fuse_at_, now());
+    if (!settings_.guest) publisher_.begin(clock_, table_);
     has_rebuilt_ = false;
     is_open_ = true;
   }
@@ -278,7 +325,7 @@ class Device::Core {
   void take_in() {
     if (!settings_.solo) listen();
     if (!is_open_) open_epoch();
-    if (now() >= work_from_) publisher_.step();
+    if (!settings_.guest && now() >= work_from_) publisher_.step();
     if (!has_rebuilt_ && now() >= clock_.local_at(kMiddleS)) {
       neighbourhood_.prepare(now());
       has_rebuilt_ = true;
@@ -289,6 +336,7 @@ class Device::Core {
   void prepare() {
     closed_at_ = now();
     if (closed_at_ > clock_.local_at(kDeadlineS + kGiveUpS)) return give_up();
+    if (link_.guests_need_predictions()) navigator_.records().note_request();
     inbox_.compare_records(clock_.epoch, navigator_.records());
     navigator_.solve_neighbourhood(inbox_, publisher_.named_parts());
     stage_ = Stage::kPrepared;
@@ -379,6 +427,7 @@ class Device::Core {
     next =
         std::min(next, present < work_from_ ? work_from_ : publisher_.next_step(present).value_or(fuse_at_));
     next = std::min(next, anchors_at_.value_or(next));
+    if (settings_.guest) next = std::min(next, present + kGuestStepNs);
     if (cpu_.is_hurried() && present < fuse_at_ - kLastIntakeNs)
       next = std::min(next, fuse_at_ - kLastIntakeNs);
     return std::max(next, present + 1);
@@ -403,6 +452,8 @@ class Device::Core {
   LocalNs late_grid_at_ = started_;
   RangingPace pace_;
   OpenRequests requests_;
+  GuestClock guest_clock_;
+  GuestPartners partners_{neighbourhood_};
   std::optional<LocalNs> range_at_;
   std::optional<LocalNs> anchors_at_;
   Schedule schedule_;

@@ -32,6 +32,9 @@ struct Settings {
   unsigned search_effort = 1;
   // It looks for those of these that its correlator has codes for. Their number sets the envelope.
   gnss::SystemSet systems = gnss::SystemSet::all();
+  // It has no signal, and gives fixes from its neighbours' grids. That takes a `keyring` with a guest's role,
+  // and hal::NoSignal serves as its correlator.
+  bool guest = false;
 };
 
 struct Ports {

@@ -44,6 +44,11 @@ class EpochGuard {
   // The deadline, or nothing if the device cannot tell whether the window has ended or the deadline passed.
   // It then leaves the epoch to its client.
   std::optional<LocalNs> due(Epoch epoch, LocalNs now) const;
+  // Where the present GPS time lies from the clock, if the device can vouch for that to others.
+  std::optional<TimeRange> sure_present() const {
+    return tracker_.knows_time() && tracker_.sample_range() && !may_have_leapt() ? std::optional(present())
+                                                                                 : std::nullopt;
+  }
   // As in Health.
   std::optional<double> assisted_time_error_s() const;
   LocalNs time_shown_at() const { return tracker_.time_shown_at(); }

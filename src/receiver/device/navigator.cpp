@@ -121,9 +121,9 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
 }
 
 FusionInput Navigator::input() const {
-  return {neighbourhood_,          instant_,        grids_,   settings_.id,
-          tracker().carried_m_s(), settings_.audit, monitor_, own_ride_,
-          last_parted_m_,          usual_reach_m_,  effort_};
+  return {neighbourhood_,  instant_, grids_,           settings_.id,   tracker().carried_m_s(),
+          settings_.audit, monitor_, own_ride_,        last_parted_m_, usual_reach_m_,
+          effort_,         false,    tracker().lag_s()};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
@@ -132,6 +132,10 @@ void Navigator::choose_grids(const Inbox& inbox, std::size_t durable_parts) {
   const bool own_is_durable = durable_parts > 0;
   own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());
   grids_ = inbox.grids_of(epoch_);
+  // A guest has no time of its own by which to tell a grid of another stretch of signal.
+  if (settings_.guest)
+    std::erase_if(grids_,
+                  [](const NamedGrid* named) { return named->grid.time.status == TimeStatus::kDoubted; });
   std::vector<const NamedGrid*> all = inbox.grids_of(epoch_, true);
   provisional_ = !tracker().knows_time() && 2 * (grids_.size() + (own_is_durable ? 1 : 0)) <= all.size();
   if (provisional_) grids_ = std::move(all);

@@ -46,6 +46,13 @@ class Navigator {
   Anchoring& anchors() { return anchors_; }
   const Anchoring& anchors() const { return anchors_; }
 
+  // For a guest, before begin().
+  void borrow_time(const std::optional<LentTime>& time, LocalNs now) { steering_.borrow_time(time, now); }
+  // By the last epoch's census.
+  std::size_t most_wrong_among(std::span<const DeviceId> peers) const {
+    return monitor_.most_wrong_among(peers);
+  }
+
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
   void begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
              const hal::Capabilities& capabilities);

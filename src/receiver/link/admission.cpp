@@ -175,7 +175,8 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
     ++count;
     return false;
   };
-  if (opened.header.cast == Cast::kUnicast && contact.held_grant(now) == 0)
+  if (opened.header.cast == Cast::kUnicast && contact.held_grant(now) == 0 &&
+      !guest_.expects_messages(contact.id))
     return refuse(end_.counters.over_limit);
   if (!contact.group.joined || !opened.message) return true;
   const std::size_t hash = hash_of(*opened.message, opened.header.second);
@@ -184,13 +185,19 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
 
 std::optional<Received> Admission::accept(ByteView datagram, double waited_s, const LinkTime& now) {
   const std::optional<Sealed> sealed = end_.unveil(datagram);
-  if (!sealed || !is_of_interest(*sealed, now.local)) return std::nullopt;
+  if (!sealed) return std::nullopt;
+  // Both ends of a pass read the clock again, since the datagram may have arrived after `now`.
+  const Role role = end_.sealer.role_of(sealed->header.from);
+  if (role == Role::kGuest && !end_.is_guest)
+    desk_.hear(*sealed, datagram.size(), now.after(end_.spent_since(now)));
+  if (role != Role::kReceiver || !is_of_interest(*sealed, now.local)) return std::nullopt;
   std::optional<Opened> opened = end_.sealer.open(*sealed);
   if (!opened) {
     const bool outsider = !end_.sealer.is_member(sealed->header.from, stamp(now));
     ++(outsider ? end_.counters.uncertified : end_.counters.unauthentic);
     return std::nullopt;
   }
+  if (end_.is_guest) guest_.hear(*opened, now.local + end_.spent_since(now));
   Header& header = opened->header;
   const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
   // A sender that understates its messages is given the room that they take.
@@ -209,6 +216,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
       greeter_.challenge(*contact, header, now.local);
     }
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
+  } else if (end_.is_guest) {
+    is_new = is_recent(header, now) && is_dated(header, now);
   } else {
     const int granted = contact->held_grant(now.local);
     if (granted == 0 || bytes > granted + kGrowthBytes)
@@ -224,7 +233,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   contact->message_at = now.local;
   ++end_.counters.accepted;
   return Received{header.from, std::move(*opened->message), least_transit_s(header, waited_s, now),
-                  header.is_signal_time};
+                  header.is_signal_time,
+                  is_dated(header, now) ? std::optional(exact_age_s(header, now)) : std::nullopt};
 }
 
 std::size_t Admission::strangers(LocalNs now) const {

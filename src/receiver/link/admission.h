@@ -3,6 +3,8 @@
 #pragma once
 
 #include "link/greeter.h"
+#include "link/guest_desk.h"
+#include "link/guest_link.h"
 #include "link/multicast.h"
 
 namespace canopy::link {
@@ -12,8 +14,14 @@ inline constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
 
 class Admission {
  public:
-  Admission(Endpoint& endpoint, Unicast& unicast, Greeter& greeter, Multicast& multicast)
-      : end_(endpoint), unicast_(unicast), greeter_(greeter), multicast_(multicast) {}
+  Admission(Endpoint& endpoint, Unicast& unicast, Greeter& greeter, Multicast& multicast, GuestDesk& desk,
+            GuestLink& guest)
+      : end_(endpoint),
+        unicast_(unicast),
+        greeter_(greeter),
+        multicast_(multicast),
+        desk_(desk),
+        guest_(guest) {}
 
   // The datagram's message, if it has one that may be used. It has waited up to `waited_s` to be read.
   std::optional<Received> accept(ByteView datagram, double waited_s, const LinkTime& now);
@@ -36,6 +44,8 @@ class Admission {
   Unicast& unicast_;
   Greeter& greeter_;
   Multicast& multicast_;
+  GuestDesk& desk_;
+  GuestLink& guest_;  // used only by a guest
   std::vector<Voice> voices_;
   std::array<std::pair<DeviceId, LocalNs>, 2> strangers_{{{0, kLongAgo}, {0, kLongAgo}}};  // the latest first
   LocalNs warned_at_ = kLongAgo;

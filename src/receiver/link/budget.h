@@ -21,8 +21,10 @@ class Budget {
   // The sum of the rates of the groups that the device has joined, in bytes a second.
   void set_subscribed(int bytes_s) { subscribed_ = bytes_s; }
   int subscribed() const { return subscribed_; }
+  // What guests may use, likewise. Their desk keeps that account.
+  void set_lent(int bytes_s) { lent_ = bytes_s; }
   // The sum of the grants that peers may still hold, likewise. Call at every step.
-  void note_granted(LocalNs now, int bytes_s) { granted_.note(now, bytes_s + subscribed_); }
+  void note_granted(LocalNs now, int bytes_s) { granted_.note(now, bytes_s + subscribed_ + lent_); }
   // Bytes sent, and bytes received that no grant covers.
   void charge(LocalNs now, int bytes) { charged_.add(now, bytes); }
   // What may still be sent now, if every peer uses its whole grant.
@@ -32,6 +34,7 @@ class Budget {
   double bytes_s_ = 0;
   int capacity_ = 0;
   int subscribed_ = 0;
+  int lent_ = 0;
   int rangings_ = 0;
   double probes_per_second_ = 0;
   int window_bytes_ = 0;

@@ -81,11 +81,10 @@ struct Endpoint {
     return header;
   }
 
-  // Reads a datagram's preamble. Nothing if it is unreadable, which is counted, or of a type or from a role
-  // that this release has no use for.
+  // Reads a datagram's preamble. Nothing if it is unreadable, which is counted, or of a type that this
+  // release has no use for.
   std::optional<Sealed> unveil(ByteView datagram) {
-    if (std::optional<Sealed> sealed = sealer.unveil(datagram))
-      return sealer.has_other_role(sealed->header.from) ? std::nullopt : std::move(sealed);
+    if (std::optional<Sealed> sealed = sealer.unveil(datagram)) return sealed;
     if (const std::optional<OtherVersions::Peer> peer = other_versions.hear(datagram, sealer)) {
       ++counters.other_version;
       counters.last_other_version_id = peer->id;
@@ -98,6 +97,8 @@ struct Endpoint {
 
   DeviceId self;
   std::function<LocalNs()> clock;
+  bool is_guest = false;
+  int ranging_sessions = 0;  // that the radio holds, or 0 if it needs none
   hal::LinkOffer offer;
   Sealer sealer;
   GroupAliases network;

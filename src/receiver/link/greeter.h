@@ -28,7 +28,9 @@ class Greeter {
  private:
   bool start(const LinkTime& now);
   // Where beacons make the list, a sender whose clock differs gets into it only by echoing a challenge.
-  bool may_greet(const Contact& contact) const { return contact.listed || end_.discovers(); }
+  bool may_greet(const Contact& contact) const {
+    return !end_.is_guest && (contact.listed || end_.discovers());
+  }
   bool is_budget_tight() const;
   LocalNs renewal_period(const Contact& contact) const;
   bool send(Contact& contact, bool wanted, const LinkTime& now);

@@ -45,7 +45,8 @@ struct Received {
   Message message;
   // The datagram travelled for at least this long, if both devices know the time.
   double least_transit_s = 0;
-  bool is_signal_time = true;  // the sender vouches for its stamp
+  bool is_signal_time = true;     // the sender vouches for its stamp
+  std::optional<double> age_s{};  // by that stamp, if both devices know the time
 };
 
 // For an auditor that holds the operator's key: the content of a datagram that reached `to` before any roll

@@ -72,6 +72,8 @@ void Parcels::charge_arrival(Account account, int bytes) {
 }
 
 bool Parcels::send(Account account, DeviceId to, ByteView body) {
+  // No device may depend on a guest, so a guest only asks.
+  if (end_.is_guest && account == Account::kService) return false;
   const int bytes = wire_bytes(body.size());
   if (bytes > room(account) || to_s(air_free_at_ - now_.local) > 1) return false;
   const Bytes sealed = end_.sealer.seal_parcel(to, body, stamp(now_));

@@ -56,7 +56,9 @@ struct PeerLink::State {
   Announcer announcer;
   Nearness nearness;
   Greeter greeter{end, unicast};
-  Admission admission{end, unicast, greeter, multicast};
+  GuestDesk desk{end};
+  GuestLink guest;
+  Admission admission{end, unicast, greeter, multicast, desk, guest};
   Bulk bulk{end};
   Herald herald;
   Parcels parcels{end, bulk, unicast.channel()};
@@ -75,11 +77,16 @@ struct PeerLink::State {
   std::size_t grid_bytes = kUsualGridBytes;  // of the last that was published
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
-      : end(id, keyring, nonce_seed, port), announcer(nonce_seed), herald(end, bulk, keyring) {}
+      : end(id, keyring, nonce_seed, port),
+        announcer(nonce_seed),
+        guest(end, nonce_seed),
+        herald(end, bulk, keyring) {}
 
   std::size_t places() const {
+    if (end.is_guest && !end.counters.multicast) return guest.places();
     return end.counters.multicast ? multicast.places() + end.roster.chosen().size() : unicast.places();
   }
+  void use_keys(const Keyring& keyring);
   void merge_neighbours();
   void call_roll(const LinkTime& now);
   void draw(Sample& sample, LocalNs now) const;
@@ -90,6 +97,13 @@ struct PeerLink::State {
   void warn_of_crowd(const LinkTime& now);
   void send_upkeep(const LinkTime& now);
 };
+
+// A receiver's key must not serve a device without signal, which its neighbours would count among them.
+void PeerLink::State::use_keys(const Keyring& keyring) {
+  end.sealer.set_keyring(keyring);
+  if ((end.sealer.role_of(end.self) == Role::kGuest) != end.is_guest) end.sealer.set_keyring({});
+  end.counters.certified = end.sealer.has_keys();
+}
 
 void PeerLink::State::merge_neighbours() {
   neighbours = listed_by_hardware;
@@ -121,6 +135,7 @@ void PeerLink::State::call_roll(const LinkTime& now) {
                         .message_air_s = end.offer.air_s(kUsualMulticastBytes)});
   if (roll.take_found_changed()) merge_neighbours();
   if (roll.take_groups_changed()) multicast.replan();
+  if (end.is_guest) return;
   Announcer::Setting setting = roll.announcing();
   setting.is_air_free = multicast.is_air_free(now.local, static_cast<double>(roll.likely_crowd()) * air_s);
   if (const std::optional<Beacon> beacon = announcer.tick(now.local, setting))
@@ -176,8 +191,11 @@ void PeerLink::State::plan(const LinkTime& now) {
   const int whole =
       end.budget.capacity() - herald.load() - parcels.load() - (end.discovers() ? end.roll.load() : 0);
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
-  const int capacity = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
+  const int shared = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting = multicast.works(now.local);
+  const GuestDesk::Link link{shared, multicasting ? kUsualMulticastBytes : 2 * unicast.demand(),
+                             unicast.channel().round_s()};
+  const int capacity = shared - (end.is_guest ? guest.load() : desk.reserve(link, now.local));
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
   if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();
   unicast.allow(
@@ -189,6 +207,7 @@ void PeerLink::State::plan(const LinkTime& now) {
   const std::size_t most_groups =
       multicasting ? most_peers - std::min(end.roster.chosen().size(), most_peers) : kGroupsOnTrial;
   changed |= multicast.plan(now.local, capacity - unicast_load, most_groups);
+  desk.allow(shared - unicast.load() - end.budget.subscribed() - (multicasting ? kUsualMulticastBytes : 0));
   if (!changed) return;
   end.counters.multicast = multicasting;
   list_peers(now.local);
@@ -231,12 +250,18 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
   const std::uint64_t sent_before = end.counters.sent;
   if (end.discovers()) call_roll(now);
   plan(now);
-  multicast.introduce(now);
-  warn_of_crowd(now);
-  greeter.greet(now, !end.knows_few(now.local));
-  herald.tell(now);
-  parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load());
-  if (pulse.take_due(now.local)) {
+  if (end.is_guest) {
+    const int capacity = end.budget.capacity() - guest.load() - parcels.load() - end.budget.subscribed() -
+                         (end.discovers() ? end.roll.load() : 0);
+    guest.ask({capacity, most_peers, end.counters.multicast}, now);
+  } else {
+    multicast.introduce(now);
+    warn_of_crowd(now);
+    greeter.greet(now, !end.knows_few(now.local));
+    herald.tell(now);
+  }
+  parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load() + desk.load());
+  if (!end.is_guest && pulse.take_due(now.local)) {
     multicast.send_pulse(now);
     unicast.send_pulses(now);
   }
@@ -246,6 +271,13 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
 // A device answers about as many ranging exchanges as it asks for, so long as those that ask it ask no more
 // often than it does. Hence a multicast peer with a smaller budget than most is left to do the asking.
 void PeerLink::State::list_peers(LocalNs now) {
+  // A guest's own ranging goes by its passes. These only pace its questions for bulletins, which many guests
+  // put to each host.
+  if (end.is_guest) {
+    peers = guest.hosts(now);
+    rangings_per_second = peers.empty() ? 0 : (end.budget.rangings_per_second() + 3) / 4;
+    return;
+  }
   std::vector<int> rates;
   for (const Contact* contact : end.roster.subscriptions()) {
     if (contact->group.is_heard(now)) rates.push_back(contact->group.rangings);
@@ -271,9 +303,11 @@ void PeerLink::State::list_peers(LocalNs now) {
   rangings_per_second = peers.empty() || unknown ? 0 : std::min(offered, end.budget.rangings_per_second());
 }
 
-PeerLink::PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network)
+PeerLink::PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network,
+                   Role role)
     : state_(std::make_unique<State>(self, keyring, nonce_seed, network)) {
-  state_->end.counters.certified = !keyring.empty();
+  state_->end.is_guest = role == Role::kGuest;
+  state_->use_keys(keyring);
 }
 
 PeerLink::~PeerLink() = default;
@@ -281,10 +315,9 @@ PeerLink::~PeerLink() = default;
 void PeerLink::set_clock(std::function<LocalNs()> clock) { state_->end.clock = std::move(clock); }
 
 void PeerLink::set_keyring(const Keyring& keyring) {
-  state_->end.sealer.set_keyring(keyring);
+  state_->use_keys(keyring);
   state_->herald.set_keyring(keyring);
   if (!state_->neighbours.empty()) state_->merge_neighbours();  // the list may give roles to some of them
-  state_->end.counters.certified = !keyring.empty();
 }
 
 std::vector<Notice> PeerLink::take_notices() { return state_->herald.take_notices(); }
@@ -368,6 +401,9 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   if (!state.greeter.replaces_message(now.local))
     state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
   state.end.network.flush();
+  if (!message.grid || !state.desk.has_guests()) return;
+  state.desk.publish(bodies.front(), now);
+  state.end.network.flush();
 }
 
 void PeerLink::publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers) {
@@ -389,6 +425,10 @@ std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
 int PeerLink::ranging_turns() const { return state_->end.budget.rangings_per_second(); }
 const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
+
+void PeerLink::set_ranging_sessions(int sessions) { state_->end.ranging_sessions = sessions; }
+bool PeerLink::guests_need_predictions() const { return state_->desk.sends_predictions(); }
+GuestLink& PeerLink::guest() { return state_->guest; }
 
 void PeerLink::note_signal(bool shows_signal) {
   state_->signal_epochs <<= 1;

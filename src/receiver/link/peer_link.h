@@ -26,9 +26,12 @@ struct LinkCounters {
   std::uint64_t other_version = 0;  // datagrams in another version of the wire format
   DeviceId last_other_version_id = 0;
   unsigned last_other_version = 0;
-  std::uint64_t parcel_bytes = 0;  // sent and received, with their headers
-  bool certified = true;           // this device is in its member list
-  bool multicast = false;          // the link offers it, and it works
+  std::size_t guests = 0;                // that hold a pass of this receiver's
+  std::uint64_t guests_turned_away = 0;  // their requests that it had no room for
+  std::uint64_t passes = 0;              // that this guest has been given
+  std::uint64_t parcel_bytes = 0;        // sent and received, with their headers
+  bool certified = true;                 // this device is in its member list
+  bool multicast = false;                // the link offers it, and it works
 };
 
 // The present, as well as the device knows it.
@@ -38,18 +41,25 @@ struct LinkTime {
   double limit_s = 0;
   bool is_from_signal = false;  // otherwise it is the assistance's, which may be wrong by more than its limit
   bool may_lag = false;         // it is that of the newest sample, which a radio may deliver late
+  // The least and the most by which GPS time is later than `gps`, if the signal has shown that.
+  std::optional<std::pair<double, double>> sure_range_s{};
 
   LinkTime after(LocalNs wait_ns) const {
-    return {local + wait_ns, gps + static_cast<double>(wait_ns) * 1e-9, limit_s, is_from_signal, may_lag};
+    return {local + wait_ns, gps + static_cast<double>(wait_ns) * 1e-9, limit_s, is_from_signal, may_lag,
+            sure_range_s};
   }
 };
+
+class GuestLink;
 
 using DistanceOf = std::function<std::optional<double>(DeviceId)>;
 
 class PeerLink {
  public:
-  // `nonce_seed` is fresh randomness for each start of the process.
-  PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network);
+  // `nonce_seed` is fresh randomness for each start of the process. Keys for another role than `role` are not
+  // used.
+  PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network,
+           Role role = Role::kReceiver);
   ~PeerLink();
 
   // The oscillator, by which the link sees how long its own work takes. Without it, that takes no time.
@@ -98,6 +108,14 @@ class PeerLink {
   // Once an epoch.
   Sample sample(LocalNs now);
   const LinkCounters& counters() const;
+
+  // The sessions that the ranging radio holds, or 0 if it needs none.
+  void set_ranging_sessions(int sessions);
+  // Of a receiver: whether its grids should carry predictions for its guests.
+  bool guests_need_predictions() const;
+
+  // Of a guest. It ranges by its passes, and not with peers().
+  GuestLink& guest();
 
   static constexpr std::size_t kMaxPeers = 127;
 

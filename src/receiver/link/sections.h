@@ -15,6 +15,8 @@ enum class SectionType : std::uint32_t {
   kShortlist = 4,
   kProvisionalGrid = 5,
   kGridWithheld = 6,
+  kGuestRequest = 7,
+  kGuestPass = 8,
   // In bulk datagrams.
   kNoticeToOne = 16,
   kNoticeToAll = 17,

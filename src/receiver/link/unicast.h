@@ -55,6 +55,7 @@ class Unicast {
   // too.
   std::size_t budget_places() const { return std::max(allowance_.bytes_s, 0) / (2 * demand_); }
   std::size_t places() const { return std::min(budget_places(), most_peers()); }
+  int demand() const { return demand_; }
   bool is_multicasting() const { return allowance_.multicasting; }
   // Two that both have multicast need no link.
   bool is_needless(const Terms& terms) const { return terms.multicasting && allowance_.multicasting; }

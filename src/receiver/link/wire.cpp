@@ -241,7 +241,12 @@ std::optional<Opened> decode(const Header& preamble, ByteView secret) {
   Message message;
   bool has_message = false;
   ByteReader sections(in.rest());
-  while (sections.remaining() > 0) has_message |= take_section(message, get_section(sections), header.second);
+  while (sections.remaining() > 0) {
+    const Section section = get_section(sections);
+    has_message |= take_section(message, section, header.second);
+    if (section.type == SectionType::kGuestRequest) opened.guest_request = decode_request(section.content);
+    if (section.type == SectionType::kGuestPass) opened.guest_pass = decode_pass(section.content);
+  }
   if (!sections.ok()) return std::nullopt;
   if (has_message) opened.message = std::move(message);
   return opened;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "link/guest_terms.h"
 #include "link/message.h"
 
 namespace canopy::link {
@@ -78,6 +79,8 @@ struct Header {
 struct Opened {
   Header header;
   std::optional<Message> message;  // none in a greeting or a beacon
+  std::optional<GuestRequest> guest_request{};
+  std::optional<GuestPass> guest_pass{};
 };
 
 // Its sections, of which there is at least one. Throws std::logic_error if a field is longer than 255 bytes,

@@ -144,7 +144,11 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   // The solution takes the time's error for a Gaussian.
   const double time_level_s = 1e-3 * std::sqrt(-2 * std::log(integrity::kLastingRisk) *
                                                integrity::time_variance_ms2(setting.priors.time_limit_s));
-  claims.limit("time", Quantity::kTimeErrorS, time_level_s, {.no_clock_step = true});
+  if (input.lag_s > 0) {
+    claims.limit("guest_time", Quantity::kTimeErrorS, input.lag_s, {.no_clock_step = true});
+  } else {
+    claims.limit("time", Quantity::kTimeErrorS, time_level_s, {.no_clock_step = true});
+  }
   // A bound that allows for all peers being wrong rests on no count of them.
   const bool counts_peers = !setting.doubt.is_open ||
                             setting.doubt.wrong_peers < std::max<std::size_t>(heard_peers(input).size(), 1);

@@ -105,11 +105,14 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
                       own.felt_m});
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
+  // A guest's own ranges and steps are older by its clock than they are, and it has moved on since.
+  const double lag_m =
+      input.lag_s * (input.neighbourhood.own_motion().velocity_m_s.norm() + 2 * integrity::kWalkingMS);
   std::vector<Geometry> geometries;
   for (const relative_nav::GeometryError& error :
        input.neighbourhood.geometry_errors(shares, ladder, input.effort)) {
     const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
-    const double bias_m = is_known ? error.ambiguity_m + swing_m : integrity::kUnbounded;
+    const double bias_m = is_known ? error.ambiguity_m + swing_m + lag_m : integrity::kUnbounded;
     geometries.push_back({error.expected_m2,
                           {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
                           error.ride_m,

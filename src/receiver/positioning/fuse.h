@@ -19,6 +19,7 @@ struct FusionInput {
   double usual_reach_m = integrity::kUnbounded;  // the mean of own_ride's reach over the last epochs
   relative_nav::Effort effort{};
   bool trusts_no_signal = false;  // so the bound rests on the assistance
+  double lag_s = 0;               // by which a guest's clock may be behind
 };
 
 // Slower than this, a grid's unexplained velocity is the error of its sender's sensors.

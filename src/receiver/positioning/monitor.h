@@ -66,6 +66,9 @@ class Monitor {
   // Whether a peer's grid must stay out of a pool that the bound rests on.
   bool sets_aside(DeviceId peer) const { return peer != self_ && repeater_.leaves_out(peer); }
   const integrity::RepeaterVerdict& repeater() const { return repeater_; }
+  std::size_t most_wrong_among(std::span<const DeviceId> peers) const {
+    return census_.wrong_among(peers).most();
+  }
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.

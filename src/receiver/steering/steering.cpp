@@ -74,6 +74,7 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   sought_ = context.systems;
   context_.systems = context.systems & gnss::navigated_systems(navigation_, {context.epoch, 0});
   tracker_.roll(context.epoch, walking_m_s);
+  if (tracker_.is_borrowing()) return;
   searches_.begin(context_, tracker_, navigation_, aid_);
   has_finished_ = false;
   keeps_pilots_.reset();
@@ -125,6 +126,8 @@ void Steering::settle_time(Tracker& tracker, FusionInput input, const Inbox& inb
 }
 
 Fusion Steering::fuse_at(const Tracker& tracker, FusionInput input) const {
+  if (tracker.is_borrowing() && !tracker.reference())
+    return no_fusion(tracker.knows_time() ? hal::Reason::kNoGrid : hal::Reason::kFindingTime);
   if (!tracker.reference()) return no_fusion(hal::Reason::kSearching);
   input.carried_m_s = tracker.carried_m_s();
   const Reference reference = tracker.clock(context_.epoch);
@@ -136,6 +139,7 @@ Fusion Steering::fuse_at(const Tracker& tracker, FusionInput input) const {
 }
 
 void Steering::prepare(const FusionInput& input, const Inbox& inbox) {
+  if (tracker_.is_borrowing()) return prepare_as_guest(input);
   const std::optional<bool> shows = shows_own_signal(input);
   has_own_signal_ = shows.value_or(showed_own_signal_);
   showed_own_signal_ = shows.value_or(false);
@@ -198,6 +202,10 @@ void Steering::adopt(const View& view) {
 
 bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion,
                      const OwnCorrelations& own) {
+  if (tracker_.is_borrowing()) {
+    close_as_guest(fusion);
+    return false;
+  }
   std::vector<const NamedGrid*> grids(input.grids.begin(), input.grids.end());
   const auto fuse_again = [&] {
     FusionInput changed = input;

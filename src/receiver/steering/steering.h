@@ -35,6 +35,8 @@ class Steering {
   void carry(const Vec2& velocity_m_s) {
     if (!searches_.rules_out(velocity_m_s)) tracker_.carry(velocity_m_s);
   }
+  // Makes the device a guest, as in Tracker.
+  void borrow_time(const std::optional<LentTime>& time, LocalNs now) { tracker_.borrow_time(time, now); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
   const Sky& sky(const Reference& reference) const;
@@ -64,6 +66,8 @@ class Steering {
   bool close(const FusionInput& input, const Inbox& inbox, Fusion fusion, const OwnCorrelations& own);
 
  private:
+  void prepare_as_guest(const FusionInput& input);
+  void close_as_guest(const Fusion& fusion);
   void settle_time(Tracker& tracker, FusionInput input, const Inbox& inbox) const;
   Fusion fuse_at(const Tracker& tracker, FusionInput input) const;
   bool prefers_peers(const Tracker& follower, const Fusion& own, const Fusion& followed) const;

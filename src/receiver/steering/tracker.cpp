@@ -74,11 +74,13 @@ Reference Tracker::assisted(Epoch epoch) const {
 }
 
 void Tracker::assist(const hal::Assistance& assistance) {
-  if (const std::optional<Renewal> renewal = assisted_.renew(assistance)) follow_oscillator(*renewal);
+  if (const std::optional<Renewal> renewal = assisted_.renew(assistance); renewal && !is_borrowing())
+    follow_oscillator(*renewal);
   brief_time_solver();
 }
 
 void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
+  if (is_borrowing()) return;
   for (const hal::RangingResult& result : readings.ranging) stamp_offset_.add(result, now, sample_delay_s());
   time_.question_stamps(stamp_offset_.may_be_offset() && !refutes_timestamps());
   slept_s_ += readings.slept_s;
@@ -156,11 +158,13 @@ bool Tracker::may_have_stepped(const Solution& solution) const {
 }
 
 std::optional<TimeRange> Tracker::sample_range() const {
+  if (is_borrowing()) return knows_time() ? std::optional(TimeRange{0, lag_s()}) : std::nullopt;
   const auto placement = stamp_offset_.place(time_, assisted_for_stamps());
   return placement ? std::optional(placement->range) : std::nullopt;
 }
 
 LocalNs Tracker::time_shown_at() const {
+  if (is_borrowing()) return time_shown_at_;
   const auto placement = stamp_offset_.place(time_, assisted_for_stamps());
   if (placement && placement->own_from)
     return std::min(time_shown_at_, clock(*placement->own_from).local_at(-kEvidenceSpanS));

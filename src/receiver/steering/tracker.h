@@ -2,6 +2,7 @@
 #pragma once
 
 #include "steering/clock_model.h"
+#include "steering/lent_time.h"
 #include "steering/own_lock.h"
 #include "steering/peer_aiding.h"
 #include "steering/ride_model.h"
@@ -126,6 +127,15 @@ class Tracker {
   void retune(double clock_rate);
   void set_carrier_offset(double hz);
 
+  // A guest tracks no signal. It is lent its time, if it has any, and takes its place from its peers in each
+  // epoch.
+  void borrow_time(const std::optional<LentTime>& time, LocalNs now);
+  void borrow_place(const Vec3& ecef);
+  void borrow_velocity(const Solution& solution, bool confirmed);
+  bool is_borrowing() const { return lag_s_.has_value(); }
+  // As in LentTime. It is zero for a receiver.
+  double lag_s() const { return lag_s_.value_or(0); }
+
   // Moves on to an epoch, in which the device walks at this velocity.
   void roll(Epoch epoch, const Vec2& velocity_m_s);
 
@@ -180,6 +190,7 @@ class Tracker {
   std::set<DeviceId> distrusted_;  // their reference came to nothing
   Epoch forgive_at_ = 0;
   std::optional<Epoch> rolled_to_;
+  std::optional<double> lag_s_;  // only a guest has one
 };
 
 }  // namespace canopy::device

@@ -72,6 +72,8 @@ class TimeSolver {
   // The reference is a new find, so searches of the pilots that failed at the old one do not count against
   // it.
   void renew_search() { pilots_.renew_search(); }
+  // For a guest, which reads only grids that their senders have placed in time.
+  void take_from_peers(Epoch epoch) { establish(kConfirmedDoubtS, epoch, false); }
   // Drops the evidence that came from a reference which has proved false.
   void forget_evidence();
 

@@ -116,6 +116,7 @@ std::string format_truth(const TruthLine& truth) {
       R"("cluster":{},"peer_power":{:.3g},)",
       truth.epoch, nlohmann::json(truth.venue).dump(), truth.age_s, truth.running, truth.covered,
       truth.signal, format_place(truth.place), truth.link_bytes, truth.cluster, truth.peer_power);
+  if (truth.guest) line += R"("guest":true,)";
   if (truth.before) line += fmt::format(R"("before":{{{}}},)", format_place(*truth.before));
   if (truth.after) line += fmt::format(R"("after":{{{}}},)", format_place(*truth.after));
   if (!truth.uncovering_peers.empty())
@@ -147,6 +148,7 @@ TruthLine parse_truth(DeviceId device, std::string_view line) {
   truth.running = field<bool>(object, "running");
   truth.covered = field<bool>(object, "covered");
   truth.signal = field<bool>(object, "signal");
+  truth.guest = optional_field<bool>(object, "guest").value_or(false);
   truth.place = parse_place(object);
   if (const auto place = optional_field<Object>(object, "before")) truth.before = parse_place(*place);
   if (const auto place = optional_field<Object>(object, "after")) truth.after = parse_place(*place);

@@ -71,6 +71,7 @@ struct TruthLine {
   // floors that a venue has in a bulletin that is in force.
   std::string floor{};
   int signed_floors = 0;
+  bool guest = false;
 
   bool covers(const std::vector<DeviceId>& senders) const;
   // For a fix of the window before or after, whose own list of such peers is not recorded.

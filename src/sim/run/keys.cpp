@@ -33,8 +33,10 @@ Bytes member_list_for(const world::World& world, std::span<const DeviceId> devic
   link::Membership membership;
   membership.generations = {{.issuer = link::issuer_of(key).public_key()}};
   for (const int site : near) {
-    for (const world::Member& member : world.population().members_at(site))
+    for (const world::Member& member : world.population().members_at(site)) {
       membership.members.push_back(member.id);
+      if (member.guest) membership.roles[member.id] = link::Role::kGuest;
+    }
   }
   for (const link::Role role : {link::Role::kBulletin, link::Role::kAllClear}) {
     if (world.scenario().bulletin.reach == 0) break;

@@ -173,7 +173,9 @@ void Handset::start() {
                                   .solo = options_.solo,
                                   .audit = options_.audit,
                                   .coherent = options_.coherent,
-                                  .keyring = keyring_};
+                                  .keyring = keyring_,
+                                  .systems = world_.scenario().systems,
+                                  .guest = truth_.member().guest};
   process_ = std::make_unique<Process>(*this, settings);
   process_->core.offer_bulletin(disk_.read(bulletin::kKeptFileName));
   client_.set_connected(true);

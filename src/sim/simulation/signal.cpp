@@ -5,12 +5,22 @@
 #include "dsp/sample_correlator.h"
 #include "generator/correlator/simulated_correlator.h"
 #include "generator/iq_generator.h"
+#include "hal/no_signal.h"
 
 namespace canopy::simulation {
 namespace {
 
 // Milliseconds of samples that a device can still look at.
 constexpr std::int64_t kHeldFrames = 400;
+
+class GuestSignal final : public Signal {
+ public:
+  void set_now(LocalNs /*now*/) override {}
+  hal::Correlator& correlator() override { return correlator_; }
+
+ private:
+  hal::NoSignal correlator_;
+};
 
 class DrawnSignal final : public Signal {
  public:
@@ -67,6 +77,7 @@ class SampledSignal final : public Signal, private hal::SampleSource {
 }  // namespace
 
 std::unique_ptr<Signal> make_signal(const world::World& world, DeviceId id, run::Signal kind) {
+  if (world.member(id).guest) return std::make_unique<GuestSignal>();
   if (kind == run::Signal::kSamples) return std::make_unique<SampledSignal>(world, id);
   return std::make_unique<DrawnSignal>(world, id);
 }

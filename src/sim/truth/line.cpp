@@ -52,6 +52,7 @@ records::TruthLine line_at(const world::World& world, bool twin_rule, DeviceId i
       .link_bytes = static_cast<double>(link_bytes),
       .cluster = truth.cluster,
       .peer_power = truth.peer_power};
+  line.guest = world.member(id).guest;
   line.velocity = velocity_range(world.device(id), second, truth.position);
   if (line.covered) line.uncovering_peers = world::uncovering_peers(world, id, second);
   if (twin_rule && !line.uncovering_peers.empty() && world::covered_by_first_version(world, id, second))

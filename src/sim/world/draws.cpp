@@ -16,22 +16,30 @@ bool draws_newcomer(const Event& event, const Member& member) {
          event.kind != EventKind::kClockJump;
 }
 
+// A guest has no signal to move.
+bool may_draw(const Event& event, const Member& member) {
+  if (!member.guest) return event.among != Among::kGuests;
+  return event.among != Among::kReceivers && event.kind != EventKind::kLiar &&
+         event.kind != EventKind::kRepeater;
+}
+
 // A share of those who are in each of its sites at its start, and of those who enter while it lasts.
+// Receivers and guests each give their own share.
 Members draw_by_lot(const Scenario& scenario, const Population& population, int index) {
   const Event& event = scenario.events[index];
   const Key key = Key(scenario.seed).with("event").with(index);
   std::vector<bool> applies(population.sites.size());
   for (const Site& site : population.sites)
     applies[site.index] = event.applies_to(scenario.venues[site.venue]);
-  std::map<int, std::vector<std::pair<double, std::size_t>>> lots_by_site;
+  std::map<std::pair<int, bool>, std::vector<std::pair<double, std::size_t>>> lots_by_site;
   Members drawn;
   for (std::size_t k = 0; k < population.members.size(); ++k) {
     const Member& member = population.members[k];
     const int site = member.site_at(event.at_s);
-    if (!applies[site]) continue;
+    if (!applies[site] || !may_draw(event, member)) continue;
     const double lot = key.with(k + 1).uniform();
     if (member.present(event.at_s)) {
-      lots_by_site[site].emplace_back(lot, k);
+      lots_by_site[{site, member.guest}].emplace_back(lot, k);
     } else if (draws_newcomer(event, member) && lot < event.share) {
       drawn.push_back(k);
     }
@@ -46,7 +54,8 @@ Members draw_by_lot(const Scenario& scenario, const Population& population, int 
 
 Members draw_from_group(const Event& event, const Population& population, Members group) {
   std::erase_if(group, [&](std::size_t k) {
-    return !population.members[k].present(event.at_s) && !draws_newcomer(event, population.members[k]);
+    const Member& member = population.members[k];
+    return !may_draw(event, member) || (!member.present(event.at_s) && !draws_newcomer(event, member));
   });
   return group;
 }

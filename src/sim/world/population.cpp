@@ -31,16 +31,19 @@ Site place_site(const Scenario& scenario, const Venue& venue, int copy) {
 }
 
 // Each place in the venue is held by one device after another, each for an exponential time.
-void add_residents(const Scenario& scenario, const Site& site, std::vector<Member>& members) {
+void add_residents(const Scenario& scenario, const Site& site, bool are_guests,
+                   std::vector<Member>& members) {
   const Venue& venue = scenario.venues[site.venue];
-  const Key key = Key(scenario.seed).with("residents").with(site.index);
-  const auto places = static_cast<int>(key.uniform({venue.devices.low, venue.devices.high + 1}));
+  const Key key = Key(scenario.seed).with(are_guests ? "guests" : "residents").with(site.index);
+  const int places =
+      are_guests ? venue.guests : static_cast<int>(key.uniform({venue.devices.low, venue.devices.high + 1}));
   for (int place = 0; place < places; ++place) {
     Random random(key.with(place));
     for (double enter_s = 0; enter_s < scenario.duration_s; enter_s = members.back().leave_s) {
       const double leave_s =
           venue.churn_per_min > 0 ? enter_s + random.exponential(60 / venue.churn_per_min) : kForever;
       members.push_back({0, site.index, enter_s, leave_s, {}});
+      members.back().guest = are_guests;
     }
   }
 }
@@ -60,11 +63,13 @@ void add_crowds(const Scenario& scenario, const Site& site, std::vector<Member>&
 
 void add_members(const Scenario& scenario, Site& site, std::vector<Member>& all) {
   site.first_member = all.size();
-  add_residents(scenario, site, all);
+  for (const bool are_guests : {false, true}) add_residents(scenario, site, are_guests, all);
   add_crowds(scenario, site, all);
   site.end_member = all.size();
   const std::span<Member> members = std::span(all).subspan(site.first_member);
-  std::ranges::stable_sort(members, {}, &Member::enter_s);
+  // Guests come last, so that the receivers of a first venue are the same with and without them.
+  std::ranges::stable_sort(members, {},
+                           [](const Member& member) { return std::pair(member.guest, member.enter_s); });
   auto id = static_cast<DeviceId>(site.first_member + 1);
   for (Member& member : members) {
     member.id = id++;
@@ -189,7 +194,8 @@ Population populate(const Scenario& scenario) {
       population.members[k].id = scenario.owners->ids.at(k);
   }
   for (Member& member : population.members) {
-    member.used = Key(scenario.seed).with("used").with(member.id).chance(scenario.device.used);
+    member.used =
+        !member.guest && Key(scenario.seed).with("used").with(member.id).chance(scenario.device.used);
     // One draw serves both, since a device that reaches the operator can also fetch a navigation file.
     const double online = Key(scenario.seed).with("online").with(member.id).uniform();
     member.has_ephemerides = online < scenario.device.ephemerides;

@@ -37,6 +37,7 @@ struct Member {
   bool used = false;            // it enters with the data folder of an earlier day
   bool has_ephemerides = true;  // otherwise it has yesterday's
   bool gets_bulletins = false;  // from the operator, and not only from peers
+  bool guest = false;           // it has no front end, and is nobody's neighbour
 
   bool present(double time_s) const { return time_s >= enter_s && time_s < leave_s; }
   // The site whose conditions it has.

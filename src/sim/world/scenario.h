@@ -131,6 +131,7 @@ struct Venue {
   double radius_m = 120;
   int floors = 2;
   Interval devices{40, 40};  // whole numbers, both included
+  int guests = 0;            // further devices, which have no front end
   int copies = 1;
   double spacing_m = 1000;
   Interval cn0_dbhz{15, 20};
@@ -184,6 +185,7 @@ enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
 
 // What a `forge` makes of its devices' grids, or of their reports. docs/scenarios.md describes each.
 enum class Forgery { kHonest, kShifted, kMoved, kScattered, kLate, kNoise, kGarbage };
+enum class Among { kAll, kReceivers, kGuests };
 enum class Beacons { kHonest, kFast, kSilent };
 enum class Relaying { kHonest, kWithheld, kDamaged, kForged, kReplayed };
 
@@ -200,6 +202,7 @@ struct Event {
   std::string venue;  // empty for every venue
   double share = 1;
   std::string group{};  // events with one name draw the same devices
+  Among among = Among::kAll;
 
   DiskDamage disk = DiskDamage::kKeep;     // kill
   double clock_step_s = 0;                 // kill

@@ -124,7 +124,7 @@ std::vector<DeviceId> World::neighbours(DeviceId id, double time_s) const {
   std::vector<DeviceId> found;
   for (const int index : self.site().nearby) {
     for (const Member& other : population_.members_at(index)) {
-      if (other.id != id && other.present(time_s) && in_range(self, here, other.id, time_s))
+      if (other.id != id && !other.guest && other.present(time_s) && in_range(self, here, other.id, time_s))
         found.push_back(other.id);
     }
   }

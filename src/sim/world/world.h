@@ -76,7 +76,8 @@ class World {
 
   // The link between two devices, with the `link` events of both. With a == b, that device's own values.
   LinkSettings link_settings(DeviceId a, DeviceId b, double time_s) const;
-  // The others that are present and within link range, in order, whether or not they run or can be reached.
+  // The other receivers that are present and within link range, in order, whether or not they run or can be
+  // reached.
   std::vector<DeviceId> neighbours(DeviceId id, double time_s) const;
   bool in_range(DeviceId a, DeviceId b, double time_s) const {
     return in_range(device(a), device(a).ecef(time_s), b, time_s);

@@ -60,15 +60,21 @@ class Checker::State {
   Summary finish(const SecondsObserver& observe) {
     for (auto& [device, history] : devices_) {
       history.finish();
-      check_sequence(device, history.seconds(), summary_.run, summary_.tally);
+      check_sequence(device, history.seconds(), summary_.run, history.tally());
       check_no_coasting(device, history);
       if (history.seconds().empty()) continue;
       if (observe) observe(device, history.seconds());
+      if (history.is_guest()) {
+        RiderBreakdown unused;
+        count_rider(device, history.seconds(), summary_.run, summary_.span, summary_.guests.riders, unused);
+        continue;
+      }
       count_in_venues(history.seconds());
       count_rider(device, history.seconds(), summary_.run, summary_.span, summary_.tally.riders,
                   summary_.riders);
       count_in_events(device, history.seconds());
     }
+    summary_.tally.merge_promises(summary_.guests);
     for (const auto& [venue, epochs] : fixed_epochs_) {
       for (const Epoch epoch : epochs) summary_.venues[venue].fixed_epochs.append(epoch);
     }
@@ -86,7 +92,8 @@ class Checker::State {
 
  private:
   DeviceHistory& history_of(DeviceId device) {
-    return devices_.try_emplace(device, device, summary_.run, summary_.span, summary_.tally).first->second;
+    return devices_.try_emplace(device, device, summary_.run, summary_.span, summary_.tally, summary_.guests)
+        .first->second;
   }
 
   // Who was present is known from the truth alone, so records that have lost some would hide its breaches.

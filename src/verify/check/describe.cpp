@@ -106,6 +106,14 @@ std::string percentiles(const json& all) {
   return out;
 }
 
+std::string reasons(const json& all) {
+  std::string out = all["reasons"].empty() ? "" : "\nEligible seconds without a fix\n";
+  for (const auto& [reason, count] : all["reasons"].items()) {
+    out += fmt::format("  {:>8}  {}\n", text(count), text(reason));
+  }
+  return out;
+}
+
 std::string breakdowns(const json& all) {
   std::string out = "\nConfidence against the share of fixes within 15 m\n";
   for (const json& tenth : all["calibration"]) {
@@ -118,11 +126,7 @@ std::string breakdowns(const json& all) {
   for (const json& size : all["good_by_cluster_size"]) {
     out += row(size["from"] == 0 ? "unknown" : "from " + text(size["from"]), rate(size));
   }
-  if (!all["reasons"].empty()) out += "\nEligible seconds without a fix\n";
-  for (const auto& [reason, count] : all["reasons"].items()) {
-    out += fmt::format("  {:>8}  {}\n", text(count), text(reason));
-  }
-  return out;
+  return out + reasons(all);
 }
 
 std::string venues(const json& all) {
@@ -256,6 +260,10 @@ std::string describe(const Verdict& verdict) {
   out += row("devices per core", fmt::format("{} in all; canopyd {}, world {}", decimal(cores["together"]),
                                              decimal(cores["canopyd"]), decimal(cores["world"])));
   out += percentiles(all) + breakdowns(all) + venues(all) + riders(all) + events(all) + "\n";
+  if (all.contains("guests")) {
+    out += "Guests. Above, they count only in the fixes and their violations\n" + headline(all["guests"]) +
+           percentiles(all["guests"]) + reasons(all["guests"]) + "\n";
+  }
   out += machines(all["rejoined_machines"], "Machines that lost power and rejoined", kMaxListed);
   out += machines(all["crashing_machines"], "Machines on which a daemon ended by itself", kMaxListed);
   out += machines(all["unfinished_machines"], "Machines whose records stop early", kMaxListed);

@@ -239,6 +239,7 @@ json figures(const Verdict& verdict) {
         {{"canopyd", number(share(run.cpu.device_seconds, run.cpu.canopyd_s))},
          {"world", number(share(run.cpu.device_seconds, run.cpu.world_s))},
          {"together", number(share(run.cpu.device_seconds, run.cpu.canopyd_s + run.cpu.world_s))}}}});
+  if (verdict.guests.device_seconds > 0) object["guests"] = figures(verdict.guests);
   object["scored"] = run.scored;
   if (!run.scored) drop_errors(object);
   return object;

@@ -45,7 +45,8 @@ struct Summary {
   RunInfo run;
   Span span;
   bool logs_lag = false;  // as in `run`, whose stored form lacks it
-  Tally tally;
+  Tally tally;            // the receivers' figures, and the promises of all
+  Tally guests;
   std::map<std::string, Timeline> timelines;
   std::map<std::string, VenueTally> venues;
   RiderBreakdown riders;

@@ -27,20 +27,16 @@ void merge_eligible(Tally& sum, const Tally& other) {
 }
 
 void merge_whole_run(Tally& sum, const Tally& other) {
-  for (auto count : {&Tally::device_seconds, &Tally::fixes, &Tally::violations, &Tally::uncovered_fixes,
-                     &Tally::uncovered_violations, &Tally::tunnel_fixes, &Tally::cluster_epochs,
+  for (auto count : {&Tally::device_seconds, &Tally::tunnel_fixes, &Tally::cluster_epochs,
                      &Tally::grids_verified, &Tally::grids_unverifiable}) {
     sum.*count += other.*count;
   }
-  sum.error_over_bound.merge(other.error_over_bound);
   sum.link_kbit_s.merge(other.link_kbit_s);
   sum.first_fix_s.merge(other.first_fix_s);
   sum.restart_fix_s.merge(other.restart_fix_s);
   sum.cut_offs.count += other.cut_offs.count;
   sum.cut_offs.before_sum += other.cut_offs.before_sum;
   sum.cut_offs.after_sum += other.cut_offs.after_sum;
-  for (const auto& [cell, count] : other.plot) sum.plot[cell] += count;
-  for (const auto& [kind, counts] : other.claims) sum.claims[kind].merge(counts);
 }
 
 }  // namespace
@@ -87,6 +83,16 @@ void Tally::merge(const Tally& other) {
   merge_eligible(*this, other);
   riders.merge(other.riders);
   merge_whole_run(*this, other);
+  merge_promises(other);
+}
+
+void Tally::merge_promises(const Tally& other) {
+  for (auto count :
+       {&Tally::fixes, &Tally::violations, &Tally::uncovered_fixes, &Tally::uncovered_violations})
+    this->*count += other.*count;
+  error_over_bound.merge(other.error_over_bound);
+  for (const auto& [cell, count] : other.plot) plot[cell] += count;
+  for (const auto& [kind, counts] : other.claims) claims[kind].merge(counts);
   for (const auto& [promise, found] : other.broken) {
     Breaches& sum = broken[promise];
     sum.count += found.count;

@@ -138,6 +138,8 @@ struct Tally {
   std::map<std::string, Breaches> broken;             // by the promise's name
 
   void merge(const Tally& other);
+  // Only its fixes, as they are held to their bounds, and its breaches.
+  void merge_promises(const Tally& other);
   void breach(std::string_view promise, std::string example);
   void count_reason(const std::string& reason, std::uint64_t count);
   std::uint64_t breaches() const;

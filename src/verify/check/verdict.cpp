@@ -93,6 +93,7 @@ Timelines add_machines(std::span<const Summary> machines, Verdict& verdict) {
   for (const EventInfo& event : verdict.run.events) verdict.events.push_back({event, {}, {}, {}, 0});
   for (const Summary& machine : machines) {
     verdict.tally.merge(machine.tally);
+    verdict.guests.merge(machine.guests);
     verdict.riders.merge(machine.riders);
     verdict.run.cpu.device_seconds += machine.run.cpu.device_seconds;
     verdict.run.cpu.canopyd_s += machine.run.cpu.canopyd_s;
@@ -194,8 +195,7 @@ double cluster_start_s(const std::vector<Rate>& fixing) {
   return started == fixing.end() ? kInfinity : static_cast<double>(started - fixing.begin() + 1);
 }
 
-void judge_confidence(Tally& tally) {
-  const CutOffs cut = tally.cut_offs;
+void judge_confidence(const CutOffs& cut, Tally& tally) {
   if (cut.count < kCutOffsToJudge || cut.after_sum < cut.before_sum) return;
   const auto count = static_cast<double>(cut.count);
   tally.breach(promise::kConfidence,
@@ -213,7 +213,8 @@ Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> f
   take_roll(machines, verdict);
   const Timelines timelines = add_machines(machines, verdict);
   verify_across_machines(machines, verdict.tally);
-  judge_confidence(verdict.tally);
+  for (const CutOffs cut : {verdict.tally.cut_offs, verdict.guests.cut_offs})
+    judge_confidence(cut, verdict.tally);
 
   for (const EventInfo& event : power_losses(machines)) verdict.events.push_back({event, {}, {}, {}, 0});
   for (const EventInfo& event : faults) verdict.events.push_back({event, {}, {}, {}, 0});

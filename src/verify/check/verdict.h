@@ -16,7 +16,8 @@ struct EventFigures {
 struct Verdict {
   RunInfo run;  // with the CPU use of all machines
   Span span;
-  Tally tally;
+  Tally tally;  // as in Summary
+  Tally guests;
   RiderBreakdown riders;
   std::map<std::string, Rate> good_by_venue;  // a venue with all its copies
   std::map<std::string, Rate> good_by_copy;

@@ -85,7 +85,7 @@ json page_data(std::span<const check::RunFolder> machines, std::optional<DeviceI
       if (records.truth.empty()) return;
       const check::TruthLine& first = records.truth.front();
       const std::vector<Outcome> outcomes = outcomes_of(records, run);
-      tracks.add(first.device, first.venue, outcomes);
+      tracks.add(first.device, group_name(first), outcomes);
       venues.add(records, outcomes);
       plot.add(outcomes);
       images.request(machine, first.device, thin(outcomes, run, map_stride_s), image_stride_s, false);

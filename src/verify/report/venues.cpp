@@ -105,13 +105,15 @@ json Group::to_json() const {
 
 void Venues::add(const check::DeviceRecords& records, std::span<const Outcome> outcomes) {
   const check::TruthLine& first = records.truth.front();
-  Group& venue = by_name_.try_emplace(first.venue, run_).first->second;
+  Group& venue = by_name_.try_emplace(group_name(first), run_).first->second;
   by_device_[first.device] = &venue;
-  for (Group* group : {&all_, &venue}) group->add(records, outcomes);
+  venue.add(records, outcomes);
+  if (!first.guest) all_.add(records, outcomes);
 }
 
 void Venues::add(DeviceId device, const check::Seconds& seconds) {
-  for (Group* group : {&all_, by_device_.at(device)}) group->add(seconds);
+  by_device_.at(device)->add(seconds);
+  if (!seconds.begin()->second.guest) all_.add(seconds);
 }
 
 json Venues::to_json() const {

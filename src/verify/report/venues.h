@@ -7,6 +7,11 @@
 
 namespace canopy::report {
 
+// The guests of a venue are shown as a venue of their own.
+inline std::string group_name(const check::TruthLine& truth) {
+  return truth.guest ? "guests of " + truth.venue : truth.venue;
+}
+
 // Of some devices.
 class Group {
  public:

@@ -24,7 +24,7 @@ TEST_F(Roles, AreCertifiedOnceAndOutlastEveryOtherCommand) {
   const link::Sealer sealer(1, watcher(1).keyring());
   EXPECT_TRUE(sealer.has_other_role(4));
   EXPECT_FALSE(sealer.has_other_role(7));
-  EXPECT_TRUE(watcher(4).keyring().empty());
+  EXPECT_EQ(link::Sealer(4, watcher(4).keyring()).role_of(4), link::Role::kGuest);
   EXPECT_THAT(noted_, HasSubstr("device 4 has the role guest"));
 }
 

@@ -143,7 +143,9 @@ TEST_F(Wire, AGuestOrAnUnknownRoleIsNoNeighbourNoWitnessAndNoSignOfACrowd) {
   membership.roles = {
       {kPeer + 1, Role::kGuest}, {kPeer + 2, static_cast<Role>(200)}, {kPeer + 3, Role::kGuest}};
   const MemberList list(sign_member_list(membership, {&kKey, 1}));
-  EXPECT_TRUE(list.keyring(std::array{device_key(kPeer + 1)}).empty());
+  EXPECT_TRUE(list.keyring(std::array{device_key(kPeer + 2)}).empty());
+  EXPECT_FALSE(
+      PeerLink(kPeer + 1, list.keyring(std::array{device_key(kPeer + 1)}), 1, *this).counters().certified);
   // They are peers under an older list, and the last one is not listed.
   multicast = true;
   befriend({kPeer, kPeer + 1, kPeer + 2});

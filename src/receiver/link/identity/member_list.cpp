@@ -344,7 +344,10 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
     const Generation& generation = membership_.generations[k];
     const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
     const std::optional<std::size_t> own = key == keys.end() ? std::nullopt : index_of(*ids_, key->id);
-    if (!own || generation.is_lost || membership_.roles.contains(key->id)) continue;
+    if (!own || generation.is_lost) continue;
+    // Only receivers and guests take part in the link.
+    const auto role = membership_.roles.find(key->id);
+    if (role != membership_.roles.end() && role->second != Role::kGuest) continue;
     Credentials credentials{.from_second = generation.from_second,
                             .identity = identity_of(key->secret, generation.number),
                             .public_key_of = directory(k)};

@@ -119,10 +119,11 @@ bool Sealer::is_member_of_any(DeviceId id) {
   return std::ranges::any_of(generations_, [&](Keys& keys) { return find_peer(keys, id) != nullptr; });
 }
 
-bool Sealer::has_other_role(DeviceId id) const {
-  return std::ranges::any_of(generations_, [&](const Keys& keys) {
-    return keys.credentials.roles && keys.credentials.roles->contains(id);
-  });
+Role Sealer::role_of(DeviceId id) const {
+  for (const Keys& keys : generations_) {
+    if (const auto& roles = keys.credentials.roles; roles && roles->contains(id)) return roles->at(id);
+  }
+  return Role::kReceiver;
 }
 
 // Until a roll's grace has ended, only the old keys are sure to be shared. The key changes on a whole minute,

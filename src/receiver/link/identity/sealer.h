@@ -21,7 +21,8 @@ class Sealer {
   bool is_member(DeviceId id, std::uint32_t second);
   bool is_member_of_any(DeviceId id);  // of its generations
   // The operator has certified it as a guest, or in a role that this release does not know.
-  bool has_other_role(DeviceId id) const;
+  bool has_other_role(DeviceId id) const { return role_of(id) != Role::kReceiver; }
+  Role role_of(DeviceId id) const;
   // For the group of a device whose clock reads `second`. Null if this device has no keys for that time.
   const Secret* alias_key(std::uint32_t second);
 

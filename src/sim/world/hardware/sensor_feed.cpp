@@ -63,7 +63,7 @@ void SensorFeed::read_neighbours(double time_s, hal::Readings& readings) const {
   readings.neighbours_are_exact = link.fixed_list;
   if (link.fixed_list) {
     for (const Member& member : world_.population().members) {
-      if (member.id != device_.id()) neighbours.push_back(member.id);
+      if (member.id != device_.id() && !member.guest) neighbours.push_back(member.id);
     }
     return;
   }

@@ -119,7 +119,8 @@ double bad_ranging_m(const World& world, const Device& a, const Device& b, doubl
 
 bool gives_timestamps(const World& world, const Device& device) {
   const RangingSettings& settings = world.scenario().ranging;
-  return settings.timestamps && !world.key("distance only").with(device.id()).chance(settings.distance_only);
+  return settings.timestamps && !device.member().guest &&
+         !world.key("distance only").with(device.id()).chance(settings.distance_only);
 }
 
 // What the ranging radio's clock reads at `time_s`, with an error of `late_s` in the stamp. A foreign clock

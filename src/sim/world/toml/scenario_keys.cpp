@@ -23,6 +23,7 @@ constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "reflection", "jammer",     "bad_ranging", "bad_assist", "bad_barometer",
     "liar",       "repeater",   "carry",       "crowd",      "forge",
     "transfer",   "bad_anchor", "dead_anchor", "storm",      "slow_cpu"};
+constexpr std::array<std::string_view, 3> kAmongNames = {"all", "receivers", "guests"};
 constexpr std::array<std::string_view, 3> kBeaconsNames = {"honest", "fast", "silent"};
 constexpr std::array<std::string_view, 5> kRelayingNames = {"honest", "withheld", "damaged", "forged",
                                                             "replayed"};
@@ -256,6 +257,7 @@ void visit_venue(Table& table, Venue& venue) {
   table.real("radius_m", venue.radius_m, {0, 1e4}, kOptional);
   table.whole("floors", venue.floors, {1, 200}, kOptional);
   table.draw("devices", venue.devices, {0, kMaxDevicesInVenue}, true);
+  table.whole("guests", venue.guests, {0, kMaxDevicesInVenue}, kOptional);
   table.whole("copies", venue.copies, {1, kMaxVenueCopies}, kOptional);
   table.real("spacing_m", venue.spacing_m, {0, 1e5}, kOptional);
   table.draw("cn0_dbhz", venue.cn0_dbhz, kCn0, false);
@@ -284,6 +286,7 @@ void visit_event(Table& table, Event& event) {
   table.text("venue", event.venue);
   table.real("share", event.share, kShare, kOptional);
   table.text("group", event.group);
+  visit_enum(table, "among", event.among, kAmongNames);
   visit_extra_keys(table, event);
   if (event.kind == EventKind::kCarry || event.kind == EventKind::kBadAssist ||
       event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater ||

@@ -246,7 +246,7 @@ void read_venues(std::vector<TableReader>& readers, Scenario& scenario, Census& 
       unique = unique && names.insert(fmt::format("{}.{}", venue.name, copy)).second;
     }
     if (!unique) reader.fail("name", fmt::format("is \"{}\", which another venue has too", venue.name));
-    const double at_once = venue.devices.high * venue.copies;
+    const double at_once = (venue.devices.high + venue.guests) * venue.copies;
     census.add(reader, at_once, at_once * (1 + venue.churn_per_min * scenario.duration_s / 60));
   }
 }

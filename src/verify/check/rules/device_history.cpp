@@ -56,11 +56,13 @@ bool excused(const RunInfo& run, Epoch epoch) {
       run.down, [&](const Downtime& down) { return epoch >= down.from && epoch < down.to + kLineMarginS; });
 }
 
-DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally)
+DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally,
+                             Tally& guests)
     : device_(device),
       run_(run),
       span_(span),
-      tally_(tally),
+      receivers_(tally),
+      guests_(guests),
       wrong_time_(std::ranges::any_of(
           run.events, [&](const EventInfo& event) { return event.time_s != 0 && drew(event, device); })),
       lines_owed_from_(wrong_time_ ? kMaxEpoch : 0) {}
@@ -84,6 +86,7 @@ void DeviceHistory::add_truth(TruthLine truth) {
 
   Second& second = seconds_[truth.epoch];
   second.has_truth = true;
+  second.guest = is_guest_ = truth.guest;
   second.venue = truth.venue;
   second.running = truth.running;
   second.signal = truth.signal;
@@ -108,13 +111,13 @@ void DeviceHistory::add_output(OutputLine output) {
   if (output.status == hal::Status::kFix && lines_owed_from_ == kMaxEpoch) lines_owed_from_ = epoch;
   const bool owed = lines_owed_from_ != kMaxEpoch;
   if (!owed && output.status == hal::Status::kMissed) return;
-  if (owed) check_timing(output, wrong_time_, tally_);
+  if (owed) check_timing(output, wrong_time_, tally());
   if (epoch <= last_output_) {
-    breach_at(tally_, promise::kOrder, device_, epoch, fmt::format("arrived after epoch {}", last_output_));
+    breach_at(tally(), promise::kOrder, device_, epoch, fmt::format("arrived after epoch {}", last_output_));
   }
   last_output_ = std::max(last_output_, epoch);
   if (std::exchange(seconds_[epoch].has_line, true)) {
-    breach_at(tally_, promise::kOneLine, device_, epoch, "a second line");
+    breach_at(tally(), promise::kOneLine, device_, epoch, "a second line");
   } else if (const auto truth = waiting_truth_.extract(epoch)) {
     compare(truth.mapped(), output);
   } else {
@@ -126,8 +129,8 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   Second& second = seconds_[truth.epoch];
   const bool missed = output.status == hal::Status::kMissed;
   if (second.eligible) {
-    tally_.missed.add(missed);
-    if (!missed && output.epoch >= lines_owed_from_) tally_.latency_ms.add(output.latency_ms);
+    tally().missed.add(missed);
+    if (!missed && output.epoch >= lines_owed_from_) tally().latency_ms.add(output.latency_ms);
   }
   second.reason = output.reason_code.empty() ? output.reason : output.reason_code;
   const std::optional<FixError> error = fix_error(truth.place, output);
@@ -137,11 +140,11 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   }
 
   std::vector<DeviceId> senders = output.senders();
-  check_bounds(truth.covers(senders), output, *error, run_, tally_);
-  if (truth.covers(senders)) check_velocity(output, seconds_, run_, tally_);
-  check_floor(truth, output, second.eligible, tally_);
+  check_bounds(truth.covers(senders), output, *error, run_, tally());
+  if (truth.covers(senders)) check_velocity(output, seconds_, run_, tally());
+  check_floor(truth, output, second.eligible, tally());
   if (!truth.signal) {
-    ++tally_.tunnel_fixes;
+    ++tally().tunnel_fixes;
     tunnel_fixes_[truth.epoch] = std::move(senders);
   }
   second.fix = true;
@@ -158,27 +161,27 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   second.error_h_m = error->horizontal_m;
   second.error_v_m = error->vertical_m;
   if (second.eligible) {
-    tally_.error_h_m.add(error->horizontal_m);
-    tally_.error_v_m.add(error->vertical_m);
-    tally_.height_error_m.add(error->vertical_m);
+    tally().error_h_m.add(error->horizontal_m);
+    tally().error_v_m.add(error->vertical_m);
+    tally().height_error_m.add(error->vertical_m);
     count_eligible_fix(truth, output, error->horizontal_m);
   }
 }
 
 void DeviceHistory::count_no_fix(const Second& second, std::string_view status) {
-  tally_.error_h_m.add(kInfinity);
-  tally_.height_error_m.add(kInfinity);
-  tally_.count_reason(std::string(status) + second.reason, 1);
+  tally().error_h_m.add(kInfinity);
+  tally().height_error_m.add(kInfinity);
+  tally().count_reason(std::string(status) + second.reason, 1);
 }
 
 void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m) {
-  tally_.bound_h_m.add(fix.bound_h_m);
-  tally_.bound_v_m.add(fix.bound_v_m);
-  tally_.coherent.add(fix.coherent);
-  tally_.pooled.add(fix.pooled);
-  tally_.peers_sum += std::max(fix.peers, 0);
+  tally().bound_h_m.add(fix.bound_h_m);
+  tally().bound_v_m.add(fix.bound_v_m);
+  tally().coherent.add(fix.coherent);
+  tally().pooled.add(fix.pooled);
+  tally().peers_sum += std::max(fix.peers, 0);
   if (fix.confidence >= 0 && fix.confidence <= 1) {
-    ConfidenceTenth& tenth = tally_.calibration.at(std::min(static_cast<int>(fix.confidence * 10), 9));
+    ConfidenceTenth& tenth = tally().calibration.at(std::min(static_cast<int>(fix.confidence * 10), 9));
     tenth.within_15_m.add(error_h_m <= kGoodErrorM);
     tenth.confidence_sum += fix.confidence;
   }
@@ -186,8 +189,8 @@ void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine&
   for (const SatelliteLine& read : fix.satellites) {
     const auto real = std::ranges::find(truth.satellites, read.id(), &SatelliteLine::id);
     const bool absent = real == truth.satellites.end() || real->blocked();
-    tally_.code_phase_m.add(absent ? kInfinity : code_phase_error_m(*real, read));
-    tally_.doppler_hz.add(absent ? kInfinity : std::abs(read.doppler_hz - real->doppler_hz));
+    tally().code_phase_m.add(absent ? kInfinity : code_phase_error_m(*real, read));
+    tally().doppler_hz.add(absent ? kInfinity : std::abs(read.doppler_hz - real->doppler_hz));
   }
 }
 
@@ -200,10 +203,10 @@ void DeviceHistory::check_lines_are_complete() {
     }
     if (epoch >= std::max(first_truth_.value_or(0) + kLineMarginS, lines_owed_from_) &&
         epoch <= last_truth_ - kLineMarginS) {
-      breach_at(tally_, promise::kOneLine, device_, epoch, "no line");
+      breach_at(tally(), promise::kOneLine, device_, epoch, "no line");
     }
     if (second.eligible) {
-      tally_.missed.add(false);
+      tally().missed.add(false);
       count_no_fix(second, "");
     }
   }
@@ -214,14 +217,14 @@ void DeviceHistory::check_fixes_without_truth() {
     if (output.status != hal::Status::kFix) continue;
     if (const auto edge = edges_.find(epoch); edge != edges_.end()) {
       const std::optional<FixError> error = fix_error(edge->second.place, output);
-      if (error) check_bounds(edge->second.covered, output, *error, run_, tally_);
+      if (error) check_bounds(edge->second.covered, output, *error, run_, tally());
       continue;
     }
     // Folders of version 0.1 do not say where a device was in those windows.
     const bool at_edge = first_truth_ && epoch >= *first_truth_ - 1 && epoch <= last_truth_ + 1;
     const bool truth_lost = excused(run_, epoch) || excused(run_, epoch + 1) || !run_.complete;
     if (!at_edge && !truth_lost) {
-      breach_at(tally_, promise::kOneLine, device_, epoch,
+      breach_at(tally(), promise::kOneLine, device_, epoch,
                 "a fix for an epoch in which the device has no truth");
     }
   }

@@ -10,6 +10,7 @@ namespace canopy::check {
 // What is kept of an epoch once its two lines have been compared.
 struct Second {
   bool has_truth = false;
+  bool guest = false;
   bool running = false;
   bool signal = true;
   bool eligible = false;
@@ -45,14 +46,16 @@ bool excused(const RunInfo& run, Epoch epoch);
 
 class DeviceHistory {
  public:
-  // The devices of the run's events are sorted.
-  DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally);
+  // The devices of the run's events are sorted. It counts in `guests` once its truth says that it is one.
+  DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally, Tally& guests);
 
   void add_truth(TruthLine truth);
   void add_output(OutputLine output);
   // Counts the epochs that had no line, and leaves in seconds() only those with a truth.
   void finish();
 
+  bool is_guest() const { return is_guest_; }
+  Tally& tally() const { return is_guest_ ? guests_ : receivers_; }
   const Seconds& seconds() const { return seconds_; }
   // For each fix that it made without signal of its own, whose grids it used.
   const std::map<Epoch, std::vector<DeviceId>>& tunnel_fixes() const { return tunnel_fixes_; }
@@ -67,7 +70,9 @@ class DeviceHistory {
   DeviceId device_;
   const RunInfo& run_;
   Span span_;
-  Tally& tally_;
+  Tally& receivers_;
+  Tally& guests_;
+  bool is_guest_ = false;
   Seconds seconds_;
   std::map<Epoch, std::vector<DeviceId>> tunnel_fixes_;
   std::map<Epoch, TruthLine> waiting_truth_;

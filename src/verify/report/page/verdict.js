@@ -44,6 +44,7 @@ function writeHeadline() {
     ["Latency, p99", shown(figures.latency_ms.p99, 0, " ms")],
     ["Link, kbit/s", shown(figures.link_kbit_s.value, 0)],
   );
+  if (figures.guests) cards.push(["Guests, good", percent(figures.guests.good_fix_rate)]);
   for (const [name, value, isBad] of cards) {
     const card = add(byId("headline"), "div");
     add(card, "dt", {}, name);
