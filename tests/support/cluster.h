@@ -4,7 +4,7 @@
 #include <Eigen/Eigenvalues>
 #include <random>
 
-#include "correlation/window.h"
+#include "correlation/coherent_integration.h"
 #include "positioning/fix.h"
 
 namespace canopy::device {
@@ -48,13 +48,14 @@ class Cluster {
     std::vector<BlockSeries> tracks;
     for (std::size_t s = 0; s < sky.size(); ++s) {
       tracks.push_back(
-          track(sky[s].id.prn, level,
+          track(sky[s].id.prn, s < hidden ? 0 : level,
                 sky[s].direction.dot(truth_m + offset_m + wrong_m) + clock_error_m - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
     grid.lock_state = LockState::kConfirmed;
     for (Slice& slice : grid.slices)
       slice.level = static_cast<float>(std::max(0.3 * level + 0.7 * powers_[slice.id.prn], 0.05));
+    if (knows_bits) CoherentIntegrator().integrate(tracks, grid);
     payloads.push_back(encode_grid(grid));
     Alignment alignment;
     alignment.position_m = offset_m;
@@ -108,6 +109,8 @@ class Cluster {
   // Of the devices that are added next.
   double clock_error_m = 0;
   bool clock_known = true;
+  bool knows_bits = false;  // and so integrates its steady carriers over the whole window
+  std::size_t hidden = 0;   // the first so many satellites have no signal
   std::vector<Bytes> payloads;
 
  private:
@@ -137,6 +140,7 @@ class Cluster {
     const Signal signal = std::sqrt(level) * (echo_delay_m > 0 ? with_echoes(advance_m) : ray(advance_m));
     powers_[prn] = signal.cwiseAbs2().maxCoeff();
     BlockSeries result{{gnss::System::kGps, prn}, std::vector<Block>(42)};
+    result.bits.signs.fill(1);
     for (Block& block : result.blocks) {
       Eigen::Matrix<std::complex<double>, hal::kTaps, 1> white;
       // The eigenvalues rise, and the first three are next to nothing.

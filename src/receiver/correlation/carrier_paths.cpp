@@ -73,7 +73,10 @@ PathTable PathSearch::log_likelihoods(const Phasors& prompts, int count, float f
 }
 
 PathBelief::PathBelief(PathTable logs) {
-  const float highest = logs.maxCoeff();
+  Eigen::Index best = 0;
+  const float highest = logs.colwise().maxCoeff().maxCoeff(&best);
+  const float* const column = logs.col(best).data();
+  likeliest_ = std::find(column, column + logs.rows() - 1, highest) - logs.data();
   PathTable& odds = logs;
   exponentiate({odds.data(), PathTable::SizeAtCompileTime}, highest);
   std::array<ComplexRow, kFadings> folded;

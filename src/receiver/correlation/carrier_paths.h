@@ -59,6 +59,8 @@ class PathBelief {
 
   // The log of the sum over all paths.
   float log_evidence() const { return log_evidence_; }
+  // The index of the likeliest path in a table.
+  Eigen::Index likeliest() const { return likeliest_; }
   float ramp_hz_s() const { return ramp_hz_s_; }
   float offset_hz() const { return offset_hz_; }
   const FadingOdds& fadings() const { return fadings_; }
@@ -71,6 +73,7 @@ class PathBelief {
   ComplexRow mean_of(const Lags& lags_of) const;
 
   float log_evidence_ = 0;
+  Eigen::Index likeliest_ = 0;
   float ramp_hz_s_ = 0;
   float offset_hz_ = 0;
   FadingOdds fadings_ = FadingOdds::Zero();

@@ -16,9 +16,8 @@ constexpr float kFadingMemory = 0.8F;
 // its blocks speak against no path by more than this.
 constexpr float kLogHidden = -2;
 constexpr float kLogWrongBits = -3;
-// The same for all satellites at once. A wrong time or a stale file makes all bits wrong, and a wrong
-// velocity leaves the carriers no common path.
-constexpr float kLogAllWrong = -3;
+// A satellite contradicts a path if plain blocks explain it better by these log odds.
+constexpr float kContradiction = 2;
 // Page's test for a satellite's predicted bits. One window of a strong signal passes the limit. Even a stale
 // record predicts two words of each subframe, so trust comes back more slowly than it goes.
 constexpr float kDoubtLimit = 2.5F;
@@ -30,10 +29,11 @@ constexpr float kDoubtSlack = 0.2F;
 constexpr float kMostLevelRatio = 3;
 
 // A satellite that takes part, and what its blocks say.
-struct Witness {
+struct Channel {
   Carrier carrier;
   Slice* slice;
   bool is_pilot;
+  bool is_trusted = true;               // its bits are not known to be wrong
   PathTable paths = PathTable::Zero();  // the log-likelihood of each
   float plain = 0;                      // that of blocks with unknown bits
 
@@ -51,41 +51,54 @@ float median_level(const Grid& grid, bool of_pilots) {
 
 // Adds the pilots, or the GPS satellites, that gain from coherent integration.
 Expectation gather(std::span<const BlockSeries> tracks, Grid& grid, bool pilots,
-                   std::vector<Witness>& witnesses) {
+                   std::vector<Channel>& channels) {
   const float level = median_level(grid, pilots);
   if (!(level > 0 && level < kMostLevel)) return {};
   float most_known = 0;
   for (Slice& slice : grid.slices) {
     if (gnss::signal_of(slice.id).has_pilot() != pilots) continue;
-    const Witness& witness = witnesses.emplace_back(
-        Witness{Carrier(*std::ranges::find(tracks, slice.id, &BlockSeries::id)), &slice, pilots});
-    most_known = std::max(most_known, witness.known_fill());
-    if (witness.known_fill() < kLeastKnownBlocks) witnesses.pop_back();
+    const Channel& channel = channels.emplace_back(
+        Channel{Carrier(*std::ranges::find(tracks, slice.id, &BlockSeries::id)), &slice, pilots});
+    most_known = std::max(most_known, channel.known_fill());
+    if (channel.known_fill() < kLeastKnownBlocks) channels.pop_back();
   }
   return most_known < kLeastKnownBlocks ? Expectation{}
                                         : Expectation(level, static_cast<int>(std::lround(most_known)));
 }
 
 // The block about which a ramp does not change the mean frequency.
-float middle_of(std::span<const Witness> witnesses) {
+float middle_of(std::span<const Channel> channels) {
   ByBlock weights = ByBlock::Zero();
-  for (const Witness& witness : witnesses) weights += witness.carrier.signs.abs() * witness.carrier.fills;
+  for (const Channel& channel : channels) weights += channel.carrier.signs.abs() * channel.carrier.fills;
   return (weights * ByBlock::LinSpaced(0, kMostBlocks - 1)).sum() / weights.sum();
 }
 
-void hear(Witness& witness, const PathSearch& search, const Expectation& expected) {
-  const Carrier& carrier = witness.carrier;
+void weigh_paths(Channel& channel, const PathSearch& search, const Expectation& expected) {
+  const Carrier& carrier = channel.carrier;
   Phasors prompts = carrier.tap(hal::kPromptTap);
-  const float fill = witness.known_fill();
+  const float fill = channel.known_fill();
   const float energy = ((prompts.re.square() + prompts.im.square()) * carrier.signs.abs()).sum();
   const float counted = std::min(energy, fill * (1 + kMostLevelRatio * expected.level) + 2 * std::sqrt(fill));
   const ByBlock wipes = carrier.signs * (counted < energy ? std::sqrt(counted / energy) : 1);
   prompts.re *= wipes;
   prompts.im *= wipes;
-  witness.plain = std::max(
+  channel.plain = std::max(
       counted * expected.level / (1 + expected.level) - fill * std::log1p(expected.level), kLogHidden);
-  const float least = witness.is_pilot ? kLogHidden : std::max(witness.plain + kLogWrongBits, kLogHidden);
-  witness.paths = search.log_likelihoods(prompts, carrier.count, fill, expected).max(least);
+  const float least = channel.is_pilot ? kLogHidden : std::max(channel.plain + kLogWrongBits, kLogHidden);
+  channel.paths = search.log_likelihoods(prompts, carrier.count, fill, expected).max(least);
+}
+
+// A wrong time makes all bits wrong, and a wrong velocity leaves the carriers no common path. A satellite
+// whose fellows show either would lose its power too.
+bool is_contradicted(const PathBelief& belief, std::span<const Channel> channels, const Channel& left_out) {
+  int others = 0;
+  int against = 0;
+  for (const Channel& channel : channels) {
+    if (&channel == &left_out || !channel.is_trusted) continue;
+    ++others;
+    against += channel.plain > channel.paths(belief.likeliest()) + kContradiction ? 1 : 0;
+  }
+  return 4 * against > others;
 }
 
 }  // namespace
@@ -97,48 +110,41 @@ bool CoherentIntegrator::Memory::trusts_bits(int prn) const {
 void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& grid) {
   if (tracks.front().part_from == 0) remembered_ = latest_;
   offset_hz_ = 0;
-  std::vector<Witness> witnesses;
-  witnesses.reserve(grid.slices.size());
-  const Expectation of_gps = gather(tracks, grid, false, witnesses);
-  const Expectation of_pilots = gather(tracks, grid, true, witnesses);
-  if (witnesses.empty()) return;
+  std::vector<Channel> channels;
+  channels.reserve(grid.slices.size());
+  const Expectation of_gps = gather(tracks, grid, false, channels);
+  const Expectation of_pilots = gather(tracks, grid, true, channels);
+  if (channels.empty()) return;
 
-  const auto is_trusted = [&](const Witness& witness) {
-    return witness.is_pilot || remembered_.trusts_bits(witness.slice->id.prn);
-  };
-  const float middle = middle_of(witnesses);
+  const float middle = middle_of(channels);
   const PathSearch search(middle);
-  PathTable by_pilots =
+  PathTable all =
       path_prior(kFadingMemory * remembered_.fadings + (1 - kFadingMemory) / static_cast<float>(kFadings));
-  PathTable by_gps = PathTable::Zero();
-  float gps_plain = 0;
-  float pilots_plain = 0;
-  for (Witness& witness : witnesses) {
-    hear(witness, search, witness.is_pilot ? of_pilots : of_gps);
-    if (!is_trusted(witness)) continue;
-    (witness.is_pilot ? by_pilots : by_gps) += witness.paths;
-    (witness.is_pilot ? pilots_plain : gps_plain) += witness.plain;
+  for (Channel& channel : channels) {
+    weigh_paths(channel, search, channel.is_pilot ? of_pilots : of_gps);
+    channel.is_trusted = channel.is_pilot || remembered_.trusts_bits(channel.slice->id.prn);
+    if (channel.is_trusted) all += channel.paths;
   }
-  const PathTable all = by_pilots + by_gps;
   const PathBelief by_all(all);
-  const float without_path = kLogAllWrong + gps_plain + pilots_plain;
-  const float without_bits =
-      std::max(kLogAllWrong + gps_plain + PathBelief(by_pilots).log_evidence(), without_path);
 
   float common_relief = 0;
-  for (const Witness& witness : witnesses) {
-    const bool trusted = is_trusted(witness);
-    const PathBelief other(trusted ? PathTable(all - witness.paths) : PathTable(all + witness.paths));
-    if (!witness.is_pilot) {
-      const float added = (by_all.log_evidence() - other.log_evidence()) * (trusted ? 1.0F : -1.0F);
-      const float relief = std::min(added - witness.plain + kDoubtSlack, kMostRelief);
-      const int prn = witness.slice->id.prn;
-      latest_.doubts[prn] = std::clamp(remembered_.doubts[prn] - relief, 0.0F, kMostDoubt);
-      common_relief += added - witness.plain;
-    }
-    if (!trusted || other.log_evidence() + witness.plain < (witness.is_pilot ? without_path : without_bits))
+  // `evidence` is what the satellite's blocks add to the others', with its bits wiped off.
+  const auto judge_bits = [&](const Channel& channel, float evidence) {
+    const int prn = channel.slice->id.prn;
+    const float relief = std::min(evidence - channel.plain + kDoubtSlack, kMostRelief);
+    latest_.doubts[prn] = std::clamp(remembered_.doubts[prn] - relief, 0.0F, kMostDoubt);
+    common_relief += evidence - channel.plain;
+  };
+  for (const Channel& channel : channels) {
+    if (!channel.is_trusted) {
+      judge_bits(channel, PathBelief(all + channel.paths).log_evidence() - by_all.log_evidence());
       continue;
-    integrate_slice(witness.carrier, other, middle, witness.is_pilot ? of_pilots : of_gps, *witness.slice);
+    }
+    const PathBelief by_others(all - channel.paths);
+    if (!channel.is_pilot) judge_bits(channel, by_all.log_evidence() - by_others.log_evidence());
+    if (!is_contradicted(by_others, channels, channel))
+      integrate_slice(channel.carrier, by_others, middle, channel.is_pilot ? of_pilots : of_gps,
+                      *channel.slice);
   }
   latest_.common_doubt = std::clamp(remembered_.common_doubt - common_relief, 0.0F, kMostDoubt);
   latest_.fadings = by_all.fadings();

@@ -21,7 +21,7 @@ inline constexpr float kPilotTurnGain = 4;
 // Noise that is integrated coherently is a sum of few squares, and at the extreme exponential. This widens
 // its deviation until it passes five of them no more often than a sum of plain blocks does. `skew` is half
 // the skewness that the integration adds: one over the root of the number of squares.
-inline double tail_factor(double skew) { return std::max(0.75 + 1.15 * std::min(skew, 1.0), 1.0); }
+inline double tail_factor(double skew) { return std::max(0.8 + 1.3 * std::min(skew, 1.0), 1.0); }
 
 // One satellite's power around the expected peak.
 struct Slice {

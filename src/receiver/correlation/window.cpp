@@ -40,10 +40,18 @@ std::complex<float> pilot_turn(const BlockSeries& track) {
 // Until the time is known, a bit may change inside a block. That shrinks the product of the halves, or
 // reverses it, which reads as 50 Hz. Only one of the quarters' three products has the change, so they give
 // the phase then.
-std::complex<float> unstraddled_turn(const Slice& slice, double quarters_hz) {
-  const auto phase = std::polar(1.0F, static_cast<float>(2 * kPi * quarters_hz * kHalfBlockS));
+std::complex<float> unstraddled_turn(const Slice& slice, const QuarterTurn& quarters) {
+  constexpr double kLeastSigmas = 8;
+  if (!(std::norm(quarters.sum) > square(kLeastSigmas) * quarters.noise_variance)) return slice.turn;
+  const auto phase = std::polar(1.0F, static_cast<float>(2 * std::arg(quarters.sum)));
   const float size = slice.taps[hal::kPromptTap] / 2;
   return size > 0 && (slice.turn * std::conj(phase)).real() < size / 2 ? size * phase : slice.turn;
+}
+
+std::optional<double> offset_hz(const QuarterTurn& turn) {
+  constexpr double kLeastSigmas = 4.5;
+  if (!(std::norm(turn.sum) > square(kLeastSigmas) * turn.variance)) return std::nullopt;
+  return std::arg(turn.sum) / (2 * kPi * hal::kMsPerQuarter * 1e-3);
 }
 
 }  // namespace
@@ -176,8 +184,8 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
       looks += block.fill * block.fill;
     }
     // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
-    const std::optional<double> quarters_hz = common_offset_hz({&track, 1});
-    if (looks < 1 || std::abs(quarters_hz.value_or(0)) > kMainLobeHz) continue;
+    const QuarterTurn quarters = quarter_turn({&track, 1});
+    if (looks < 1 || std::abs(offset_hz(quarters).value_or(0)) > kMainLobeHz) continue;
     slice.taps = mean_power(track.part());
     if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) {
       ++outshone;
@@ -187,8 +195,8 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
     if (gnss::signal_of(track.id).has_pilot()) {
       slice.turn = pilot_turn(track);
       grid.band = track.band;
-    } else if (quarters_hz) {
-      slice.turn = unstraddled_turn(slice, *quarters_hz);
+    } else {
+      slice.turn = unstraddled_turn(slice, quarters);
     }
     slice.looks = looks;
     grid.looks += looks;
@@ -201,25 +209,22 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
 }
 
 QuarterTurn quarter_turn(std::span<const BlockSeries> tracks) {
-  std::complex<double> sum;
-  double variance = 0;
+  QuarterTurn turn;
   for (const BlockSeries& track : tracks) {
     for (const Block& block : track.blocks) {
       for (int q = 1; q < hal::kQuarters; ++q) {
         const std::complex<double> product = std::conj(block.quarters[q - 1]) * block.quarters[q];
-        sum += product;
-        variance += std::norm(product) / 2;
+        turn.sum += product;
+        turn.variance += std::norm(product) / 2;
+        turn.noise_variance += std::norm(block.quarters[q]) / hal::kQuarters;
       }
     }
   }
-  return {sum, variance};
+  return turn;
 }
 
 std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks) {
-  constexpr double kLeastSigmas = 4.5;
-  const auto [sum, variance] = quarter_turn(tracks);
-  if (!(std::norm(sum) > square(kLeastSigmas) * variance)) return std::nullopt;
-  return std::arg(sum) / (2 * kPi * hal::kMsPerQuarter * 1e-3);
+  return offset_hz(quarter_turn(tracks));
 }
 
 }  // namespace canopy::device

@@ -84,7 +84,8 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
 // offset.
 struct QuarterTurn {
   std::complex<double> sum;
-  double variance = 0;  // of each part of the sum, if there is no signal
+  double variance = 0;        // of each part of the sum, if there is no signal
+  double noise_variance = 0;  // the same by noise alone, which is far less beside a strong signal
 };
 QuarterTurn quarter_turn(std::span<const BlockSeries> tracks);
 

@@ -1,1 +1,2 @@
-canopy_test(correlation canopy_device canopy_dsp canopy_generator canopy_store)
+canopy_test(correlation canopy_device canopy_dsp canopy_generator canopy_store hwy::hwy)
+target_compile_definitions(correlation_test PRIVATE HWY_BROKEN_EMU128=0)
