@@ -17,7 +17,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
      "the member list or the key file is old or damaged: the daemon's messages say which. Install the "
      "latest"},
     {kNotCertified, "not_certified",
-     "this device's identity is revoked, or is not in the network's member list"},
+     "this device's identity is revoked, or is not in the network's member list, or it is a guest's and "
+     "--guest is missing"},
     {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
     {kOtherVersion, "other_version",
      "a neighbour runs a release with another version of the wire format, so the two cannot pool: upgrade "
@@ -32,6 +33,14 @@ constexpr auto kTexts = std::to_array<ProblemText>({
      "no neighbour has answered: they are off or out of reach, or their lists of peers lack this device's "
      "id"},
     {kPeerUnlisted, "peer_unlisted", "a member keeps asking for a link, and the list of peers lacks its id"},
+    {kNoNeighbours, "no_neighbours", "no receiver is in reach or listed, so there is no signal to pool"},
+    {kLinkSlow, "link_slow",
+     "most of the peers' grids come too late for the fix: the link's delay is too long"},
+    {kLinkThin, "link_thin",
+     "the link has room for too few peers: its budget is small, or its channel is crowded and has no "
+     "multicast"},
+    {kHostsBusy, "hosts_busy",
+     "the receivers answer this guest and send it no grids: without multicast, guests must take turns"},
     {kSensorLinesDropped, "sensor_lines_dropped",
      "lines of --sensors are malformed or do not name this run: the daemon's messages say why"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
@@ -59,6 +68,8 @@ constexpr double kTimeReadingErrorS = 0.05;
 constexpr double kHarmlessLeadS = 0.07;
 // A pause in the middle of a step looks like one epoch of that.
 constexpr std::uint64_t kOverloadedEpochs = 2;
+// A crowd at 15 to 20 dB-Hz needs about so many peers for a narrow bound.
+constexpr int kEnoughPlaces = 24;
 // A strong signal is found well within this time.
 constexpr double kLongSearchS = 30;
 
@@ -85,7 +96,10 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const std::uint64_t sent = link.sent - before.health.link.sent;
   const bool cannot_send = full && unsent > (heard ? sent / 2 : 0);
   const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
-  const bool is_silent = !heard && !refused && !hears_other_version && !cannot_send;
+  const bool has_passes = link.passes > before.health.link.passes;
+  const bool waits_for_turn = full && has_passes && !heard;
+  const bool is_poor = full && !now.solo && !why_no_good_fix(now).empty();
+  const bool is_silent = !heard && !has_passes && !refused && !hears_other_version && !cannot_send;
   const bool has_ranged = !now.solo && before.inputs.rangings > 0 && rangings > 0;
 
   std::vector<Problem> found;
@@ -105,14 +119,28 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(link.certified && has_ranged && is_silent, kClientIsolation);
   add_if(has_had_neighbours && is_silent, kPeersSilent);
   add_if(link.unlisted > before.health.link.unlisted, kPeerUnlisted);
+  add_if(is_poor && found.empty() && before.health.neighbours + now.health.neighbours == 0, kNoNeighbours);
+  add_if(is_poor && 2 * (now.health.grids_late - before.health.grids_late) >
+                        link.accepted - before.health.link.accepted,
+         kLinkSlow);
+  add_if(is_poor && heard && now.health.places > 0 &&
+             now.health.places < std::min(now.health.neighbours, kEnoughPlaces),
+         kLinkThin);
+  // A guest that has no sure time refuses every message as stale.
+  const bool lacks_time = now.guest && !now.health.assisted_time_error_s;
+  add_if(waits_for_turn && link.stale > before.health.link.stale && lacks_time, kLinkSlow);
+  add_if(waits_for_turn && !lacks_time, kHostsBusy);
   add_if(now.inputs.dropped_sensor_lines > before.inputs.dropped_sensor_lines, kSensorLinesDropped);
-  add_if(has_had_neighbours && rangings == 0, kNoRanging);
+  add_if(has_had_neighbours && rangings == 0 && !waits_for_turn, kNoRanging);
   add_if(full && 2 * (now.health.undated_rangings - before.health.undated_rangings) > rangings,
          kRangingUndated);
   add_if(now.health.ranging == relative_nav::RangingState::kDisagrees, kRangingDisagrees);
   add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);
-  add_if(std::abs(time_error_s(now).value_or(0)) > now.inputs.time_limit_s + kTimeReadingErrorS, kTimeWrong);
-  add_if(now.health.deadline_lead_s > kHarmlessLeadS && now.health.neighbours > 0, kDeadlineEarly);
+  add_if(std::abs(time_error_s(now).value_or(0)) >
+             now.inputs.time_limit_s + kTimeReadingErrorS + (now.guest ? now.health.deadline_lead_s : 0),
+         kTimeWrong);
+  add_if(!now.guest && now.health.deadline_lead_s > kHarmlessLeadS && now.health.neighbours > 0,
+         kDeadlineEarly);
   add_if(!history_.empty() && history_.back().first > kLongSearchS && !now.has_locked && !time_error_s(now) &&
              why_no_fix(now) == hal::Reason::kSearching,
          kNothingFound);

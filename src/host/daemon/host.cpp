@@ -16,6 +16,8 @@
 #include "daemon/stream_correlator.h"
 #include "device/device.h"
 #include "frontend/remote_correlator.h"
+#include "hal/no_signal.h"
+#include "link/identity/sealer.h"
 #include "standalone/front_end.h"
 #include "store/folder_disk.h"
 #include "store/threaded_log.h"
@@ -30,12 +32,19 @@ constexpr std::int64_t kReviewPeriodNs = 2 * kNsPerSecond;
 constexpr const char* kUnusedPort = "127.0.0.1:0";
 
 device::Settings settings_of(const Options& options, const link::Keyring& keyring) {
+  if (options.guest && !keyring.empty() &&
+      link::Sealer(options.id, keyring).role_of(options.id) != link::Role::kGuest) {
+    throw InputError("--guest needs a key that says so, and " + options.key.string() +
+                     " is a shared key or a receiver's. `canopy keys certify FOLDER ID --role guest` makes "
+                     "one, for a new id");
+  }
   device::Settings settings;
   settings.id = options.id;
   if (!options.key.empty()) settings.keyring = keyring;
   link::start_sodium();
   ::randombytes_buf(&settings.entropy, sizeof settings.entropy);
   settings.solo = options.solo;
+  settings.guest = options.guest;
   settings.audit = !options.audit.empty();
   settings.coherent = options.coherent;
   settings.systems = options.systems.used;
@@ -43,6 +52,7 @@ device::Settings settings_of(const Options& options, const link::Keyring& keyrin
 }
 
 std::unique_ptr<hal::Correlator> open_correlator(const Options& options, frontend::Receiver& front_end) {
+  if (options.guest) return std::make_unique<hal::NoSignal>();
   if (options.correlator.empty())
     return std::make_unique<StreamCorrelator>(front_end, options.systems.codes,
                                               options.standalone.has_value());
@@ -103,7 +113,7 @@ Host::Host(const Options& options)
       standalone_(options.standalone ? std::make_unique<standalone::FrontEnd>(*options.standalone, note)
                                      : nullptr),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
-      inputs_(front_end_, options.systems, options.correlator.empty(),
+      inputs_(front_end_, options.systems, options.correlator.empty() && !options.guest,
               standalone_ ? std::nullopt : options.sample_delay_s),
       correlator_(open_correlator(options, front_end_)),
       network_(
@@ -190,7 +200,7 @@ void Host::review() {
   has_locked_ = has_locked_ || device_.health().state == "locked";
   const Status present = status();
   // The last samples of a silent radio say nothing of the present time, and their search is dear.
-  if (standalone_ && !has_locked_ && !is_front_end_silent(present)) inputs_.check_time();
+  if (standalone_ && !options_.guest && !has_locked_ && !is_front_end_silent(present)) inputs_.check_time();
   diagnosis_.record(present, static_cast<double>(reviewed_ns_ - started_ns_) / kNsPerSecond);
   std::string summary = status_summary(present);
   if (summary != reported_ && !options_.quiet) note(summary);
@@ -202,6 +212,7 @@ Status Host::status() {
   status.device = options_.id;
   status.health = device_.health();
   status.solo = options_.solo;
+  status.guest = options_.guest;
   if (nmea_port_) status.nmea_bound = options_.nmea_bound;
   for (const gnss::System system : gnss::kSystems) {
     if (options_.systems.used.contains(system) && correlator_->capabilities().systems.contains(system))

@@ -52,6 +52,8 @@ void add_device_options(CLI::App& app, Options& o) {
   add_path(app, "--bulletin", o.bulletins,
            "A file from `canopy bulletin`, which is watched. Peers pass them on too");
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
+  app.add_flag("--guest", o.guest,
+               "Take no samples, and fix from the neighbours' signal. Needs a guest's key");
   app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate pilots past 20 ms (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
   app.add_flag("--quiet", o.quiet, "Do not report changes of state");
@@ -104,9 +106,9 @@ void add_signal_options(CLI::App& app, Typed& typed) {
            "The table of Galileo's codes. Without it, Galileo is not used");
 }
 
-// A front end that correlates by itself has its own codes.
+// A front end that correlates by itself has its own codes, and a guest needs none.
 standalone::Systems systems_of(const Typed& typed, const Options& options) {
-  if (!options.correlator.empty()) return {standalone::parse_systems(typed.systems), {}};
+  if (options.guest || !options.correlator.empty()) return {standalone::parse_systems(typed.systems), {}};
   return standalone::choose_systems(typed.systems, typed.galileo_codes, "--galileo-codes",
                                     [&](const std::string& text) {
                                       if (!options.quiet) note(text);
@@ -159,7 +161,8 @@ std::vector<frontend::Neighbour> other_peers(const Typed& typed, DeviceId self) 
 
 standalone::Settings resolve(const Typed& typed, const Options& options) {
   standalone::Settings s = typed.settings;
-  s.samples = recording::describe(typed.samples, typed.format, note);
+  s.guest = options.guest;
+  if (!s.guest) s.samples = recording::describe(typed.samples, typed.format, note);
   if (!typed.time.empty()) s.samples.start = gnss::parse_utc(typed.time);
   if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
     throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
@@ -184,6 +187,19 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   if (!options.solo && s.sensors.empty())
     note("without ranging from --sensors, no peer's signal can be pooled");
   return s;
+}
+
+void require_guest_inputs(const Typed& typed, const Options& options) {
+  if (!typed.samples.empty() || !options.correlator.empty())
+    throw InputError(
+        "--guest takes no --samples or --correlator. A device that has them needs a receiver's key");
+  if (options.solo)
+    throw InputError("--guest cannot be --solo, since a guest has only its neighbours' signal");
+  if (options.key.empty())
+    throw InputError("--guest needs --key. `canopy keys certify FOLDER ID --role guest` makes one");
+  if (options.frontend.empty() && typed.settings.sensors.empty())
+    throw InputError(
+        "--guest needs ranging, from --sensors or a --frontend, since only distances place a guest");
 }
 
 // The config file may have been spoilt since the daemon started, and a fix must be taken back all the same.
@@ -222,15 +238,19 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
     throw InputError(error.what());
   }
   if (options.retract) return options;
-  if (!options.solo && options.key.empty()) {
+  if (!options.solo && !options.guest && options.key.empty()) {
     throw InputError("--key is required, unless --solo. `canopy keys certify` or `canopy keygen` makes one");
   }
   if (!options.bulletins.empty() && options.key.empty())
     throw InputError("--bulletin needs --key, whose member list says who may sign one");
   if (options.solo) options.multicast.interface.clear();
-  if (typed.samples.empty() == options.frontend.empty())
-    throw InputError("give either --samples or --frontend");
-  if (!typed.samples.empty()) options.standalone = resolve(typed, options);
+  if (options.guest) {
+    require_guest_inputs(typed, options);
+    options.sample_delay_s = 0;
+  } else if (typed.samples.empty() == options.frontend.empty()) {
+    throw InputError("give either --samples or --frontend, or --guest for a device that has no front end");
+  }
+  if (options.frontend.empty()) options.standalone = resolve(typed, options);
   options.systems = systems_of(typed, options);
   if (options.standalone) options.standalone->systems = options.systems.used;
   return options;

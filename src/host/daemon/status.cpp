@@ -14,6 +14,7 @@ namespace {
 
 constexpr double kSilentAfterS = 1.5;
 constexpr double kStaleAfterS = 2.5;
+constexpr double kLikelyConfidence = 0.5;
 
 // A name that ends in _total is a counter.
 struct Figure {
@@ -30,8 +31,15 @@ std::vector<Figure> figures(const Status& status) {
   const bool has_fix = why_no_fix(status) == hal::Reason::kNone;
   std::vector<Figure> list{
       {"has_fix", has_fix ? 1 : 0, "1 if the latest epoch had a fix"},
+      {"has_good_fix", why_no_good_fix(status).empty() ? 1 : 0,
+       "1 if its bound is within 75 m too, and it is likely within 15 m"},
       {"neighbours", health.neighbours, "Devices in link range"},
       {"peers", health.peers, "Peers in the latest sum"},
+      {"places", health.places, "Peers that the link has room for"},
+      {"guests", health.link.guests, "Guests that hold a pass of this receiver's"},
+      {"guests_turned_away_total", health.link.guests_turned_away,
+       "Requests of guests that it had no room for"},
+      {"passes_total", health.link.passes, "Passes that this guest has been given"},
       {"satellites", health.satellites, "Satellites in the latest sum"},
       {"sample_age_seconds", rounded(status.inputs.sample_age_s), "Age of the newest sample"},
       {"samples_lost_seconds_total", static_cast<double>(status.inputs.lost_sample_ms) / 1000,
@@ -173,6 +181,16 @@ hal::Reason why_no_fix(const Status& status) {
                                                          : status.health.reason_code;
 }
 
+std::string why_no_good_fix(const Status& status) {
+  if (!has_bound(status)) return std::string(hal::reason_sentence(why_no_fix(status)));
+  if (status.health.bound_cause != device::BoundCause::kNarrow)
+    return fmt::format("the bound is wide because {}", text_of(status.health.bound_cause).sentence);
+  return status.last->confidence < kLikelyConfidence
+             ? "the error is likely over 15 m: too little signal is pooled, it is full of echoes, or ranges "
+               "place the peers only roughly"
+             : "";
+}
+
 std::string status_summary(const Status& status) {
   const hal::Reason reason = why_no_fix(status);
   const std::string state = reason != hal::Reason::kNone
@@ -189,6 +207,7 @@ std::string status_json(const Status& status) {
                               {"state", status.health.state},
                               {"reason", hal::reason_sentence(reason)},
                               {"reason_code", hal::reason_code(reason)},
+                              {"why_not_good", why_no_good_fix(status)},
                               {"hint", hint(status)},
                               {"repeater_test", status.health.repeater_test},
                               {"anchors", name_of(status.health.anchors)},

@@ -50,6 +50,10 @@ enum class Problem {
   kClientIsolation,
   kPeersSilent,
   kPeerUnlisted,
+  kNoNeighbours,
+  kLinkSlow,
+  kLinkThin,
+  kHostsBusy,
   kSensorLinesDropped,
   kNoRanging,
   kRangingUndated,
@@ -63,6 +67,7 @@ enum class Problem {
 struct Status {
   DeviceId device = 0;
   bool solo = false;
+  bool guest = false;
   std::optional<formats::StatedBound> nmea_bound;  // if there is an NMEA port
   gnss::SystemSet systems;
   device::Health health;
@@ -86,6 +91,8 @@ std::optional<double> time_error_s(const Status& status);
 bool is_front_end_silent(const Status& status);
 // kNone if the device has a fix. Otherwise a silent front end comes first, since it explains everything else.
 hal::Reason why_no_fix(const Status& status);
+// Empty if its fix is within 15 m as far as the device can tell, and has a narrow bound.
+std::string why_no_good_fix(const Status& status);
 
 // One line, which stays the same while nothing changes that a person would care about.
 std::string status_summary(const Status& status);

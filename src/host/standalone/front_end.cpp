@@ -32,6 +32,7 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
   if (!settings_.live()) oscillator_.set_origin(origin_ns);
   sample_worker_ = std::make_unique<Worker>([this, origin_ns](const std::stop_token& stop) {
     SampleFeed feed{settings_, warn_, feeder_, oscillator_, slipped_ms_};
+    if (settings_.guest) return feed.keep_time(origin_ns, stop);
     settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
   });
   assistance_worker_ = std::make_unique<Worker>(

@@ -54,6 +54,11 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
   while (!stop.stop_requested() && present() < reader.next_frame() + kLastDeadlineFrames) nap(20 * kNsPerMs);
 }
 
+void SampleFeed::keep_time(std::int64_t origin_ns, const std::stop_token& stop) {
+  for (const std::int64_t slewed_ns = os::slewed_ns(); !stop.stop_requested(); nap(20 * kNsPerMs))
+    oscillator.set_origin(origin_ns + os::slewed_ns() - slewed_ns);
+}
+
 void SampleFeed::take(std::span<const hal::Sample> frame, std::int64_t monotonic_ns, std::int64_t slewed_ns) {
   const std::int64_t index = arrivals.arrive(monotonic_ns, slewed_ns);
   oscillator.set_origin(arrivals.origin_ns());

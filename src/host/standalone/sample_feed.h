@@ -15,6 +15,8 @@ struct SampleFeed {
   void play(std::int64_t origin_ns, const std::stop_token& stop);
   // Takes samples as they come. Their end is an error.
   void follow(const std::stop_token& stop);
+  // For a guest: counts from `origin_ns` on the host's crystal, without what a time service adds to it.
+  void keep_time(std::int64_t origin_ns, const std::stop_token& stop);
   // Takes the next live frame, which has arrived whole at this time. It is empty if the front end is silent.
   void take(std::span<const hal::Sample> frame, std::int64_t monotonic_ns, std::int64_t slewed_ns);
 

@@ -13,6 +13,7 @@ using recording::Warn;
 
 struct Settings {
   recording::Description samples;  // with no start time, they are live
+  bool guest = false;              // there are none, and the host's clock stands in for their count
   std::optional<double> play_at_unix_s;
   std::filesystem::path navigation;
   bool waits_for_ephemerides = false;  // from a later file or a bulletin, if it starts without

@@ -165,11 +165,11 @@ class Device::Core {
     navigator_.add_readings(readings, now());
     neighbourhood_.add_readings(readings, now());
     // Without a second clock, a step of the assistance may be one of the oscillator.
-    if (shows_step(readings) ||
-        (stepped_at != navigator_.tracker().stepped_at() && !ports_.hardware.host_now_ns())) {
+    if (stepped_at != navigator_.tracker().stepped_at() && !ports_.hardware.host_now_ns())
       guest_clock_.forget(now());
-      if (settings_.guest && is_open_) navigator_.borrow_time(std::nullopt, now());
-    }
+    guest_clock_.watch(readings, now());
+    if (settings_.guest && !guest_clock_.sure() && navigator_.tracker().knows_time())
+      navigator_.borrow_time(std::nullopt, now());
     if (navigator_.assisted()) link_.set_budget(navigator_.tracker().assistance().link_kbit_s);
   }
 
@@ -364,7 +364,9 @@ class Device::Core {
   }
 
   void answer() {
-    navigator_.prepare(inbox_, publisher_.named_parts(), link_.sample(now()), effort());
+    const link::Sample sample = link_.sample(now());
+    health_.places = static_cast<int>(sample.places);
+    navigator_.prepare(inbox_, publisher_.named_parts(), sample, effort());
     answer_ = navigator_.answer(publisher_.why_unlogged());
     navigator_.commit(answer_);
     const LocalNs ready = now();

@@ -51,6 +51,7 @@ struct Health {
   std::string reason;  // why the last epoch had no fix, or empty
   hal::Reason reason_code{};
   int neighbours = 0;
+  int places = 0;  // for peers, on its link
   int peers = 0;
   int satellites = 0;
   std::uint64_t fixes = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace canopy::device {
 namespace {
@@ -10,34 +11,44 @@ namespace {
 constexpr double kMostDrift = 2e-4;
 // The envelope limits only how many neighbours are wrong at one time, so a pass is not kept for long.
 constexpr LocalNs kKeptNs = 60 * kNsPerSecond;
+// The oscillator may step by this much between two updates, and every bound allows for that.
+constexpr double kMostSlipS = 0.003;
 constexpr LocalNs kHoldsNs = 2 * kNsPerSecond;
 // A guest must answer early by the whole width of its interval. Past this, no grid has come by then.
 constexpr LocalNs kWidestNs = 500 * kNsPerMs;
 
 }  // namespace
 
-bool shows_step(const hal::Readings& readings) {
-  return std::abs(readings.fell_behind_s) * 1e9 > hal::kReadingErrorNs || readings.slept_s != 0 ||
-         readings.skipped_s != 0;
+void GuestClock::watch(const hal::Readings& readings, LocalNs now) {
+  // A receiver never updates.
+  if (!sure_ && now - slip_began_at_ > kHoldsNs) {
+    behind_s_ += std::exchange(slipped_s_, 0);
+    slip_began_at_ = now;
+  }
+  slipped_s_ += readings.fell_behind_s;
+  if (std::abs(slipped_s_) > kMostSlipS || readings.slept_s != 0 || readings.skipped_s != 0) forget(now);
 }
 
 void GuestClock::add(const link::HostTime& time) {
-  if (time.asked_at >= forgot_at_.value_or(time.asked_at)) times_.push_back(time);
+  if (time.asked_at >= forgot_at_.value_or(time.asked_at)) times_.emplace_back(time, behind_s_);
 }
 
 void GuestClock::forget(LocalNs now) {
   *this = {};
+  slip_began_at_ = now;
   forgot_at_ = now + 1;
 }
 
 bool GuestClock::is_steady(LocalNs now) const { return !forgot_at_ || now - *forgot_at_ > kHoldsNs; }
 
 void GuestClock::update(LocalNs now, const WrongAmong& wrong_among) {
-  while (!times_.empty() && now - times_.front().asked_at > kKeptNs) times_.pop_front();
+  while (!times_.empty() && now - times_.front().first.asked_at > kKeptNs) times_.pop_front();
   std::map<DeviceId, std::pair<LocalNs, LocalNs>> best;
-  for (const link::HostTime& time : times_) {
-    const LocalNs slack_ns =
-        hal::kReadingErrorNs + std::llround(kMostDrift * static_cast<double>(now + kHoldsNs - time.asked_at));
+  behind_s_ += std::exchange(slipped_s_, 0);
+  slip_began_at_ = now;
+  for (const auto& [time, behind_s] : times_) {
+    const LocalNs slack_ns = std::llround(1e9 * (kMostSlipS + std::abs(behind_s_ - behind_s)) +
+                                          kMostDrift * static_cast<double>(now + kHoldsNs - time.asked_at));
     const std::pair bounds{time.least_ns - slack_ns, time.most_ns + slack_ns};
     auto& [least_ns, most_ns] = best.try_emplace(time.from, bounds).first->second;
     least_ns = std::max(least_ns, bounds.first);

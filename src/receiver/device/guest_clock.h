@@ -15,11 +15,10 @@
 
 namespace canopy::device {
 
-// Whether the oscillator has just stepped against the host's clock, or stood still.
-bool shows_step(const hal::Readings& readings);
-
 class GuestClock {
  public:
+  // Follows the oscillator against the machine's second clock, and forgets all if it has stepped.
+  void watch(const hal::Readings& readings, LocalNs now);
   void add(const link::HostTime& time);
   // The oscillator has stepped, so no pass that was asked for until now says anything.
   void forget(LocalNs now);
@@ -36,7 +35,11 @@ class GuestClock {
   std::optional<gnss::GpsTime> likely_at(LocalNs now) const;
 
  private:
-  std::deque<link::HostTime> times_;  // in the order of their arrival
+  // In the order of their arrival, each with `behind_s_` from before its request.
+  std::deque<std::pair<link::HostTime, double>> times_;
+  double behind_s_ = 0;   // the oscillator behind the second clock, at the last update
+  double slipped_s_ = 0;  // and since then
+  LocalNs slip_began_at_ = 0;
   std::optional<LocalNs> forgot_at_;
   std::optional<LentTime> sure_;
   std::optional<LentTime> likely_;

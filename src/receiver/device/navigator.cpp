@@ -221,7 +221,8 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
 // Only the output takes their level, so the device steers, sleeps and refuses as it would without them.
 void Navigator::apply_anchors(Answer& answer) const {
   const Tracker& viewed = *answer.view.tracker;
-  const AnchorEvidence evidence = anchors_.evidence(viewed.clock(epoch_).local_at(1), viewed.time_limit_s());
+  const AnchorEvidence evidence =
+      anchors_.evidence(viewed.clock(epoch_).local_at(1), viewed.time_limit_s() + viewed.lag_s());
   answer.anchors = hold_to_anchors(evidence, answer.output.fix, settings_.audit);
   if (settings_.audit) record_anchors(evidence, answer.alignment);
 }

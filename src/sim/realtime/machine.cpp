@@ -133,7 +133,7 @@ class Machine::State {
           supervisor(shift.stage, machine.setup_, machine.router_.devices_of(index),
                      {[this, &machine, &shift](const std::shared_ptr<Rig>& rig) {
                         relay.add(rig);
-                        shift.signal->add(rig);
+                        if (!rig->truth.member().guest) shift.signal->add(rig);
                         machine.new_records_.post(rig->records);
                       },
                       [this](const Rig& rig) {

@@ -28,7 +28,7 @@ Rig::Rig(const Stage& stage, DeviceId device)
       endpoint(endpoint_of(id)),
       records(std::make_shared<run::FileRecords>(stage.folder, id, stage.progress)),
       feeder(stage.world.scenario().sample_rate_hz / 1000) {
-  if (stage.options.signal == run::Signal::kCorrelator)
+  if (stage.options.signal == run::Signal::kCorrelator && !truth.member().guest)
     correlator = std::make_unique<frontend::CorrelatorServer>();
   set_clock(stage, enter_s);
 }

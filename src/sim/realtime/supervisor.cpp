@@ -182,7 +182,9 @@ std::vector<std::string> Supervisor::command_line(const Rig& rig, std::uint32_t 
   if (stage_.world.member(rig.id).gets_bulletins) add("--bulletin", setup_.bulletin);
   if (rig.correlator) add("--correlator", rig.correlator->endpoint());
   if (stage_.options.audit) add("--audit", store::alignment_path(stage_.folder.path(), rig.id));
-  if (stage_.options.solo) words.emplace_back("--solo");
+  // In a solo run a guest is listed no neighbours, and its radio does not range.
+  if (rig.truth.member().guest) words.emplace_back("--guest");
+  if (stage_.options.solo && !rig.truth.member().guest) words.emplace_back("--solo");
   if (!stage_.options.coherent) words.emplace_back("--no-coherent");
   return words;
 }

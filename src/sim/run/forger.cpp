@@ -21,6 +21,26 @@ Bytes Forger::alter_parcel(DeviceId to, ByteView sealed, world::Relaying relayin
                       : link::bulk_datagram(link::SectionType::kParcel, sealer_->seal_parcel(to, note, 0));
 }
 
+// A host's time is `time_s` off. A guest asks for all that it can, and poses as a witness that needs its
+// peers' help.
+Bytes Forger::alter_guest_terms(DeviceId to, link::Opened opened, const world::Event& event) {
+  link::Header& header = opened.header;
+  if (opened.guest_pass) {
+    const double off_s = event.two_faced && to % 2 == 1 ? -event.time_s : event.time_s;
+    header.second += static_cast<std::uint32_t>(std::llround(off_s));
+    const int off_ms = saturate<int>(1e3 * (off_s - std::round(off_s)));
+    if (auto& time = opened.guest_pass->time) time = {time->least_ms + off_ms, time->most_ms + off_ms};
+    return sealer_->seal(to, header, link::encode_pass(*opened.guest_pass));
+  }
+  link::GuestRequest request = opened.guest_request.value_or(link::GuestRequest{});
+  request.rangings = hal::kRangingsPerSecond * link::kRangingPeriodS;
+  request.wants_predictions = header.terms.has_signal = header.terms.warns = header.terms.wanted = true;
+  Bytes body = link::encode_message({.withholds_grid = true, .requests = {true, true, ~0U}}, header.second);
+  excess_bytes_ = body.size();
+  ByteWriter(body).put_bytes(link::encode_request(request));
+  return sealer_->seal(to, header, body);
+}
+
 Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
   const std::optional<int> event = world_.device(id_).latest_event(world::EventKind::kForge, time_s);
   if (!event) excess_bytes_ = 0;
@@ -37,6 +57,8 @@ Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
     header.terms.ranging = header.terms.partners = 0;
     return sealer_->seal(to, header, {});
   }
+  if (opened && (opened->guest_request || opened->guest_pass))
+    return alter_guest_terms(to, *opened, world_.scenario().events[*event]);
   if (!opened || !opened->message) return {datagram.begin(), datagram.end()};
 
   // A multicast has one face for all, so it changes with the second.

@@ -28,6 +28,7 @@ class Forger {
     Bytes forged;
   };
 
+  Bytes alter_guest_terms(DeviceId to, link::Opened opened, const world::Event& event);
   Bytes alter_parcel(DeviceId to, ByteView sealed, world::Relaying relaying, double time_s);
 
   const world::World& world_;

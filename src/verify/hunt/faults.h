@@ -30,6 +30,7 @@ class Faults {
   void short_ranging();
   void hop();
   void anchors();
+  void guests();
   void felt_ride();
   void storm();
   void first_fix();

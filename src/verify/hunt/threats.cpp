@@ -45,6 +45,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"bulletins", &Faults::bulletins, true},
     {"storm", &Faults::storm, false},
     {"anchors", &Faults::anchors, false},
+    {"guests", &Faults::guests, true},
 });
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {

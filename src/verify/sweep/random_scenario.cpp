@@ -155,6 +155,8 @@ void go_to_corner(const world::EnvelopeLimits& limits, Scenario& scenario) {
   }
 }
 
+constexpr double kGuestsShare = 0.12;
+
 std::string signal_class(const Venue& venue) {
   constexpr std::array kEdgesDbhz{-20, 10, 15, 20, 30, 70};
   const double middle = (venue.cn0_dbhz.low + venue.cn0_dbhz.high) / 2;
@@ -174,6 +176,7 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   if (venue.walking == 0) kinds.emplace_back("with nobody walking");
   if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
   if (!scenario.ranging.timestamps) kinds.emplace_back("with distances alone");
+  if (venue.guests > 0) kinds.emplace_back("with guests");
   if (venue.anchors > 0) kinds.emplace_back("with anchors");
   if (scenario.link.multicast) kinds.emplace_back("with multicast");
   if (!scenario.assist.follows) kinds.emplace_back(kDaemonKind);
@@ -227,6 +230,10 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
       anchor_dice.chance(kAnchorsShare) || std::ranges::any_of(scenario.events, world::draws_anchors)) {
     place_anchors(anchor_dice, scenario);
     if (focus.empty()) add_anchor_faults(anchor_dice, scenario);
+  }
+  if (Dice guest_dice(world::Key(seed).with("guests")); guest_dice.chance(kGuestsShare)) {
+    for (Venue& venue : scenario.venues)
+      venue.guests = guest_dice.integer(1, 1 + static_cast<int>(venue.devices.high) / 2);
   }
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   return scenario;

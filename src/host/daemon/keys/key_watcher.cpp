@@ -187,9 +187,12 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
                 bytes};
   loaded.locker = own.locker;
   if (needs_earlier) loaded.earlier = load_earlier(keys, loaded);
-  if (membership.roles.contains(id_)) {
+  if (role_of(membership.roles, id_) == link::Role::kGuest)
+    loaded.description +=
+        fmt::format(". There device {} has the role guest, and so has peers only with --guest", id_);
+  if (role_of(membership.roles, id_) > link::Role::kGuest) {
     loaded.description =
-        fmt::format("device {} has the role {} in {}. This release pools only receivers, so it has no peers",
+        fmt::format("device {} has the role {} in {}. Only receivers and guests pool, so it has no peers",
                     id_, role_name(role_of(membership.roles, id_)), members_.string());
   } else if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);

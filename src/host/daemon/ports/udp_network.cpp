@@ -84,7 +84,7 @@ void UdpNetwork::send(DeviceId to, ByteView datagram) {
   if (const auto address = radio_.address_of ? radio_.address_of(to) : std::nullopt)
     return queue(*address, {}, datagram);
   const auto sender = senders_.find(to);
-  if (sender != senders_.end() && is_on_link_) return queue(sender->second, {}, datagram);
+  if (sender != senders_.end() && (is_on_link_ || !multicast_)) return queue(sender->second, {}, datagram);
   if (sender == senders_.end() || !multicast_ ||
       !multicast_->send(multicast_->descriptor(), sender->second, datagram))
     ++send_errors_;
@@ -100,7 +100,7 @@ const os::Descriptor& UdpNetwork::sending_socket() const {
 }
 
 void UdpNetwork::note_sender(DeviceId from) {
-  if (!multicast_ || next_in_ == 0) return;
+  if (next_in_ == 0) return;
   if (senders_.size() >= kMostSenders) senders_.clear();
   senders_[from] = os::from_sockaddr(reinterpret_cast<const sockaddr&>(in_.sources[next_in_ - 1]));
 }

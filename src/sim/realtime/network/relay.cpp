@@ -141,12 +141,18 @@ void Relay::hand_over(run::Transmission transmission) {
 }
 
 void Relay::deliver(Station& station, double now_s) {
+  // A daemon that has no address for a sender answers to where its datagram came from.
+  std::vector<Outgoing> unlisted;
   while (std::optional<run::Arrival> arrival = station.radio.take_arrival(now_s)) {
     const os::UdpAddress daemon = station.rig->feeder.daemon_address();
     if (daemon.port == 0 || daemon.ip != station.rig->daemon_ip) continue;
     audit(station, AuditKind::kDelivered, arrival->from, arrival->datagram, now_s);
-    arrived_.push_back({os::to_sockaddr(daemon), std::move(arrival->datagram)});
+    Outgoing datagram{os::to_sockaddr(daemon), std::move(arrival->datagram)};
+    if (!stage_.world.scenario().link.listed || stage_.world.member(arrival->from).guest)
+      datagram.from_ip = kNeighbourIp + arrival->from;
+    (datagram.from_ip != 0 ? unlisted : arrived_).push_back(std::move(datagram));
   }
+  if (!unlisted.empty()) send_all(station.socket, unlisted);
 }
 
 void Relay::serve_sensors(Station& station, double now_s) {

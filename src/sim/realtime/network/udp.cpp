@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstring>
+#include <deque>
 
 namespace canopy::realtime {
 namespace {
@@ -47,6 +48,18 @@ void read_control(msghdr& message, Incoming& incoming) {
   }
 }
 
+void set_source(msghdr& message, std::span<char> control, std::uint32_t ip) {
+  message.msg_control = control.data();
+  message.msg_controllen = control.size();
+  cmsghdr* const item = CMSG_FIRSTHDR(&message);
+  item->cmsg_len = CMSG_LEN(sizeof(in_pktinfo));
+  item->cmsg_level = IPPROTO_IP;
+  item->cmsg_type = IP_PKTINFO;
+  in_pktinfo info{};
+  info.ipi_spec_dst.s_addr = htonl(ip);
+  std::memcpy(CMSG_DATA(item), &info, sizeof info);
+}
+
 }  // namespace
 
 os::Descriptor open_udp(const os::UdpAddress& address, int buffer_bytes) {
@@ -87,9 +100,15 @@ std::span<const Incoming> Receiver::receive(const os::Descriptor& socket) {
 void send_all(const os::Descriptor& socket, std::vector<Outgoing>& datagrams) {
   std::vector<iovec> pieces(datagrams.size());
   std::vector<mmsghdr> messages(datagrams.size());
+  struct Source {
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control;
+  };
+  std::deque<Source> sources;
   for (std::size_t k = 0; k < datagrams.size(); ++k) {
     pieces[k] = {datagrams[k].bytes.data(), datagrams[k].bytes.size()};
     messages[k].msg_hdr = {&datagrams[k].to, sizeof(sockaddr_in), &pieces[k], 1, nullptr, 0, 0};
+    if (datagrams[k].from_ip != 0)
+      set_source(messages[k].msg_hdr, sources.emplace_back().control, datagrams[k].from_ip);
   }
   for (std::size_t done = 0; done < messages.size();) {
     done += std::max(1, sendmmsg(socket.get(), &messages[done], messages.size() - done, 0));

@@ -45,6 +45,7 @@ class Receiver {
 struct Outgoing {
   sockaddr_in to;
   Bytes bytes;
+  std::uint32_t from_ip = 0;  // if not the socket's own. A catcher may name any loopback address
 };
 
 // Empties `datagrams`. Those that the kernel refuses are lost.
