@@ -5,12 +5,16 @@ namespace {
 
 constexpr auto kOwn = link::ParcelPort::Account::kOwn;
 constexpr std::size_t kMostSources = 512;
-// Two delays of the usual link, and a step at each end. A part that comes later is still taken.
-constexpr LocalNs kPatienceNs = 1000 * kNsPerMs;
-// A peer's rest doubles with each request that brings nothing, up to 4 s.
-constexpr LocalNs kFirstRestNs = 250 * kNsPerMs;
-constexpr int kMostDoublings = 4;
-constexpr LocalNs kStockLastsNs = 10 * kNsPerSecond;
+// Two delays of the usual link, and a step at each end. A part that takes longer is also asked of another
+// peer, and sooner as more requests fail.
+constexpr double kUsualRoundTripS = 0.8;
+constexpr double kMemoryRequests = 4;
+// The same for a witness's slowest link. A part that comes later still is taken all the same.
+constexpr LocalNs kPatienceNs = 1700 * kNsPerMs;
+// A peer's rest doubles with each request that brings nothing, up to 4 s from that request.
+constexpr LocalNs kFirstRestNs = 500 * kNsPerMs;
+constexpr int kMostDoublings = 3;
+constexpr LocalNs kStockLastsNs = 30 * kNsPerSecond;
 constexpr LocalNs kShunnedNs = 30 * kNsPerSecond;
 // With few, the peers of a crowd get different pieces from the first holder, and trade the rest.
 constexpr int kMostPartsAsked = 4;
@@ -68,9 +72,10 @@ int Fetcher::cost(Parts parts) const { return std::popcount(parts) * port_.wire_
 
 void Fetcher::close_request(Source& source, LocalNs now) {
   source.asked.parts = 0;
+  success_ += ((source.has_delivered ? 1 : 0) - success_) / kMemoryRequests;
   source.failures = source.has_delivered ? 0 : source.failures + 1;
   source.rests_until =
-      source.has_delivered ? now : now + (kFirstRestNs << std::min(source.failures, kMostDoublings));
+      source.has_delivered ? now : source.asked_at + (kFirstRestNs << std::min(source.failures, kMostDoublings));
 }
 
 void Fetcher::tidy(LocalNs now) {
@@ -88,10 +93,10 @@ void Fetcher::tidy(LocalNs now) {
   });
 }
 
-Parts Fetcher::unasked(const Lot& lot) const {
+Parts Fetcher::unasked(const Lot& lot, LocalNs now) const {
   Parts parts = lot.parts & assembly_.wanted(lot.label);
   for (const auto& [id, source] : sources_) {
-    if (source.asked.label == lot.label) parts &= ~source.asked.parts;
+    if (source.asked.label == lot.label && link::to_s(now - source.asked_at) <= success_ * kUsualRoundTripS) parts &= ~source.asked.parts;
   }
   return parts;
 }
@@ -113,7 +118,7 @@ void Fetcher::ask(DeviceId id, Source& source, Kind first, int& room, LocalNs no
   });
   for (const Lot& lot : source.lots) {
     const Request request{source.ticket,
-                          {lot.label, draw(unasked(lot), std::min(room / cost(1), kMostPartsAsked))}};
+                          {lot.label, draw(unasked(lot, now), std::min(room / cost(1), kMostPartsAsked))}};
     if (request.lot.parts == 0) continue;
     if (!port_.send(kOwn, id, write_note(request))) return;
     room -= cost(request.lot.parts);

@@ -1,4 +1,4 @@
-// The half of the relay that asks for parts. It asks each part of one peer at a time, and never for more than
+// The half of the relay that asks for parts. It never asks for more than
 // its own budget has room to receive. Nothing proves what a peer says that it has, so one that does not
 // deliver is asked less often, and after the others.
 #pragma once
@@ -44,9 +44,9 @@ class Fetcher {
   };
 
   int cost(Parts parts) const;
-  static void close_request(Source& source, LocalNs now);
+  void close_request(Source& source, LocalNs now);
   void tidy(LocalNs now);
-  Parts unasked(const Lot& lot) const;
+  Parts unasked(const Lot& lot, LocalNs now) const;
   Parts draw(Parts parts, int most);
   void ask(DeviceId id, Source& source, Kind first, int& room, LocalNs now);
 
@@ -54,6 +54,7 @@ class Fetcher {
   link::ParcelPort& port_;
   std::mt19937_64 random_;
   std::map<DeviceId, Source> sources_;
+  double success_ = 1;  // the share of recent requests that brought something
 };
 
 }  // namespace canopy::bulletin

@@ -9,9 +9,9 @@ using Account = link::ParcelPort::Account;
 constexpr double kUsualShare = 0.02;
 constexpr double kAllClearShare = 0.02;  // more, since a new one comes every few seconds
 constexpr double kMostShare = 0.25;
-// Newcomers are served from many peers' usual shares. More waiting partners than this mean a crowd that
-// depends on a few holders, and each of them adds the usual share again.
-constexpr int kUsualWaiting = 2;
+// A lone newcomer is served from many peers' usual shares. Each further partner that waits for ephemerides
+// adds the share of this many places, since it has no grid to send until it has them.
+constexpr double kPlacesPerWaiting = 1.5;
 
 // Between queries, on a full link. A device that has just started or has had news asks more often for a
 // while, since its peers may lack what it has, or have more.
@@ -52,9 +52,9 @@ double Relay::share(LocalNs now, bool lacks_ephemerides) const {
   if (lacks_ephemerides) return kMostShare;
   const std::vector<Lot> stock = assembly_.stock();
   if (stock.empty()) return fetcher_.has_work() ? kUsualShare : 0;
-  return std::min(kUsualShare * (1 + std::max(server_.waiting(now) - kUsualWaiting, 0)) +
-                      (stock.front().label.kind == Kind::kAllClear ? kAllClearShare : 0),
-                  kMostShare);
+  const double places = kPlacesPerWaiting * std::max(server_.waiting(now) - 1, 0);
+  const double usual = kUsualShare + (stock.front().label.kind == Kind::kAllClear ? kAllClearShare : 0);
+  return std::min(usual + places / static_cast<double>(port_.partners().size() + 1), kMostShare);
 }
 
 void Relay::hear(const link::Parcel& parcel, LocalNs now) {

@@ -13,6 +13,8 @@ constexpr double kPartsAtOnce = 2 * (kMostPieces + 1);
 constexpr double kPartsPerSecond = 0.25;
 constexpr LocalNs kLeastAnswerGapNs = 400 * kNsPerMs;
 constexpr LocalNs kWaitingNs = 5 * kNsPerSecond;
+// A member that goes on saying so cannot keep the places of this device's peers set aside for longer.
+constexpr LocalNs kLongestWaitNs = 60 * kNsPerSecond;
 
 // Whether a device with these lots has no use for `own`.
 bool supersedes(std::span<const Lot> theirs, const Lot& own) {
@@ -42,9 +44,9 @@ void Server::answer(DeviceId from, const Stock& query, LocalNs now) {
   const auto is_whole_orbits = [](const Lot& lot) {
     return lot.label.kind == Kind::kOrbits && lot.parts == kAllParts;
   };
-  const bool lacks =
-      std::ranges::any_of(answer.lots, is_whole_orbits) && std::ranges::none_of(query.lots, is_whole_orbits);
+  const bool lacks = std::ranges::none_of(query.lots, is_whole_orbits);
   asker.lacked_at = lacks ? now : link::kLongAgo;
+  if (lacks && !answer.lots.empty()) asker.offered_at = asker.offered_at.value_or(now);
   // The asker may have no use for some of them, as when its list lacks their signer, so each gets its turn.
   std::ranges::shuffle(answer.lots, random_);
   answer.lots.resize(std::min(answer.lots.size(), query.places));
@@ -81,7 +83,7 @@ void Server::serve(DeviceId from, const Request& request, LocalNs now) {
 int Server::waiting(LocalNs now) const {
   return static_cast<int>(std::ranges::count_if(port_.partners(), [&](DeviceId id) {
     const auto known = clients_.find(id);
-    return known != clients_.end() && now - known->second.lacked_at < kWaitingNs;
+    return known != clients_.end() && now - known->second.lacked_at < kWaitingNs && now - known->second.offered_at.value_or(now) < kLongestWaitNs;
   }));
 }
 

@@ -24,7 +24,7 @@ class Server {
   std::uint32_t ticket_for(DeviceId id) { return client(id).ticket; }
   void answer(DeviceId from, const Stock& query, LocalNs now);
   void serve(DeviceId from, const Request& request, LocalNs now);
-  // The partners that have lately said that they lack ephemerides which this device has.
+  // The partners that have lately said that they lack a bulletin's ephemerides.
   int waiting(LocalNs now) const;
 
  private:
@@ -33,6 +33,7 @@ class Server {
     link::TokenBucket parts;
     LocalNs answered_at = link::kLongAgo;
     LocalNs lacked_at = link::kLongAgo;
+    std::optional<LocalNs> offered_at{};  // when it first lacked them while this device had something to give
   };
 
   Client& client(DeviceId id);

@@ -8,7 +8,7 @@ constexpr std::size_t kMostWaiting = 256;
 constexpr int kExchangeBytes = 1500;
 // With nothing set aside, a full link still has this much of its upkeep to ask whether there is any news.
 constexpr double kIdleShare = 0.003;
-// Of this device's time on a shared channel, where a parcel holds up the grids behind it.
+// Of this device's time on a shared channel, where a parcel holds up the grids behind it. The share that is set aside comes on top.
 constexpr double kAirShare = 0.1;
 // A message each way, with predictions. Until the links have formed, their load is far below what it will be.
 constexpr int kBytesPerUnicastPeer = 620;
@@ -56,8 +56,10 @@ int Parcels::room(Account account) {
     const LocalNs start = now_.local - seconds * kNsPerSecond;
     return meter(Account::kOwn).since(start) + (account == Account::kOwn ? 0 : meter(account).since(start));
   };
-  return std::min({kWindowSeconds * rate() - used(kWindowSeconds), rate() + kExchangeBytes - used(1),
-                   end_.budget.room(now_.local, window_start(now_))});
+  const int left = std::min(kWindowSeconds * rate() - used(kWindowSeconds), std::max(rate(), kExchangeBytes) - used(1));
+  // An account that is in credit may overdraw by one exchange, or short parcels would never leave room for a
+  // long one. The link's own account is never overdrawn.
+  return std::min(left > 0 ? left + kExchangeBytes : 0, end_.budget.room(now_.local, window_start(now_)));
 }
 
 // Anyone can repeat a parcel. Beyond what sound neighbours send, parcels are noise like any forgery, and must
@@ -80,7 +82,7 @@ bool Parcels::send(Account account, DeviceId to, ByteView body) {
   if (sealed.empty() || !bulk_.send(to, bulk_datagram(SectionType::kParcel, sealed), now_)) return false;
   meter(account).add(now_.local, bytes);
   channel_.note_sent(bytes, std::nullopt, now_.local);
-  air_free_at_ = std::max(air_free_at_, now_.local) + to_ns(channel_.turn_s(bytes) / kAirShare);
+  air_free_at_ = std::max(air_free_at_, now_.local) + to_ns(channel_.turn_s(bytes) / (kAirShare + share_));
   end_.counters.parcel_bytes += bytes;
   return true;
 }
