@@ -81,8 +81,7 @@ void Fetcher::close_request(Source& source, LocalNs now) {
 void Fetcher::tidy(LocalNs now) {
   for (auto& [id, source] : sources_) {
     if (source.asked.parts != 0 && now - source.asked_at > kPatienceNs) {
-      // A part that was lost on its way has used the link too.
-      port_.charge_arrival(kOwn, cost(source.asked.parts));
+      port_.charge_missing(cost(source.asked.parts));
       close_request(source, now);
     }
     std::erase_if(source.lots, [&](const Lot& lot) { return assembly_.wanted(lot.label) == 0; });

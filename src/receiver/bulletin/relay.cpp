@@ -8,7 +8,7 @@ using Account = link::ParcelPort::Account;
 // Of the link's budget. Each 2% costs a crowd that fills its link one or two peers.
 constexpr double kUsualShare = 0.02;
 constexpr double kAllClearShare = 0.02;  // more, since a new one comes every few seconds
-constexpr double kMostShare = 0.25;
+constexpr double kMostShare = 0.45;
 // A lone newcomer is served from many peers' usual shares. Each further partner that waits for ephemerides
 // adds the share of this many places, since it has no grid to send until it has them.
 constexpr double kPlacesPerWaiting = 1.5;

@@ -37,6 +37,9 @@ class ParcelPort {
   virtual int wire_bytes(std::size_t body_bytes) const = 0;
   virtual int room(Account account) = 0;
   virtual void charge_arrival(Account account, int bytes) = 0;
+  // They were asked for and have not come. The link's account pays, in case they were lost on the way. The
+  // parcels' own accounts do not, since more often the peer had no room to send them.
+  virtual void charge_missing(int bytes) = 0;
   // False if the account has no room.
   virtual bool send(Account account, DeviceId to, ByteView body) = 0;
 };

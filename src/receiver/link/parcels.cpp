@@ -10,6 +10,7 @@ constexpr int kExchangeBytes = 1500;
 constexpr double kIdleShare = 0.003;
 // Of this device's time on a shared channel, where a parcel holds up the grids behind it. The share that is set aside comes on top.
 constexpr double kAirShare = 0.1;
+constexpr int kFewPeersBytesS = 4000;
 // A message each way, with predictions. Until the links have formed, their load is far below what it will be.
 constexpr int kBytesPerUnicastPeer = 620;
 constexpr int kBytesPerMulticastPeer = 360;
@@ -35,12 +36,12 @@ void Parcels::update(const LinkTime& now, std::span<const DeviceId> peers, int r
   spare_bytes_s_ = std::max(end_.budget.capacity() - load() - std::max(peers_load, coming_load), 0);
 }
 
-// A thin link sets aside more than its share, since its window would otherwise never hold a long parcel.
+// A thin link sets aside more than its share, since its window would otherwise never hold a long parcel. It keeps room for a few peers, since they are its only partners.
 int Parcels::load() const {
   if (share_ == 0) return 0;
   const int capacity = end_.budget.capacity();
-  return std::max(static_cast<int>(share_ * capacity),
-                  std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8));
+  return std::clamp(static_cast<int>(share_ * capacity), std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8),
+                    std::max(capacity - kFewPeersBytesS, capacity / 4));
 }
 
 int Parcels::rate() const {

@@ -26,6 +26,7 @@ class Parcels final : public ParcelPort {
   int wire_bytes(std::size_t body_bytes) const override;
   int room(Account account) override;
   void charge_arrival(Account account, int bytes) override;
+  void charge_missing(int bytes) override { end_.budget.charge(now_.local, bytes); }
   bool send(Account account, DeviceId to, ByteView body) override;
 
  private:
