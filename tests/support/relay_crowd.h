@@ -90,7 +90,8 @@ class RelayCrowd {
     std::vector<DeviceId> ids;
     std::ranges::transform(world_.population().members, std::back_inserter(ids), &world::Member::id);
     const link::MemberList members(run::member_list_for(world_, ids));
-    for (const DeviceId id : ids) nodes_.emplace_back(world_, id, members.keyring(std::array{run::device_key(world_, id)}));
+    for (const DeviceId id : ids)
+      nodes_.emplace_back(world_, id, members.keyring(std::array{run::device_key(world_, id)}));
   }
 
   const world::World& world() const { return world_; }

@@ -38,8 +38,9 @@ void measure(const Case& each, int seeds) {
   }
   std::ranges::sort(waits_s);
   const double seconds = seeds * (kEndS - kSettledS);
-  fmt::print("{:<28}{:>7.1f}{:>7.1f}{:>7.1f}{:>9.1f}{:>9.0f}{:>7.1f}\n", each.name, waits_s[waits_s.size() / 2],
-             waits_s[waits_s.size() * 9 / 10], waits_s.back(), kbit_s, bytes / seconds, messages / seconds);
+  fmt::print("{:<28}{:>7.1f}{:>7.1f}{:>7.1f}{:>9.1f}{:>9.0f}{:>7.1f}\n", each.name,
+             waits_s[waits_s.size() / 2], waits_s[waits_s.size() * 9 / 10], waits_s.back(), kbit_s,
+             bytes / seconds, messages / seconds);
 }
 
 std::vector<Case> cases() {
@@ -59,8 +60,10 @@ std::vector<Case> cases() {
                         {"multicast, 30 kbit/s", 40, beacons + ", kbit_s = 30"},
                         {"multicast, shared air", 40, beacons + ", air_mbit_s = 6"}};
   for (const std::string way : {"withheld", "damaged", "forged", "replayed"}) {
-    all.push_back({"list, a fifth " + way, 40, "",
-                   "[[event]]\nkind = 'forge'\nat_s = 0\nfor_s = 99\nshare = 0.2\ngrids = 'honest'\nbulletins = '" + way + "'"});
+    all.push_back(
+        {"list, a fifth " + way, 40, "",
+         "[[event]]\nkind = 'forge'\nat_s = 0\nfor_s = 99\nshare = 0.2\ngrids = 'honest'\nbulletins = '" +
+             way + "'"});
   }
   return all;
 }
@@ -70,7 +73,8 @@ std::vector<Case> cases() {
 
 int main(int argc, char** argv) try {
   for (const canopy::Case& each : canopy::cases()) {
-    if (argc < 3 || each.name.find(argv[2]) != std::string::npos) canopy::measure(each, argc > 1 ? std::stoi(argv[1]) : 4);
+    if (argc < 3 || each.name.find(argv[2]) != std::string::npos)
+      canopy::measure(each, argc > 1 ? std::stoi(argv[1]) : 4);
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

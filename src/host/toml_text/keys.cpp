@@ -115,7 +115,7 @@ std::optional<gnss::GpsTime> Keys::utc(std::string_view key) {
 
 std::vector<Keys> Keys::tables(std::string_view key) {
   const toml::node* node = take(key);
-  if (node == nullptr) return {};
+  if (node == nullptr || (node->is_array() && node->as_array()->empty())) return {};
   if (!node->is_array_of_tables()) refuse(key, fmt::format("must be written [[{}]]", key));
   std::vector<Keys> tables;
   for (const toml::node& table : *node->as_array()) tables.emplace_back(*table.as_table(), file_);

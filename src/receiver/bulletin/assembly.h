@@ -16,6 +16,7 @@ class Assembly {
 
   // What the device has to give: the shelf's items, and then those that are not whole yet.
   std::vector<Lot> stock() const;
+  bool is_busy() const { return !partials_.empty(); }
   Parts parts_of(const Label& label) const;
   // Null if the device has no part of it. Only the pieces of parts_of() are right.
   const Item* find(const Label& label) const;

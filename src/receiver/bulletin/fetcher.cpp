@@ -11,9 +11,12 @@ constexpr double kUsualRoundTripS = 0.8;
 constexpr double kMemoryRequests = 4;
 // The same for a witness's slowest link. A part that comes later still is taken all the same.
 constexpr LocalNs kPatienceNs = 1700 * kNsPerMs;
-// A peer's rest doubles with each request that brings nothing, up to 4 s from that request.
+// A peer's rest doubles with each request that brings nothing, up to a minute from that request, so that
+// false offers cost little. A device in need tries again within 4 s.
 constexpr LocalNs kFirstRestNs = 500 * kNsPerMs;
-constexpr int kMostDoublings = 3;
+constexpr int kMostDoublings = 7;
+constexpr LocalNs kUrgentRestNs = 4 * kNsPerSecond;
+constexpr std::size_t kUsualHeadBytes = 230;
 constexpr LocalNs kStockLastsNs = 30 * kNsPerSecond;
 constexpr LocalNs kShunnedNs = 30 * kNsPerSecond;
 // With few, the peers of a crowd get different pieces from the first holder, and trade the rest.
@@ -74,28 +77,34 @@ void Fetcher::close_request(Source& source, LocalNs now) {
   source.asked.parts = 0;
   success_ += ((source.has_delivered ? 1 : 0) - success_) / kMemoryRequests;
   source.failures = source.has_delivered ? 0 : source.failures + 1;
-  source.rests_until =
-      source.has_delivered ? now : source.asked_at + (kFirstRestNs << std::min(source.failures, kMostDoublings));
+  source.rests_until = source.has_delivered
+                           ? now
+                           : source.asked_at + (kFirstRestNs << std::min(source.failures, kMostDoublings));
 }
 
-void Fetcher::tidy(LocalNs now) {
+void Fetcher::tidy(bool is_urgent, LocalNs now) {
   for (auto& [id, source] : sources_) {
     if (source.asked.parts != 0 && now - source.asked_at > kPatienceNs) {
-      port_.charge_missing(cost(source.asked.parts));
+      const int bytes =
+          source.asked.parts == kHeadPart ? port_.wire_bytes(kUsualHeadBytes) : cost(source.asked.parts);
+      // A device that has grids to send must keep even what goes missing within the parcels' share.
+      is_urgent ? port_.charge_missing(bytes) : port_.charge_arrival(kOwn, bytes);
       close_request(source, now);
     }
     std::erase_if(source.lots, [&](const Lot& lot) { return assembly_.wanted(lot.label) == 0; });
   }
   std::erase_if(sources_, [&](const auto& entry) {
     const Source& source = entry.second;
-    return now - source.heard_at > kStockLastsNs && now > source.shunned_until && source.asked.parts == 0;
+    return now - source.heard_at > kStockLastsNs &&
+           now > std::max(source.shunned_until, source.rests_until) && source.asked.parts == 0;
   });
 }
 
 Parts Fetcher::unasked(const Lot& lot, LocalNs now) const {
   Parts parts = lot.parts & assembly_.wanted(lot.label);
   for (const auto& [id, source] : sources_) {
-    if (source.asked.label == lot.label && link::to_s(now - source.asked_at) <= success_ * kUsualRoundTripS) parts &= ~source.asked.parts;
+    if (source.asked.label == lot.label && link::to_s(now - source.asked_at) <= success_ * kUsualRoundTripS)
+      parts &= ~source.asked.parts;
   }
   return parts;
 }
@@ -129,20 +138,23 @@ void Fetcher::ask(DeviceId id, Source& source, Kind first, int& room, LocalNs no
   }
 }
 
-void Fetcher::request(Kind first, LocalNs now) {
-  tidy(now);
+void Fetcher::request(bool is_urgent, LocalNs now) {
+  tidy(is_urgent, now);
   if (!has_work()) return;
   int room = port_.room(kOwn);
   std::vector<std::pair<const DeviceId, Source>*> ready;
   for (auto& entry : sources_) {
     const Source& source = entry.second;
     room -= cost(source.asked.parts);
-    if (source.asked.parts == 0 && now >= source.rests_until && !source.lots.empty()) ready.push_back(&entry);
+    const bool has_rested =
+        now >= source.rests_until || (is_urgent && now - source.asked_at >= kUrgentRestNs);
+    if (source.asked.parts == 0 && has_rested && !source.lots.empty()) ready.push_back(&entry);
   }
   std::ranges::shuffle(ready, random_);
   std::ranges::stable_sort(ready, {}, [](const auto* entry) { return entry->second.failures; });
   for (auto* entry : ready) {
-    if (room >= cost(1)) ask(entry->first, entry->second, first, room, now);
+    if (room >= cost(1))
+      ask(entry->first, entry->second, is_urgent ? Kind::kOrbits : Kind::kVenues, room, now);
   }
 }
 

@@ -25,8 +25,8 @@ class Fetcher {
   void shun(DeviceId id, LocalNs now);
   bool is_shunned(DeviceId id, LocalNs now) const;
 
-  // Call at every step. `first` is the kind to fetch before the others.
-  void request(Kind first, LocalNs now);
+  // Call at every step. It `is_urgent` while the device lacks ephemerides, which then come first.
+  void request(bool is_urgent, LocalNs now);
   // Whether a peer has said that it has something that is wanted.
   bool has_work() const;
 
@@ -45,7 +45,7 @@ class Fetcher {
 
   int cost(Parts parts) const;
   void close_request(Source& source, LocalNs now);
-  void tidy(LocalNs now);
+  void tidy(bool is_urgent, LocalNs now);
   Parts unasked(const Lot& lot, LocalNs now) const;
   Parts draw(Parts parts, int most);
   void ask(DeviceId id, Source& source, Kind first, int& room, LocalNs now);

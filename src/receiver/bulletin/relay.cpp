@@ -9,7 +9,7 @@ using Account = link::ParcelPort::Account;
 constexpr double kUsualShare = 0.02;
 constexpr double kAllClearShare = 0.02;  // more, since a new one comes every few seconds
 constexpr double kMostShare = 0.45;
-// A lone newcomer is served from many peers' usual shares. Each further partner that waits for ephemerides
+// A lone newcomer is served from many peers' usual shares. Each further neighbour that waits for ephemerides
 // adds the share of this many places, since it has no grid to send until it has them.
 constexpr double kPlacesPerWaiting = 1.5;
 
@@ -43,9 +43,9 @@ void Relay::step(LocalNs now, Epoch epoch, bool lacks_ephemerides) {
   for (const link::Parcel& parcel : parcels) hear(parcel, now);
   pass_on_news(now);
   const double period_s =
-      now - *news_at_ < kNewsLastsNs || fetcher_.has_work() ? kNewsPeriodS : kQuietPeriodS;
+      now - *news_at_ < kNewsLastsNs || assembly_.is_busy() ? kNewsPeriodS : kQuietPeriodS;
   query(now, lacks_ephemerides ? kUrgentPeriodS : period_s);
-  fetcher_.request(lacks_ephemerides ? Kind::kOrbits : Kind::kVenues, now);
+  fetcher_.request(lacks_ephemerides, now);
 }
 
 double Relay::share(LocalNs now, bool lacks_ephemerides) const {

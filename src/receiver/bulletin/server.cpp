@@ -61,6 +61,7 @@ void Server::serve(DeviceId from, const Request& request, LocalNs now) {
   if (known == clients_.end() || request.ticket - known->second.ticket >= kTicketsAhead) return;
   Client& asker = known->second;
   asker.ticket = request.ticket + 1;
+  if (asker.lacked_at != link::kLongAgo && request.lot.label.kind == Kind::kOrbits) asker.lacked_at = now;
   asker.parts.refill(now, kPartsPerSecond, kPartsAtOnce);
   const Lot held{request.lot.label, assembly_.parts_of(request.lot.label)};
   const Item* const item = assembly_.find(held.label);
@@ -81,9 +82,10 @@ void Server::serve(DeviceId from, const Request& request, LocalNs now) {
 }
 
 int Server::waiting(LocalNs now) const {
-  return static_cast<int>(std::ranges::count_if(port_.partners(), [&](DeviceId id) {
-    const auto known = clients_.find(id);
-    return known != clients_.end() && now - known->second.lacked_at < kWaitingNs && now - known->second.offered_at.value_or(now) < kLongestWaitNs;
+  return static_cast<int>(std::ranges::count_if(clients_, [&](const auto& entry) {
+    const Client& asker = entry.second;
+    return now - asker.lacked_at < kWaitingNs && now - asker.offered_at.value_or(now) < kLongestWaitNs &&
+           port_.is_neighbour(entry.first);
   }));
 }
 

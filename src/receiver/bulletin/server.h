@@ -24,7 +24,7 @@ class Server {
   std::uint32_t ticket_for(DeviceId id) { return client(id).ticket; }
   void answer(DeviceId from, const Stock& query, LocalNs now);
   void serve(DeviceId from, const Request& request, LocalNs now);
-  // The partners that have lately said that they lack a bulletin's ephemerides.
+  // The neighbours that have lately said that they lack a bulletin's ephemerides.
   int waiting(LocalNs now) const;
 
  private:

@@ -28,6 +28,7 @@ class ParcelPort {
   virtual std::vector<Parcel> take() = 0;
   // Those that may be sent a parcel unasked, in increasing order.
   virtual std::span<const DeviceId> partners() const = 0;
+  virtual bool is_neighbour(DeviceId id) const = 0;
   // From 0 to 1: how much that is unasked they can take, as a share of what a full link can.
   virtual double pace() const = 0;
   // Takes this share of the budget from the peers' places.

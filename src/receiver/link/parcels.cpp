@@ -8,7 +8,8 @@ constexpr std::size_t kMostWaiting = 256;
 constexpr int kExchangeBytes = 1500;
 // With nothing set aside, a full link still has this much of its upkeep to ask whether there is any news.
 constexpr double kIdleShare = 0.003;
-// Of this device's time on a shared channel, where a parcel holds up the grids behind it. The share that is set aside comes on top.
+// Of this device's time on a shared channel, where a parcel holds up the grids behind it. The share that is
+// set aside comes on top.
 constexpr double kAirShare = 0.1;
 constexpr int kFewPeersBytesS = 4000;
 // A message each way, with predictions. Until the links have formed, their load is far below what it will be.
@@ -36,12 +37,19 @@ void Parcels::update(const LinkTime& now, std::span<const DeviceId> peers, int r
   spare_bytes_s_ = std::max(end_.budget.capacity() - load() - std::max(peers_load, coming_load), 0);
 }
 
-// A thin link sets aside more than its share, since its window would otherwise never hold a long parcel. It keeps room for a few peers, since they are its only partners.
+// A thin link sets aside more than its share, since its window would otherwise never hold a long parcel. It
+// keeps room for a few peers, since they are its only partners.
 int Parcels::load() const {
   if (share_ == 0) return 0;
   const int capacity = end_.budget.capacity();
-  return std::clamp(static_cast<int>(share_ * capacity), std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8),
+  return std::clamp(static_cast<int>(share_ * capacity),
+                    std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8),
                     std::max(capacity - kFewPeersBytesS, capacity / 4));
+}
+
+bool Parcels::is_neighbour(DeviceId id) const {
+  const Contact* const contact = end_.roster.find(id);
+  return contact != nullptr && contact->listed;
 }
 
 int Parcels::rate() const {
@@ -57,7 +65,8 @@ int Parcels::room(Account account) {
     const LocalNs start = now_.local - seconds * kNsPerSecond;
     return meter(Account::kOwn).since(start) + (account == Account::kOwn ? 0 : meter(account).since(start));
   };
-  const int left = std::min(kWindowSeconds * rate() - used(kWindowSeconds), std::max(rate(), kExchangeBytes) - used(1));
+  const int left =
+      std::min(kWindowSeconds * rate() - used(kWindowSeconds), std::max(rate(), kExchangeBytes) - used(1));
   // An account that is in credit may overdraw by one exchange, or short parcels would never leave room for a
   // long one. The link's own account is never overdrawn.
   return std::min(left > 0 ? left + kExchangeBytes : 0, end_.budget.room(now_.local, window_start(now_)));

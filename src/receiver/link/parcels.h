@@ -21,6 +21,7 @@ class Parcels final : public ParcelPort {
 
   std::vector<Parcel> take() override { return std::exchange(arrived_, {}); }
   std::span<const DeviceId> partners() const override { return partners_; }
+  bool is_neighbour(DeviceId id) const override;
   double pace() const override { return pace_; }
   void set_aside(double share) override { share_ = share; }
   int wire_bytes(std::size_t body_bytes) const override;

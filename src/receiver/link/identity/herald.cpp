@@ -26,6 +26,12 @@ constexpr std::size_t kMostWaiting = 32;
 void Herald::set_keyring(const Keyring& keyring) {
   const std::uint32_t revision = keyring.empty() ? 0 : keyring.back().revision;
   if (std::exchange(revision_, revision) != revision) questions_.clear();
+  signers_.clear();
+  if (!keyring.empty() && keyring.back().roles) {
+    for (const auto& [id, role] : *keyring.back().roles) {
+      if (role == Role::kBulletin || role == Role::kAllClear) signers_.push_back(id);
+    }
+  }
   const std::shared_ptr<const Notices> notices = keyring.empty() ? nullptr : keyring.back().notices;
   if (notices == notices_) return;
   notices_ = notices;
@@ -107,15 +113,16 @@ void Herald::ask(const LinkTime& now) {
   asked_.insert(ids.begin(), ids.end());
 }
 
-// Its peers first.
+// The signers first, since every device depends on them, and then its peers.
 std::vector<DeviceId> Herald::unasked() {
   std::vector<DeviceId> ids;
+  const auto add = [&](DeviceId id) {
+    if (!asked_.contains(id) && end_.sealer.is_member_of_any(id)) ids.push_back(id);
+  };
+  std::ranges::for_each(signers_, add);
   const std::span<Contact* const> joined = end_.roster.subscriptions();
   for (const std::span<Contact* const> contacts : {joined, end_.roster.chosen(), end_.roster.listed()}) {
-    for (const Contact* contact : contacts) {
-      if (!asked_.contains(contact->id) && end_.sealer.is_member_of_any(contact->id))
-        ids.push_back(contact->id);
-    }
+    for (const Contact* contact : contacts) add(contact->id);
   }
   return ids;
 }

@@ -68,8 +68,9 @@ class Herald {
   std::mt19937 random_;
   std::shared_ptr<const Notices> notices_;  // null if there are none
   std::uint32_t revision_ = 0;
-  std::size_t notice_bytes_ = 0;  // of the longest that it has or has heard
-  std::optional<LocalNs> began_;  // to tell these notices
+  std::vector<DeviceId> signers_;  // of bulletins and all-clears
+  std::size_t notice_bytes_ = 0;   // of the longest that it has or has heard
+  std::optional<LocalNs> began_;   // to tell these notices
   std::unordered_map<DeviceId, Sender> senders_;
   std::deque<Owed> owed_;
   TokenBucket owed_turns_;

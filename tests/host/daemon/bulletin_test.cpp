@@ -1,0 +1,102 @@
+// Bulletins as an operator meets them: `canopy bulletin`, and daemons that are started by hand.
+#include "standalone/assistant.h"
+#include "support.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::run_canopy;
+
+class Bulletins : public Daemons {
+ protected:
+  void prepare(int devices, double seconds) {
+    generate(devices, seconds, 38, "systems = ['G']\n");
+    ASSERT_EQ(run_canopy({"keys", "certify", dir_ / "metro", "1-2"}).status, 0);
+    ASSERT_EQ(run_canopy({"keys", "certify", dir_ / "metro", "9", "--role", "bulletin"}).status, 0);
+    dir_.write("canopyd.toml",
+               "members = 'metro/members'\nsystems = ['G']\nposition_limit_m = 300\n"
+               "time_limit_s = 0.021\nfrequency_limit_ppm = 0.05\n");
+  }
+  std::string key(int id) const { return dir_ / fmt::format("metro/devices/{}.key", id); }
+  testing::Outcome sign(const std::string& at, const std::string& floor = "Platform", int id = 9,
+                        const std::string& out = "bulletin") const {
+    const auto venues = dir_.write("venues.toml",
+                                   "[[venue]]\nname = 'Hall'\nplace = [47.6, -122.34, 20]\nradius_m = 40\n"
+                                   "floors = [{name = '" +
+                                       floor + "', height_m = 21}]\n");
+    return run_canopy({"bulletin", "sign", dir_ / out, "--key", key(id), "--members", dir_ / "metro/members",
+                       "--navigation", file(1, ".rnx"), "--venues", venues, "--at", at});
+  }
+  testing::Outcome show() const {
+    return run_canopy({"bulletin", "show", dir_ / "bulletin", "--members", dir_ / "metro/members"});
+  }
+  static void expect_refusal(const testing::Outcome& outcome, const std::string& cause) {
+    EXPECT_EQ(outcome.status, 2);
+    EXPECT_THAT(outcome.err, HasSubstr(cause));
+  }
+  bool names_floor(int id, const std::string& floor) {
+    return await(id, 1, [&](const hal::Output& output) { return output.fix.floor == floor; });
+  }
+};
+
+TEST_F(Bulletins, TheCommandSaysWhyItRefusesAndChangesNoFile) {
+  prepare(1, 0.1);
+  ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);
+  const std::string sound = testing::read_text(dir_ / "bulletin");
+  expect_refusal(sign("2024-03-01T07:40:00Z"), "take only a later one");
+  expect_refusal(sign("2100-01-01T00:00:00Z"), "in the future");
+  expect_refusal(sign("2024-03-02T08:00:00Z"), "stale ephemeris");
+  expect_refusal(sign("2024-03-01T07:55:00Z", "Platform", 1), "--role bulletin");
+  expect_refusal(sign("2024-03-01T07:55:00Z", ""), "venues.toml:5: `name` is required");
+  expect_refusal(sign("2024-03-01T07:55:00Z", "Platform", 9, "metro/operator.key"), "operator.key");
+  EXPECT_EQ(testing::read_text(dir_ / "bulletin"), sound);
+  EXPECT_THAT(show().out, ::testing::AllOf(HasSubstr("until 2024-03-01T09:50:00"), HasSubstr("G 31"),
+                                           HasSubstr("floor Platform at 21.00 m"), HasSubstr("genuine")));
+
+  ASSERT_EQ(run_canopy({"keys", "revoke", dir_ / "metro", "9"}).status, 0);
+  expect_refusal(show(), "no id 9 with the role bulletin");
+  dir_.write("bulletin", sound.substr(0, sound.size() - 1));
+  expect_refusal(show(), "cut short");
+}
+
+TEST_F(Bulletins, DaemonsWithoutEphemeridesWaitForOneAndPassItOnAndNeverGoBack) {
+  prepare(2, 45);
+  const std::string start_at = std::to_string(standalone::wall_clock_unix_s() + 0.5);
+  const auto words = [&](int id) {
+    return playing(id) + Words{"--key",      key(id),
+                               "--start-at", start_at,
+                               "--peers",    fmt::format("1={},2={}", own_address(4701), own_address(4702))};
+  };
+  Running first(words(1) + Words{"--bulletin", dir_ / "bulletin"});
+  std::optional<Running> second(std::in_place, words(2) + Words{"--navigation", dir_ / "absent.rnx"});
+  watch(2);
+  EXPECT_TRUE(second->prints("no fix until it gets a new file or a bulletin"));
+  for (const int id : {1, 2})
+    EXPECT_TRUE(eventually([&] { return status(id).value("reason_code", "") == "no_ephemeris"; }));
+
+  ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);
+  std::filesystem::copy(dir_ / "bulletin", dir_ / "older");
+  ASSERT_TRUE(names_floor(2, "Platform")) << first.printed() << second->printed();
+  EXPECT_THAT(status(2)["problems"].dump(), ::testing::Not(HasSubstr("ephemeris_expiring")));
+
+  dir_.write("bulletin", testing::read_text(dir_ / "older").substr(0, 500));
+  EXPECT_TRUE(first.prints("is not used: the bulletin is cut short"));
+  ASSERT_EQ(sign("2024-03-01T07:55:00Z", "Quay").status, 0);
+  ASSERT_TRUE(names_floor(2, "Quay"));
+  ASSERT_TRUE(await(2, 2, is_fix));
+
+  // Its copy is put back to the older one. Its log still knows of the newer, which its peer gives it again.
+  second->signal(SIGKILL);
+  second->ending();
+  dir_.write("2.data/bulletin", testing::read_text(dir_ / "older"));
+  std::filesystem::remove(dir_ / "2.data/played.txt");
+  second.emplace(words(2));
+  EXPECT_TRUE(second->prints("this device has had a later one")) << second->printed();
+  EXPECT_TRUE(eventually([&] {
+    return status(2).value("bulletin_issued", 0) == status(1).value("bulletin_issued", -1);
+  })) << second->printed();
+}
+
+}  // namespace
+}  // namespace canopy::daemon

@@ -1,0 +1,1 @@
+canopy_test(bulletin canopy_bulletin canopy_sweep canopy_venue_file)

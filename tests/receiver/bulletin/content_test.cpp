@@ -1,0 +1,124 @@
+#include <gmock/gmock.h>
+
+#include "bulletin/floor.h"
+#include "bulletin/orbits.h"
+#include "gnss/orbit.h"
+#include "gnss/rinex.h"
+#include "support/data.h"
+#include "support/refusal.h"
+#include "venue_file/venue_file.h"
+#include "world/constellation.h"
+
+namespace canopy::bulletin {
+namespace {
+
+using gnss::NavigationData;
+using ::testing::HasSubstr;
+
+const gnss::GpsTime kNow = gnss::parse_utc("2024-03-01T08:40:00Z");
+
+NavigationData sky(gnss::GpsTime time) {
+  return world::built_in_constellation(time, time + 7200, gnss::SystemSet::all());
+}
+
+NavigationData carried(const NavigationData& file, gnss::GpsTime from) {
+  return decode_orbits(encode_orbits(choose_orbits(file, from, from + 7200))).value();
+}
+
+void expect_same_orbits(const NavigationData& file, gnss::GpsTime from, double within_m) {
+  const NavigationData own = gnss::vetted(file);
+  const NavigationData passed_on = gnss::vetted(carried(file, from));
+  ASSERT_GT(gnss::select_ephemerides(own, from).size(), 10);
+  for (const gnss::Ephemeris* record : gnss::select_ephemerides(own, from)) {
+    const gnss::Ephemeris* copy = gnss::select_ephemeris(passed_on, record->id(), from);
+    ASSERT_NE(copy, nullptr);
+    const auto one = gnss::satellite_state(*record, record->toe + 7200);
+    const auto other = gnss::satellite_state(*copy, record->toe + 7200);
+    EXPECT_LE((one.position - other.position).norm() + kLightSpeed * std::abs(one.clock_s - other.clock_s),
+              within_m);
+  }
+  for (int after_s = 0; after_s < 7200; after_s += 60) {
+    for (const gnss::Ephemeris* record : gnss::select_ephemerides(passed_on, from + after_s))
+      EXPECT_NE(gnss::select_ephemeris(own, record->id(), from + after_s), nullptr);
+    EXPECT_EQ(gnss::select_ephemerides(passed_on, from + after_s).size(),
+              gnss::select_ephemerides(own, from + after_s).size())
+        << after_s;
+  }
+}
+
+TEST(Orbits, LoseNothingThatASatelliteSends) { expect_same_orbits(sky(kNow), kNow, 0); }
+
+using RealOrbits = testing::NeedsOutsideData;
+TEST_F(RealOrbits, MoveByCentimetresAtMost) {
+  for (const auto& [name, time] :
+       {std::pair("nav/brdc1820.10n", "2010-07-01T12:10:00Z"),
+        std::pair("nav/MOJN00DNK_R_20201770000_01D_MN.rnx", "2020-06-25T09:25:00Z"),
+        std::pair("nav/KMS300DNK_R_20221591000_01H_MN.rnx", "2022-06-08T10:30:00Z")}) {
+    SCOPED_TRACE(name);
+    expect_same_orbits(gnss::read_navigation(testing::outside_data(name)), gnss::parse_utc(time), 0.03);
+  }
+}
+
+TEST(Orbits, AWarningInEitherTheBulletinOrTheOwnFileCounts) {
+  NavigationData warning = sky(kNow);
+  for (gnss::Ephemeris& record : warning.ephemerides) {
+    if (record.prn == 5) record.health = 1;
+    if (record.prn == 6) record.accuracy_m = record.e = NAN;
+  }
+  for (const NavigationData& merged : {merge_orbits(sky(kNow), carried(warning, kNow), kNow),
+                                       merge_orbits(warning, carried(sky(kNow), kNow), kNow)}) {
+    for (const int prn : {5, 6, 7})
+      EXPECT_EQ(gnss::select_ephemeris(gnss::vetted(merged), prn, kNow) != nullptr, prn == 7) << prn;
+  }
+}
+
+TEST(Orbits, AStaleFileDoesNotOutvoteABulletin) {
+  NavigationData stale = sky(kNow);
+  for (gnss::Ephemeris& record : stale.ephemerides) record.toc = record.toe = record.toe - 12 * 3600;
+  const NavigationData latest = choose_orbits(sky(kNow), kNow, kNow + 1);
+  EXPECT_EQ(gnss::select_ephemerides(gnss::vetted(merge_orbits(stale, latest, kNow)), kNow).size(),
+            latest.ephemerides.size());
+}
+
+const std::string kCentral = "[[venue]]\nname = 'Central'\nplace = [47.6, -122.34, 20]\nradius_m = 100\n";
+
+TEST(Floors, AreNamedOnlyInOrNearTheirVenue) {
+  const Venues venues =
+      decode_venues(
+          encode_venues(venue_file::parse(
+              kCentral + "floors = [{name = 'Quai é', height_m = 0}, {name = 'Hall', height_m = 5}]\n"
+                         "[[venue]]\nname = 'North'\nplace = [47.602, -122.34, 20]\nradius_m = 100\n"
+                         "floors = [{name = 'Mezzanine', height_m = 3}]",
+              "v.toml")))
+          .value();
+  const auto floor_at = [&](double lat_deg, double height_m, double sigma_up_m = 1) {
+    return likely_floor(venues, {lat_deg, -122.34, height_m}, {3, 3, sigma_up_m});
+  };
+  EXPECT_EQ(floor_at(47.6, 3.4), "Quai é");
+  EXPECT_EQ(floor_at(47.6, 3.6), "Hall");
+  EXPECT_EQ(floor_at(47.602, 1), "Mezzanine");
+  EXPECT_EQ(floor_at(47.599, 6), "Hall");
+  EXPECT_EQ(floor_at(47.598, 6), "");
+  EXPECT_EQ(floor_at(47.6, 25), "");
+  EXPECT_EQ(floor_at(47.6, 25, 10), "Hall");
+}
+
+TEST(VenueFile, NamesTheLineAndTheKeyOfASlip) {
+  for (const auto& [more, message] : std::vector<std::pair<std::string, std::string>>{
+           {"radius = 3", "v.toml:5: `radius` is an unknown key"},
+           {"floors = [{name = 'a'}]", "v.toml:5: `height_m` is required"},
+           {"floors = [{name = 1, height_m = 1}]", "`name` must be text"},
+           {"floors = [{name = \"a\\nb\", height_m = 1}]", "no control character"},
+           {"anchors = [{id = 7, place = [47.7, -122.34, 20]}]",
+            "v.toml:5: `place` is 11118 m from the middle"},
+           {"anchors = [{id = 7, place = [47.6, -122.34, 20]}, {id = 7, place = [47.6, -122.34, 21]}]",
+            "two anchors have the id 7"},
+           {kCentral, "v.toml:6: `name` is given twice"}}) {
+    const std::string text = kCentral + more;
+    EXPECT_THAT(testing::refusal([&] { venue_file::parse(text, "v.toml"); }), HasSubstr(message));
+  }
+  EXPECT_EQ(venue_file::parse(kCentral + "floors = []\nanchors = []", "v.toml").size(), 1);
+}
+
+}  // namespace
+}  // namespace canopy::bulletin

@@ -1,0 +1,76 @@
+// Whole devices that depend on bulletins.
+#include <gmock/gmock.h>
+
+#include "check/promises.h"
+#include "check/rules/floor_rule.h"
+#include "check/verdict.h"
+#include "sweep/checked_run.h"
+
+namespace canopy::bulletin {
+namespace {
+
+class Runs : public ::testing::Test {
+ protected:
+  check::Verdict run(const std::string& more) {
+    world_.emplace(world::parse_scenario(
+        "device.ephemerides = 0.3\n"
+        "venue = [{devices = 6, cn0_dbhz = [26, 30], churn_per_min = 0, reference_pressure = true}]\n" +
+        more));
+    const auto holders =
+        std::ranges::count(world_->population().members, true, &world::Member::has_ephemerides);
+    EXPECT_TRUE(holders > 0 && holders < 6);
+    check::Verdict verdict = check::conclude(sweep::simulate_and_check(
+        *world_, {.signal = run::Signal::kCorrelator, .audit = true},
+        [&](DeviceId id, const check::Seconds& seconds) { seconds_[id] = seconds; }));
+    EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+    return verdict;
+  }
+  const check::Second& at(DeviceId id, int second) const {
+    return seconds_.at(id).at(world_->first_epoch() + second);
+  }
+
+  std::optional<world::World> world_;
+  std::map<DeviceId, check::Seconds> seconds_;
+};
+
+TEST_F(Runs, DevicesWithYesterdaysEphemeridesFixUntilTheLastBulletinExpires) {
+  run("duration_s = 27\nbulletin = {reach = 0.3, every_s = 6, life_s = 12, until_s = 12}");
+  for (const world::Member& member : world_->population().members) {
+    for (int second = 10; second < 24; ++second)
+      EXPECT_TRUE(at(member.id, second).fix) << member.id << " " << second;
+    EXPECT_EQ(at(member.id, 24).reason, member.has_ephemerides ? "" : "no_ephemeris");
+  }
+}
+
+TEST_F(Runs, FixesNameTheirFloor) {
+  const check::Tally tally = run("duration_s = 36\nbulletin.reach = 0.3").tally;
+  EXPECT_EQ(tally.right_floor.of, 36);
+  EXPECT_GE(tally.right_floor.hits, 30);
+}
+
+TEST_F(Runs, ADeviceThatRestartsAloneOnATornDiskWithASteppedClockKeepsItsBulletin) {
+  run(R"(duration_s = 30
+      bulletin.reach = 0.3
+      event = [{kind = "isolate", at_s = 9, for_s = 99},
+               {kind = "kill", at_s = 10, for_s = 1, disk = "torn", clock_step_s = 100000}])");
+  for (const world::Member& member : world_->population().members)
+    EXPECT_TRUE(at(member.id, 28).fix) << member.id;
+}
+
+TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
+  for (const auto& [named, signed_floors, is_breach] :
+       {std::tuple("0", 2, false), {"", 0, false}, {"1", 0, true}, {"x", 2, true}, {"2", 2, true}}) {
+    check::TruthLine truth;
+    truth.floor = "1";
+    truth.signed_floors = signed_floors;
+    check::OutputLine fix;
+    fix.floor = named;
+    check::Tally tally;
+    check_floor(truth, fix, true, tally);
+    EXPECT_EQ(tally.broken.contains(std::string(check::promise::kSignedFloor)), is_breach) << named;
+    EXPECT_EQ(tally.right_floor.value(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::bulletin

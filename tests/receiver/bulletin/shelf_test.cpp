@@ -1,0 +1,142 @@
+#include <gmock/gmock.h>
+
+#include "support/bulletins.h"
+#include "support/refusal.h"
+
+namespace canopy::bulletin {
+namespace {
+
+using enum Shelf::Verdict;
+using ::testing::HasSubstr;
+
+class Shelves : public ::testing::Test {
+ protected:
+  Shelf::Verdict offer(const Bytes& file) { return shelf_.offer_file(file).at(0).verdict; }
+  std::string venue_in(Epoch epoch) const {
+    const auto venues = shelf_.held().venues_in(epoch);
+    return venues ? venues->front().name : "none";
+  }
+  Bytes all_clear(DeviceId signer, std::uint32_t issued) const {
+    return sign_item(Kind::kAllClear, issued, issued + 30, Bytes(60), metro_.signer(signer));
+  }
+  // With nothing but the state of its log.
+  void restart() {
+    Bytes state{1, 2, 3};
+    shelf_.append_to(state);
+    shelf_ = Shelf(metro_.keyring());
+    EXPECT_THAT(shelf_.restore(state).size(), 3);
+  }
+
+  testing::Operator metro_;
+  Shelf shelf_{metro_.keyring()};
+};
+
+TEST_F(Shelves, TakesOnlyANewerItemAndUsesItUntilItExpires) {
+  EXPECT_EQ(offer(metro_.venues(200)), kTaken);
+  EXPECT_EQ(offer(metro_.venues(200)), kHeld);
+  EXPECT_EQ(offer(metro_.venues(199)), kOlder);
+  EXPECT_EQ(offer(metro_.venues(199, 1, 11)), kOlder);
+  EXPECT_EQ(venue_in(1199), "200");
+  EXPECT_EQ(venue_in(1200), "none");
+  EXPECT_EQ(offer(metro_.venues(201, 1, 11)), kTaken);
+  EXPECT_EQ(venue_in(1200), "201");
+}
+
+TEST_F(Shelves, AnOlderItemThatOutlivesANewerOneDoesNotComeBack) {
+  EXPECT_EQ(offer(sign_item(Kind::kVenues, 200, 210, {}, metro_.signer())), kTaken);
+  EXPECT_EQ(offer(metro_.venues(100)), kOlder);
+  EXPECT_EQ(venue_in(300), "none");
+}
+
+TEST_F(Shelves, RemembersTheNewestOverARestartThatLosesTheItem) {
+  offer(metro_.venues(200));
+  offer(all_clear(20, 200));
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    restart();
+    EXPECT_EQ(offer(metro_.venues(199)), kOlder);
+    EXPECT_EQ(offer(all_clear(20, 199)), kOlder);
+  }
+  EXPECT_EQ(offer(metro_.venues(200)), kTaken);
+}
+
+TEST_F(Shelves, LeavesTheStateOfADeviceWithoutBulletinsAsItWas) {
+  for (const Bytes& state : {Bytes(), Bytes(3, 0xFF), Bytes(200, 1)}) {
+    EXPECT_EQ(shelf_.restore(state).size(), state.size());
+    Bytes kept = state;
+    shelf_.append_to(kept);
+    EXPECT_EQ(kept, state);
+  }
+}
+
+TEST_F(Shelves, RefusesEveryChangedBitAndEveryCut) {
+  const Bytes sound = metro_.venues(200);
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    Bytes changed = sound;
+    changed[bit / 8] ^= 1U << bit % 8;
+    testing::refusal([&] { shelf_.offer_file(changed); });
+    testing::refusal([&] { shelf_.offer_file(ByteView(sound).first(bit / 8)); });
+    ASSERT_TRUE(shelf_.items().empty()) << bit;
+  }
+  EXPECT_EQ(offer(sound), kTaken);
+}
+
+TEST_F(Shelves, OnlyAKeyThatIsCertifiedForTheKindMaySignIt) {
+  EXPECT_EQ(offer(testing::Operator(2).venues(200)), kForged);
+  for (const DeviceId id : {2, 20}) {
+    link::SigningKey key = metro_.signer(id);
+    EXPECT_THAT(testing::refusal([&] { sign_item(Kind::kVenues, 1, 2, {}, key); }),
+                HasSubstr("--role bulletin"));
+    key.role = link::Role::kBulletin;
+    EXPECT_EQ(offer(sign_item(Kind::kVenues, 1, 2, {}, key)), kUncertified);
+    key.id = 10;
+    EXPECT_EQ(offer(sign_item(Kind::kVenues, 1, 2, {}, key)), kForged);
+  }
+}
+
+TEST_F(Shelves, RevokingAThiefsSignerEndsItsItemAndLetsEarlierTimesIn) {
+  const Bytes thiefs = metro_.venues(4'000'000'000);
+  offer(thiefs);
+  metro_.revoke(10);
+  shelf_.set_keyring(metro_.keyring());
+  EXPECT_EQ(venue_in(200), "none");
+  restart();
+  EXPECT_EQ(offer(thiefs), kUncertified);
+  EXPECT_EQ(offer(metro_.venues(200, 1, 11)), kTaken);
+}
+
+TEST_F(Shelves, ASpellWithoutKeysForgetsNothing) {
+  offer(metro_.venues(200));
+  shelf_.set_keyring({});
+  shelf_.set_keyring(metro_.keyring());
+  EXPECT_EQ(offer(metro_.venues(199)), kOlder);
+}
+
+TEST_F(Shelves, AnItemEndsWithTheKeysThatSignedIt) {
+  offer(metro_.venues(200));
+  metro_.membership.generations.push_back(
+      {link::kLeastDrawnNumber, 300, metro_.membership.generations[0].issuer});
+  const Bytes by_both = metro_.venues(201);
+  EXPECT_EQ(Shelf(shelf_.keyring()).offer_file(by_both).at(0).verdict, kTaken);
+  shelf_.set_keyring(metro_.keyring());
+  EXPECT_EQ(venue_in(299 + link::kGraceS), "200");
+  EXPECT_EQ(venue_in(300 + link::kGraceS), "none");
+
+  Bytes spoilt = by_both;
+  spoilt[split_items(by_both).front().head.bytes().size() - 10] ^= 1;
+  EXPECT_EQ(offer(spoilt), kForged);
+  EXPECT_EQ(offer(by_both), kTaken);
+  EXPECT_EQ(venue_in(1200), "201");
+}
+
+TEST_F(Shelves, KeepsTheAllClearsOfTheFourLatestSigners) {
+  for (DeviceId id = 20; id < 25; ++id) EXPECT_EQ(offer(all_clear(id, 100 + id)), kTaken);
+  EXPECT_EQ(offer(all_clear(20, 120)), kOlder);
+  EXPECT_EQ(offer(all_clear(21, 130)), kTaken);
+  std::vector<std::uint32_t> issued;
+  for (const auto& item : shelf_.held().all_clears) issued.push_back(item->label.issued);
+  EXPECT_THAT(issued, ::testing::UnorderedElementsAre(122, 123, 124, 130));
+  EXPECT_TRUE(shelf_.lasting_items().empty());
+}
+
+}  // namespace
+}  // namespace canopy::bulletin
