@@ -90,7 +90,6 @@ TEST_F(Bulletins, DaemonsWithoutEphemeridesWaitForOneAndPassItOnAndNeverGoBack) 
   second->signal(SIGKILL);
   second->ending();
   dir_.write("2.data/bulletin", testing::read_text(dir_ / "older"));
-  std::filesystem::remove(dir_ / "2.data/played.txt");
   second.emplace(words(2));
   EXPECT_TRUE(second->prints("this device has had a later one")) << second->printed();
   EXPECT_TRUE(eventually([&] {

@@ -68,7 +68,7 @@ TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
     check::Tally tally;
     check_floor(truth, fix, true, tally);
     EXPECT_EQ(tally.broken.contains(std::string(check::promise::kSignedFloor)), is_breach) << named;
-    EXPECT_EQ(tally.right_floor.value(), 0);
+    EXPECT_EQ(tally.right_floor.hits, fix.floor == "1" ? 1 : 0);
   }
 }
 
