@@ -11,10 +11,6 @@ constexpr double kPaceGain = 1;
 constexpr double kPaceLoss = 0.9;
 // Requests and passes take at most this share of the guest's own capacity.
 constexpr double kRequestsShare = 0.04;
-// An aimed request tightens the bound by up to this, which is over one step of the device. A pass that is
-// near its end is renewed without aim.
-constexpr double kMostGainS = 0.04;
-constexpr LocalNs kRenewalNs = 6 * kNsPerSecond;
 // After a request without an answer. Each further one waits three times as long.
 constexpr LocalNs kRetryNs = 1500 * kNsPerMs;
 constexpr int kMostUnanswered = 3;
@@ -59,7 +55,6 @@ void GuestLink::hear(const Opened& opened, LocalNs now) {
   ++end_.counters.passes;
   pace_ = pass.time ? std::min(pace_ + kPaceGain, kMostPace) : kPaceLoss * pace_;
   if (!pass.time) return;
-  host.reads_at_s = pass.time->most_ms * 1e-3;
   // The host read the request after it was sent, and before the pass came.
   const LocalNs second = LocalNs{header.second} * kNsPerSecond;
   times_.push_back({header.from, host.asked_at, second + pass.time->least_ms * kNsPerMs - now,
@@ -125,23 +120,12 @@ int GuestLink::wished_rangings(DeviceId id, LocalNs now) const {
       kRangingPeriodS);
 }
 
-// A request that waits to be read loosens the bound on the time by as much. A host reads at the same points
-// of each second, so a request leaves when only the quickest transits still make such a point. Those few
-// tighten the bound.
-bool GuestLink::is_due(const Host& host, const LinkTime& now) {
-  if (now.local < host.due_at) return false;
-  if (!host.reads_at_s || !now.sure_range_s || now.local > host.pass_until - kRenewalNs || getenv("NOAIM"))
-    return true;
-  const double gain_s = std::remainder(now.gps.fraction + now.sure_range_s->second - *host.reads_at_s, 1);
-  return gain_s > 0 && gain_s < kMostGainS;
-}
-
 void GuestLink::ask(const Link& link, const LinkTime& now) {
   if (chosen_at_ == kLongAgo) requests_.set(std::uniform_real_distribution<double>()(random_));
   if (now.local - chosen_at_ >= kNsPerSecond / 2) choose_hosts(link, now.local);
   // In a crowd that starts at once, all guests would ask the few receivers that have spoken.
   if (end_.knows_few(now.local)) return;
-  requests_.refill(now.local, requests_per_second(), std::max(requests_per_second() / 2, 2.0));
+  requests_.refill(now.local, requests_per_second(), 2);
 
   std::size_t senders = 0;
   std::vector<std::pair<LocalNs, DeviceId>> due;
@@ -152,7 +136,7 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
     if (may_send && !expects_messages(id) && now.local - host.heard_at < kMessageGapNs &&
         now.local - host.asked_at >= kRetryNs) {
       send(id, host, {}, now);
-    } else if (host.is_chosen && is_due(host, now)) {
+    } else if (host.is_chosen && now.local >= host.due_at) {
       due.emplace_back(host.asked_at, id);
     }
   }

@@ -57,7 +57,6 @@ class GuestLink {
 
     std::optional<GuestRequest> request;  // that has had no answer
     int unanswered = 0;
-    std::optional<double> reads_at_s;  // in the GPS second, as it last did
     LocalNs asked_at = kLongAgo;
     LocalNs due_at = kLongAgo;
     LocalNs messages_until = kLongAgo;  // it may send them for so long
@@ -70,7 +69,6 @@ class GuestLink {
 
   void choose_hosts(const Link& link, LocalNs now);
   double requests_per_second() const;
-  static bool is_due(const Host& host, const LinkTime& now);
   // It differs from guest to guest, so that those that come together do not all ask one host first.
   std::uint32_t order_of(DeviceId id) const { return ring_position(id ^ ring_position(end_.self)); }
   int wished_rangings(DeviceId id, LocalNs now) const;
