@@ -27,6 +27,8 @@ Series product_of(const Phasors& a, const Phasors& b) {
 }
 
 Phasors without_ramp(float ramp_hz_s, float middle) {
+  constexpr float kNegligibleHzS = 0.1F;
+  if (std::abs(ramp_hz_s) < kNegligibleHzS) return {ByBlock::Ones()};
   const ByBlock rad = (ByBlock::LinSpaced(0, kMostBlocks - 1) - middle).square() *
                       static_cast<float>(-kPi * ramp_hz_s * square(gnss::kBitS));
   return {rad.cos(), rad.sin()};
@@ -51,24 +53,29 @@ PathTable path_prior(const FadingOdds& fadings) {
   return prior;
 }
 
-PathSearch::PathSearch(float middle) {
-  for (int r = 0; r < kRamps; ++r) unramps_[r] = without_ramp(hz_s_of(r), middle);
+PathSearch::PathSearch(float middle, bool tries_ramps) : tries_ramps_(tries_ramps) {
+  for (int r = 0; r < kRamps; ++r) unramps_[r] = without_ramp(tries_ramps ? hz_s_of(r) : 0, middle);
 }
 
 PathTable PathSearch::log_likelihoods(const Phasors& prompts, int count, float fill,
                                       const Expectation& expected) const {
-  std::array<ComplexRow, kRamps> products;
-  for (int r = 0; r < kRamps; ++r) products[r] = autocorrelate(product_of(prompts, unramps_[r]), 0, count);
+  const auto products = [&](int ramp) {
+    return autocorrelate(product_of(prompts, unramps_[ramp]), 0, count);
+  };
+  const ComplexRow level = products(kLevelRamp);
   PathTable logs;
   for (int course = 0; course < kCourses; ++course) {
+    const int ramp = ramp_of(course);
+    if (ramp != kLevelRamp && !tries_ramps_) continue;
     const Filter& filter = expected.filters[fading_of(course)];
-    const ComplexRow& sums = products[ramp_of(course)];
+    const ComplexRow sums = ramp == kLevelRamp ? level : products(ramp);
     const ComplexRow parts = transform({2 * filter.lags * sums.re, 2 * filter.lags * sums.im});
     // The lag of zero has been counted twice.
     const float constant = filter.lags[0] * sums.re[0] + fill * filter.log_volume;
     logs.col(course).head<kLags>() = parts.re + parts.im - constant;
     logs.col(course).tail<kLags>() = parts.re - parts.im - constant;
   }
+  for (int r = 0; r < kRamps && !tries_ramps_; ++r) logs.col(r) = logs.col(kLevelRamp);
   return logs;
 }
 

@@ -44,11 +44,13 @@ PathTable path_prior(const FadingOdds& fadings);
 
 class PathSearch {
  public:
-  explicit PathSearch(float middle);
+  // Without `tries_ramps`, every ramp gets the likelihood of none.
+  PathSearch(float middle, bool tries_ramps);
   // Of each path against noise. `prompts` has `count` blocks, of which `fill` hold samples.
   PathTable log_likelihoods(const Phasors& prompts, int count, float fill, const Expectation& expected) const;
 
  private:
+  bool tries_ramps_;
   std::array<Phasors, kRamps> unramps_;
 };
 

@@ -8,6 +8,9 @@ namespace {
 
 // Above this level plain blocks keep six sevenths of the information, and echoes err more than noise does.
 constexpr float kMostLevel = 6;
+// Pilots above this level, about 15 dB-Hz in all, keep four fifths of their information without the ramp, and
+// GPS's bits would add a twentieth. Leaving both out halves the work.
+constexpr float kStrongPilotLevel = 0.35F;
 // Fewer known bits in a window gain nothing.
 constexpr float kLeastKnownBlocks = 4;
 // People stop and start every few seconds.
@@ -50,9 +53,8 @@ float median_level(const Grid& grid, bool of_pilots) {
 }
 
 // Adds the pilots, or the GPS satellites, that gain from coherent integration.
-Expectation gather(std::span<const BlockSeries> tracks, Grid& grid, bool pilots,
+Expectation gather(std::span<const BlockSeries> tracks, Grid& grid, bool pilots, float level,
                    std::vector<Channel>& channels) {
-  const float level = median_level(grid, pilots);
   if (!(level > 0 && level < kMostLevel)) return {};
   float most_known = 0;
   for (Slice& slice : grid.slices) {
@@ -112,12 +114,15 @@ void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& gr
   offset_hz_ = 0;
   std::vector<Channel> channels;
   channels.reserve(grid.slices.size());
-  const Expectation of_gps = gather(tracks, grid, false, channels);
-  const Expectation of_pilots = gather(tracks, grid, true, channels);
+  const float pilot_level = median_level(grid, true);
+  const bool is_strong = pilot_level > kStrongPilotLevel;
+  const Expectation of_gps =
+      is_strong ? Expectation{} : gather(tracks, grid, false, median_level(grid, false), channels);
+  const Expectation of_pilots = gather(tracks, grid, true, pilot_level, channels);
   if (channels.empty()) return;
 
   const float middle = middle_of(channels);
-  const PathSearch search(middle);
+  const PathSearch search(middle, !is_strong);
   PathTable all =
       path_prior(kFadingMemory * remembered_.fadings + (1 - kFadingMemory) / static_cast<float>(kFadings));
   for (Channel& channel : channels) {

@@ -89,6 +89,17 @@ constexpr std::array<Prediction, 6> kPilotPredictions = {{{4, {kLevel, kLevel}, 
                                                           {6, {3, 3}, {4, 0}, 1},
                                                           {kImaginary, {4, 4}, {0, 0}, 0}}};
 
+// A slice's level is sent as a number of these steps from the median.
+constexpr double kGpsLevelOctaves = 0.5;
+constexpr double kPilotLevelOctaves = 2.0 / 3;
+
+auto level_ratios(double octaves) {
+  std::array<double, 2 * kMostLevelCode + 1> ratios{};
+  for (int code = -kMostLevelCode; code <= kMostLevelCode; ++code)
+    ratios[code + kMostLevelCode] = std::exp2(code * octaves);
+  return ratios;
+}
+
 // As in Slice.
 struct Noise {
   double looks = 0;
@@ -116,10 +127,12 @@ struct Family {
     noise = common;
     step_sigmas = kIntegratedStepSigmas;
   }
-  // A slice's level is sent as a number of these ratios from the median.
-  double level_octaves() const { return is_pilot ? 2.0 / 3 : 0.5; }
+  double level_octaves() const { return is_pilot ? kPilotLevelOctaves : kGpsLevelOctaves; }
   double level(int code) const {
-    return std::clamp(median_level * std::exp2(code * level_octaves()), kLeastLevel, kMostLevel);
+    static const auto of_gps = level_ratios(kGpsLevelOctaves);
+    static const auto of_pilots = level_ratios(kPilotLevelOctaves);
+    return std::clamp(median_level * (is_pilot ? of_pilots : of_gps)[code + kMostLevelCode], kLeastLevel,
+                      kMostLevel);
   }
   // `own` is the slice's own correction, in half octaves.
   double step(const Noise& its, double level, int own) const {
@@ -151,7 +164,8 @@ int predict(const Prediction& prediction, const Cells& cells) {
 }
 
 int to_steps(double value, double step) {
-  return std::clamp<int>(saturate<std::int16_t>(value / step), -kMostCell, kMostCell);
+  const double steps = std::clamp<double>(value / step, -kMostCell, kMostCell);
+  return std::isnan(steps) ? 0 : static_cast<int>(std::lrint(steps));
 }
 
 void put_small(BitWriter& out, int value, unsigned order) {
@@ -161,7 +175,7 @@ void put_small(BitWriter& out, int value, unsigned order) {
   if (std::abs(capped) == limit) out.put_golomb(std::abs(value) - limit, order + 2);
 }
 
-int get_small(BitReader& in, unsigned order) {
+[[gnu::always_inline]] inline int get_small(BitReader& in, unsigned order) {
   const int capped = in.get_rice(order);
   if (std::abs(capped) != kEscape << order) return capped;
   const auto more = static_cast<int>(std::min<std::uint64_t>(in.get_golomb(order + 2), 4UL * kMostCell));
@@ -275,6 +289,19 @@ void write_family(BitWriter& out, Family family, std::span<const Slice> slices) 
   }
 }
 
+// The loop is unrolled for each table, and the reader is copied, so that the cells and its place stay in
+// registers.
+template <const auto& Predictions>
+void read_cells(BitReader& reader, Cells& cells) {
+  BitReader in = reader;
+#pragma GCC unroll 11
+  for (const Prediction& prediction : Predictions) {
+    const int cell = predict(prediction, cells) + get_small(in, prediction.order);
+    cells[prediction.cell] = std::clamp(cell, -kMostCell, kMostCell);
+  }
+  reader = in;
+}
+
 void read_family(BitReader& in, Family family, std::span<Slice> slices, bool short_sums) {
   bool has_own_noises = false;
   if (short_sums) {
@@ -294,10 +321,7 @@ void read_family(BitReader& in, Family family, std::span<Slice> slices, bool sho
     const double step = family.step(noise, level, static_cast<int>(own));
     Cells cells{};
     cells[kLevel] = std::min(to_steps(level, step), static_cast<int>(kStrongSteps));
-    for (const Prediction& prediction : family.predictions()) {
-      const int cell = predict(prediction, cells) + get_small(in, prediction.order);
-      cells[prediction.cell] = std::clamp(cell, -kMostCell, kMostCell);
-    }
+    family.is_pilot ? read_cells<kPilotPredictions>(in, cells) : read_cells<kGpsPredictions>(in, cells);
     const double turn_step = family.turn_step(level, static_cast<int>(own), step);
     for (int tap = 0; tap < hal::kTaps; ++tap)
       slice.taps[tap] = static_cast<float>(std::max(cells[tap] * step, floor));

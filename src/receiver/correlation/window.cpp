@@ -16,13 +16,17 @@ constexpr float kOutshoneRatio = 8;
 constexpr std::size_t kMostOutshone = 4;
 
 Block integrate(int bit, const hal::BlockGrid& grid) {
-  Block block;
-  block.bit = bit;
-  for (int q = 0; q < hal::kQuarters; ++q) {
-    block.fill += grid.fill[q] / hal::kQuarters;
-    block.quarters[q] = grid.cells[q][hal::kPromptTap] * kQuarterScale;
-    for (int k = 0; k < hal::kTaps; ++k) block.taps[k] += grid.cells[q][k] * kQuarterScale;
-  }
+  Block block{bit};
+  // The standard lets an array of complex numbers be read as one of their parts.
+  using Parts = Eigen::Array<float, 2 * hal::kTaps, 1>;
+  const auto quarter = [&](int q) {
+    return Parts::Map(reinterpret_cast<const float*>(grid.cells[q].data()));
+  };
+  static_assert(hal::kQuarters == 4);
+  Parts::Map(reinterpret_cast<float*>(block.taps.data())) =
+      (quarter(0) + quarter(1) + quarter(2) + quarter(3)) * kQuarterScale;
+  for (int q = 0; q < hal::kQuarters; ++q) block.quarters[q] = grid.cells[q][hal::kPromptTap] * kQuarterScale;
+  block.fill = (grid.fill[0] + grid.fill[1] + grid.fill[2] + grid.fill[3]) / hal::kQuarters;
   return block;
 }
 
@@ -64,9 +68,13 @@ hal::Interval samples_in(const Reference& reference, double from_s, double to_s)
 Window::Window(const Reference& reference, const Sky& sky, double from_s, double first_part_s, double to_s)
     : reference_(reference), last_start_(last_start_at(first_part_s)) {
   const auto first_lookout = static_cast<std::size_t>((first_part_s - from_s) / gnss::kBitS / 2);
+  std::vector<std::vector<BitBlock>> by_track;
+  by_track.reserve(sky.size());
+  tracks_.reserve(sky.size());
+  lookouts_.reserve(sky.size());
   for (const Satellite& satellite : sky) {
-    const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, from_s, to_s);
-    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
+    const std::vector<BitBlock>& blocks =
+        by_track.emplace_back(bit_blocks(satellite, reference, from_s, to_s));
     tracks_.push_back({satellite.id, {}});
     tracks_.back().bits = satellite.bits;
     tracks_.back().blocks.reserve(blocks.size());
@@ -75,7 +83,28 @@ Window::Window(const Reference& reference, const Sky& sky, double from_s, double
     for (std::size_t b = first_lookout; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b)
       lookout.push_back(blocks[b].replica);
   }
-  std::ranges::sort(pending_, {}, [](const Pending& p) { return p.block.replica.first_sample; });
+  schedule(by_track);
+}
+
+// All tracks have the same period, so taking turns in the order of their starts puts the blocks in order of
+// time, unless two satellites' bit edges cross within the window.
+void Window::schedule(std::span<const std::vector<BitBlock>> by_track) {
+  std::vector<std::size_t> turns;
+  std::size_t rounds = 0;
+  for (std::size_t t = 0; t < by_track.size(); ++t) {
+    if (!by_track[t].empty()) turns.push_back(t);
+    rounds = std::max(rounds, by_track[t].size());
+  }
+  std::ranges::sort(turns, {},
+                    [&](std::size_t t) { return std::pair(by_track[t].front().replica.first_sample, t); });
+  pending_.reserve(rounds * turns.size());
+  for (std::size_t b = 0; b < rounds; ++b) {
+    for (const std::size_t t : turns) {
+      if (b < by_track[t].size()) pending_.push_back({t, by_track[t][b]});
+    }
+  }
+  const auto start = [](const Pending& pending) { return pending.block.replica.first_sample; };
+  if (!std::ranges::is_sorted(pending_, {}, start)) std::ranges::stable_sort(pending_, {}, start);
 }
 
 // A GPS block starts up to a sample after its bit's edge.
@@ -112,15 +141,17 @@ void Window::look_elsewhere(hal::Correlator& correlator, std::int64_t last_start
 void Window::advance(hal::Correlator& correlator) {
   const std::int64_t last_start = std::min(correlator.end_sample() - hal::kSamplesPerBlock, last_start_);
   look_elsewhere(correlator, last_start);
-  std::vector<hal::Replica> replicas;
   std::size_t end = done_;
-  for (; end < pending_.size() && pending_[end].block.replica.first_sample <= last_start; ++end)
-    replicas.push_back(pending_[end].block.replica);
+  while (end < pending_.size() && pending_[end].block.replica.first_sample <= last_start) ++end;
+  std::vector<hal::Replica> replicas;
+  replicas.reserve(end - done_);
+  for (std::size_t p = done_; p < end; ++p) replicas.push_back(pending_[p].block.replica);
   for (BlockSeries& track : tracks_) {
     if (gnss::signal_of(track.id).has_pilot()) track.band = correlator.capabilities().band;
   }
+  if (replicas.empty()) return;
   std::vector<hal::BlockGrid> grids(replicas.size());
-  if (!replicas.empty()) correlator.correlate(replicas, grids);
+  correlator.correlate(replicas, grids);
   canceller_.cancel(correlator, replicas, grids);
   for (auto grid = grids.begin(); done_ < end; ++done_) {
     const auto& [track, block] = pending_[done_];
@@ -211,14 +242,23 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
 QuarterTurn quarter_turn(std::span<const BlockSeries> tracks) {
   QuarterTurn turn;
   for (const BlockSeries& track : tracks) {
+    float re = 0;
+    float im = 0;
+    float squares = 0;
+    float powers = 0;
     for (const Block& block : track.blocks) {
       for (int q = 1; q < hal::kQuarters; ++q) {
-        const std::complex<double> product = std::conj(block.quarters[q - 1]) * block.quarters[q];
-        turn.sum += product;
-        turn.variance += std::norm(product) / 2;
-        turn.noise_variance += std::norm(block.quarters[q]) / hal::kQuarters;
+        const std::complex<float> earlier = block.quarters[q - 1];
+        const std::complex<float> later = block.quarters[q];
+        re += earlier.real() * later.real() + earlier.imag() * later.imag();
+        im += earlier.real() * later.imag() - earlier.imag() * later.real();
+        squares += std::norm(earlier) * std::norm(later);
+        powers += std::norm(later);
       }
     }
+    turn.sum += std::complex<double>(re, im);
+    turn.variance += squares / 2;
+    turn.noise_variance += powers / hal::kQuarters;
   }
   return turn;
 }

@@ -60,6 +60,7 @@ class Window {
     BitBlock block;
   };
 
+  void schedule(std::span<const std::vector<BitBlock>> by_track);
   void look_elsewhere(hal::Correlator& correlator, std::int64_t last_start);
 
   std::int64_t last_start_at(double to_s) const;
