@@ -42,7 +42,11 @@ Only a position that is sharp enough to confirm a place is now tested.
 The first version broke the earlier bug's test, by 1.09 times on one seed. Dropping old ranges shortened the longest known range, the silent partners no longer counted as within reach, and the antenna tied the ride again.
 A disputed own position now ties no ride either.
 
+**Radios with few sessions** still failed after all that, on 2 of 30 seeds of `hidden_hop --partners 6`. One rider was 55 m off for 17 s, with a lever's level of 20 m and a ride's reach of 20 m, so this could have broken a bound.
+It had stopped asking its outside visitors before the ride, and its kept partners were fellow riders. Nobody fell silent and no range contradicted anything. The absence of bad news is no evidence for such a radio,
+so it now needs good news: in the last second, it or its possible fellow riders must have ranged with two others. Asking for three cost 6 points in `shop` and 4 in `station_20`, and two cost under half a point.
+
 **Cost under a fault:** A range cannot say which of its ends is wrong, so the riders' sound partners lose their guides and old ranges too. In the regression's scenario the crowd's good fixes fall from 85% to about 72% while the repeater lasts.
 Acquitting the end that the layout confirms was not tried: it is the riders whom a bent layout confirms.
 
-**Tests:** `regressions/geometry/repeater_guides_riders_to_a_wrong_place` and `ShortRanging.ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace`.
+**Tests:** `regressions/geometry/repeater_guides_riders_to_a_wrong_place`, `ShortRanging.ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace` and `ShortRanging.ARepeatersAntennaDoesNotHideTheRideOfRadiosWithFewSessions`.

@@ -178,10 +178,11 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
   const Desertion desertion =
       state.silences.desertion([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
-  state.tracker.solve(state.survey,
-                      {renewed.devices, state.clocks, state.heights.heights_m(),
-                       state.orientation.rotation().mean.transpose(), mean_sky, desertion},
-                      instant);
+  state.tracker.solve(
+      state.survey,
+      {renewed.devices, state.clocks, state.heights.heights_m(),
+       state.orientation.rotation().mean.transpose(), mean_sky, desertion, state.session_places > 0},
+      instant);
   state.orientation.solve(state.survey, state.tracker, latest_sky, sky, renewed.devices, instant);
   state.proximity.update(state.survey, state.tracker);
 

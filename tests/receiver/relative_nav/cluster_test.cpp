@@ -167,6 +167,25 @@ TEST(ShortRanging, ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace) {
             1);
 }
 
+// One rider's sessions are all with fellow riders by then, so no partner of its own falls silent.
+TEST(ShortRanging, ARepeatersAntennaDoesNotHideTheRideOfRadiosWithFewSessions) {
+  const std::string scenario =
+      "duration_s = 39\n[ranging]\ntimestamps = false\nrange_m = 28.1\npartners = 6\n" +
+      venue(5, "name = 'riders'\neast_m = 12.602\nradius_m = 8.65\nwalking = 0\nchurn_per_min = 0") +
+      venue(26, "name = 'crowd'\nradius_m = 44.218\nwalking = 0.779") +
+      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 5.47\n"
+      "[[event]]\nat_s = 24.41\nfor_s = 0.59\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 96.7\n";
+  Outcomes outcomes = run_trial(
+      {.scenario = scenario, .seed = 7, .sky_sigma_m = 7, .observers = 40, .knows_moved_signals = true});
+  std::erase_if(outcomes,
+                [](const Outcome& outcome) { return outcome.second < 25 || outcome.pooled.empty(); });
+  ASSERT_GT(outcomes.size(), 300U);
+  const auto share = [](const Outcome& o) {
+    return o.horizontal_m() / (o.bound_m + (o.rides ? o.peers_ride_m : 0));
+  };
+  EXPECT_LT(of_fixes(outcomes, share, 1), 1);
+}
+
 // The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.
 TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   const Outcomes outcomes = run("loose_room", 1, 8, 14);

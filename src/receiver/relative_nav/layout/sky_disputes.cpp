@@ -15,6 +15,8 @@ constexpr double kMostPullingM = 100;
 // A vaguer position confirms no place and guides weakly. Any other may be of its antenna, so to dispute it
 // would leave the whole layout without guides.
 constexpr double kSharpM = 15;
+// Riders can swing about one partner unseen.
+constexpr int kLeastOthers = 2;
 
 bool is_sharp(const SkyPlace& place) { return place.variance_m2 < square(kSharpM); }
 
@@ -26,6 +28,28 @@ double usual_m2(const SkyPlace& a, const SkyPlace& b) {
 
 bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b) {
   return (a.position_m - b.position_m).squaredNorm() <= square(kApartSigmas) * usual_m2(a, b);
+}
+
+bool reaches_beyond_antenna(const SkyPlaces& sky, const RangeGraph& graph, double age_s) {
+  const std::optional<SkyPlace>& own = sky[kSelf];
+  const auto peers = static_cast<int>(graph.connected().count()) - 1;
+  if (!own) return true;
+  const int most_riders = 1 + peers / kPeersPerWrong;
+  SlotSet reached = SlotSet().set(kSelf);
+  BySlot<int> riders{kSelf};
+  int count = 1;
+  for (int head = 0; head < count; ++head) {
+    for (const int i : graph.at(riders[head])) {
+      const Range& range = graph.ranges()[i];
+      const int other = range.other(riders[head]);
+      if (range.dt_s < -age_s || reached[other]) continue;
+      reached.set(other);
+      if (const std::optional<SkyPlace>& seen = sky[other]; !seen || may_be_one_antenna(*own, *seen))
+        riders[count++] = other;
+    }
+  }
+  return static_cast<int>(reached.count()) - std::min(count, most_riders) >=
+         std::min(kLeastOthers, peers + 1 - most_riders);
 }
 
 SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool has_lost_partners) {

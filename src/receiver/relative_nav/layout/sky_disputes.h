@@ -13,6 +13,10 @@ namespace canopy::relative_nav {
 // Whether the two are no further apart than their usual noise explains.
 bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b);
 
+// Whether the ranges of the last `age_s` join this device to enough others that cannot be fellow riders under
+// one repeater. A radio with few sessions may ask only such riders, so no silence would show their ride.
+bool reaches_beyond_antenna(const SkyPlaces& sky, const RangeGraph& graph, double age_s);
+
 // Both ends of each recent range that is too short for their sky positions, this device if it
 // `has_lost_partners`, and all that may share an antenna with one of those.
 SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool has_lost_partners);

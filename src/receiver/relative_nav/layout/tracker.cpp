@@ -91,7 +91,6 @@ int wanted_rank(const Layout& layout) {
 void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant) {
   to_frame_ = inputs.to_frame;
   sky_ = inputs.sky;
-  is_deserted_ = inputs.desertion != Desertion::kNone;
   noise_ = inputs.clocks.noise();
   framed_sky_ = guides_ = {};
   const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
@@ -102,7 +101,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
-  note_disputes(inputs.desertion);
+  note_disputes(inputs);
   const std::vector<Change> changes = find_changed();
   for (const Change& change : changes) {
     steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
@@ -141,7 +140,14 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   assess();
 }
 
-void LayoutTracker::note_disputes(Desertion desertion) {
+void LayoutTracker::note_disputes(const Inputs& inputs) {
+  Desertion desertion = inputs.desertion;
+  if (inputs.has_few_sessions && !reaches_beyond_antenna(sky_, graph_, -kNewS)) {
+    desertion = reaches_beyond_antenna(sky_, graph_, seconds(kChangeNs))
+                    ? std::max(desertion, Desertion::kPossible)
+                    : Desertion::kLasting;
+  }
+  is_deserted_ = desertion != Desertion::kNone;
   const SlotSet disputed = disputed_sky(sky_, graph_, desertion == Desertion::kLasting);
   for (int slot = 0; slot < kSlots; ++slot) {
     if (disputed[slot]) disputed_at_[slot] = instant_;

@@ -39,6 +39,7 @@ class LayoutTracker {
     Mat2 to_frame;
     const SkyPlaces& sky;  // east and north
     Desertion desertion = Desertion::kNone;
+    bool has_few_sessions = false;
   };
 
   LayoutTracker() { walked_m_.fill(Vec2::Zero()); }
@@ -80,7 +81,7 @@ class LayoutTracker {
   RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
   std::vector<Change> find_changed() const;
   void start_afresh(const Survey& survey, const Inputs& inputs);
-  void note_disputes(Desertion desertion);
+  void note_disputes(const Inputs& inputs);
   SkyPlaces undisputed(SkyPlaces sky) const;
   void frame_sky();
   bool is_loose() const;
