@@ -121,6 +121,10 @@ Code CodeBook::secondary(SatelliteId satellite) const {
   return weil_code(kSecondaryWeilChips, kSecondaryWeil[satellite.prn - 1], chips);
 }
 
+Code page_sync_code() {
+  return {signal_of(System::kGalileo).secondary_chips, [](int chip) { return chip < kPageSyncSymbols && page_sync_bit(chip); }};
+}
+
 const std::array<std::int8_t, kCodeChips>& ca_code(int prn) {
   static const auto kCodes = [] {
     std::array<std::array<std::int8_t, kCodeChips>, kMaxPrn> codes{};

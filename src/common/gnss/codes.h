@@ -41,6 +41,9 @@ enum class Component : std::uint8_t { kData, kPilot };
 // Galileo's secondary code CS25, which all its satellites share. The first chip is the highest of 25 bits.
 inline constexpr std::uint32_t kGalileoSecondary = 0x380AD90 >> 3;
 
+// As long as CS25: the symbols that start a page, and then zeros.
+Code page_sync_code();
+
 // Galileo's primary codes, which have no formula. Element `prn - 1` is for each PRN up to Signal::max_prn.
 struct GalileoTable {
   std::vector<Code> data;   // E1-B

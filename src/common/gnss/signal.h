@@ -61,6 +61,12 @@ inline constexpr double kBitS = signal_of(System::kGps).symbol_ms / 1000.0;
 inline constexpr int kBitsPerSecond = 1000 / signal_of(System::kGps).symbol_ms;
 inline constexpr int kBitsPerSubframe = 300;
 
+// The symbols with which Galileo's data channel starts each second (OS SIS ICD, 4.3.2.1), the first in the highest
+// bit.
+inline constexpr int kPageSyncSymbols = 10;
+inline constexpr unsigned kPageSync = 0b0101100000;
+constexpr bool page_sync_bit(int symbol) { return (kPageSync >> (kPageSyncSymbols - 1 - symbol) & 1U) != 0; }
+
 // Chips as +1 (binary 0) and -1 (binary 1). gnss/codes.h has every system's codes.
 const std::array<std::int8_t, kCodeChips>& ca_code(int prn);
 

@@ -1,5 +1,9 @@
 #include "acquisition/pilot_pull_in.h"
 
+#include <Eigen/Cholesky>
+
+#include "correlation/main_peaks.h"
+
 namespace canopy::device {
 namespace {
 

@@ -1,6 +1,6 @@
 // Turns a rough find of strong pilots into a reference, in one epoch. It first scans them again, for the
 // place and the clock within a millisecond. It then tries every frequency and whole millisecond at those code
-// phases.
+// phases. Last it fits the place and the clock to the pilots' main peaks.
 #pragma once
 
 #include "acquisition/pilot_scan.h"
@@ -26,6 +26,8 @@ class PilotPullIn {
   };
 
   Reference moved_to(const Detection& detection, double hz) const;
+  std::vector<hal::Replica> blocks_of(Satellite satellite, const Detection& detection, double hz, std::int64_t end_sample) const;
+  Detection on_main_peaks(hal::Correlator& correlator, Detection detection, double hz) const;
   Tuning tune(hal::Correlator& correlator, const Detection& detection, int hz) const;
 
   Reference rough_;

@@ -88,7 +88,8 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   Bytes bytes;
   BitWriter out(bytes);
   out.put(static_cast<unsigned>(grid.lock_state), kLockStateBits);
-  out.put_flag(false);  // spare, so that the format stays in the high half of the first byte
+  const bool marks_peaks = std::ranges::any_of(grid.slices, &Slice::holds_main_peak);
+  out.put_flag(marks_peaks);
   out.put_flag(grid.has_gap);
   out.put(kFormat, kFormatBits);
   write_reference(out, grid.reference);
@@ -98,6 +99,9 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   for (const double sigmas : grid.trend)
     out.put(saturate<std::uint8_t>(std::min(sigmas, kMostTrend) + kMostTrend), kTrendBits);
   write_ids(out, grid.slices);
+  if (marks_peaks) {
+ for (const Slice& slice : grid.slices) out.put_flag(slice.holds_main_peak);
+}
   write_basis(out, grid);
   write_slices(out, grid, looks_code * kLooksStep, coarseness);
   return bytes;
@@ -128,7 +132,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   BitReader in(payload);
   Grid grid;
   grid.lock_state = static_cast<LockState>(in.get(kLockStateBits));
-  in.skip(1);
+  const bool marks_peaks = in.get_flag();
   grid.has_gap = in.get_flag();
   const std::uint64_t format = in.get(kFormatBits);
   const bool has_remarks = format == kFormatWithRemarks;
@@ -142,6 +146,9 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
   for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
+  if (marks_peaks && !has_remarks) {
+ for (Slice& slice : grid.slices) slice.holds_main_peak = in.get_flag();
+}
   read_basis(in, grid, has_remarks);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;

@@ -38,6 +38,8 @@ struct Slice {
   float looks = 0;
   float gain = 1;
   float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
+  // The sender has looked beyond this pilot's slice, and its highest tap is on no side peak.
+  bool holds_main_peak = false;
   std::uint32_t prediction =
       0;  // the low bits of the range that the sender predicted, if its grid states them
 

@@ -17,6 +17,7 @@ void add_slice(Slice& sum, const Slice& part, float turn_share) {
   sum.turn += turn_share * (part.turn - sum.turn);
   sum.turn_variance =
       (1 - turn_share) * (1 - turn_share) * sum.turn_variance + turn_share * turn_share * part.turn_variance;
+  sum.holds_main_peak = part.holds_main_peak;  // which speaks for the window up to its end
 }
 
 }  // namespace

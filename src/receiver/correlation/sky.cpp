@@ -52,6 +52,10 @@ std::optional<Satellite> Viewpoint::see(const gnss::Ephemeris& record,
                    gnss::excess_sigma_m(record)};
 }
 
+bool Sky::has(gnss::System system) const {
+  return std::ranges::any_of(*this, [&](const Satellite& satellite) { return satellite.id.system == system; });
+}
+
 Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference, gnss::SystemSet systems) {
   const Viewpoint viewpoint(reference);
   Sky sky;

@@ -45,6 +45,8 @@ struct Sky : std::vector<Satellite> {
   using vector::vector;
   // The systems that the device looks for, whether or not it has records of them.
   gnss::SystemSet sought;
+
+  bool has(gnss::System system) const;
 };
 
 Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference,

@@ -71,6 +71,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   const double first_part_s = timetable.sent_s.front();
   sleeps_ = !steering_.is_searching() && (timetable.skips_start || duty_cycle_.sleeps(first_part_s));
   std::optional<Window> window;
+  main_peaks_ = {};
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
     Sky sky = steering_.sky(*reference);
     for (Satellite& satellite : sky) {
@@ -78,6 +79,8 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
         satellite.bits = gnss::known_bits(records().navigation(), satellite.id.prn, reference->epoch);
     }
     window.emplace(*reference, sky, sleeps_ ? kGapS : 0, first_part_s, end_s_);
+    main_peaks_ = {*reference, sky, sleeps_ ? kGapS : 0, end_s_};
+    if (!sleeps_ && tracker().quiet_epochs() == 0) pages_.request(*reference, sky, tracker().time().page_periods());
   }
   parts_.begin(std::move(window));
 }
@@ -95,6 +98,8 @@ bool Navigator::needs_ranges() const { return tracker().knows_time() && usual_re
 
 void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches) {
   parts_.advance(for_window);
+  main_peaks_.advance(for_window);
+  pages_.advance(for_window);
   steering_.advance(for_searches);
 }
 
@@ -102,11 +107,14 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
   if (part == Part::kOwn && parts_.count() == 0) return std::nullopt;
   work::count_us(250);
   return parts_.cut(to_s, part != Part::kOwn, [&](std::span<const BlockSeries> tracks, Grid& grid) {
+    if (main_peaks_.is_false_lock(tracks)) return grid.slices.clear();
+    main_peaks_.mark(tracks, grid);
     if (part == Part::kOwn) {
       const Grid& earlier = parts_.sum(parts_.count())->grid;
       grid.lock_state = earlier.lock_state;
       grid.time = earlier.time;
     } else {
+      if (part == Part::kLastSent) steering_.observe_pages(pages_.take(), grid);
       steering_.annotate(tracks, grid, part == Part::kLastSent);
       using relative_nav::RangingState;
       const RangingState ranging = neighbourhood_.ranging_state();

@@ -3,6 +3,7 @@
 
 #include "bulletin/orbit_source.h"
 #include "device/anchoring.h"
+#include "correlation/main_peaks.h"
 #include "device/device.h"
 #include "device/duty_cycle.h"
 #include "device/own_parts.h"
@@ -119,6 +120,8 @@ class Navigator {
   bool has_witnesses_ = false;
   Steering steering_;
   OwnParts parts_;
+  MainPeaks main_peaks_;
+  PageReader pages_;
   Monitor monitor_;
   integrity::Accelerometer accelerometer_;
   DutyCycle duty_cycle_;

@@ -107,10 +107,13 @@ PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss
       peak_share_(static_cast<float>(peak_share(kModulation, band))),
       book_(std::move(book)) {}
 
-const ChipCode& PilotCorrelator::code_of(gnss::SatelliteId satellite) {
-  if (const auto held = codes_.find(satellite); held != codes_.end()) return held->second;
+const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
+  const gnss::SatelliteId satellite = replica.id();
+  const std::pair key(satellite, replica.channel);
+  if (const auto held = codes_.find(key); held != codes_.end()) return held->second;
+  const bool is_data = replica.channel == hal::Channel::kPageSync;
   return codes_
-      .try_emplace(satellite, book_.primary(satellite, gnss::Component::kPilot), book_.secondary(satellite))
+      .try_emplace(key, book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot), is_data ? gnss::page_sync_code() : book_.secondary(satellite))
       .first->second;
 }
 
@@ -126,7 +129,7 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
     block.index = r;
     const std::int64_t into_frame = replica.first_sample & (kFrame - 1);
     block.first_frame = (replica.first_sample - into_frame) / kFrame;
-    block.code = &code_of(replica.id());
+    block.code = &code_of(replica);
     block.carrier_hz = replica.doppler_hz;
     const long steps = std::lround(block.carrier_hz / TunedCarrier::kStepHz);
     block.carrier =
@@ -251,7 +254,7 @@ void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int
 }
 
 void PilotCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
-  for (const hal::Replica& pilot : pilots) scan_pilot(source_, band_, code_of(pilot.id()), pilot, sums);
+  for (const hal::Replica& pilot : pilots) scan_pilot(source_, band_, code_of(pilot), pilot, sums);
 }
 
 }  // namespace canopy::dsp

@@ -24,7 +24,7 @@ class PilotCorrelator {
  private:
   struct Block;
 
-  const ChipCode& code_of(gnss::SatelliteId satellite);
+  const ChipCode& code_of(const hal::Replica& replica);
   std::vector<Block> begin_blocks(std::span<const hal::Replica> replicas);
   template <typename Visit>
   void sweep(std::span<Block> blocks, const Visit& visit);
@@ -37,7 +37,7 @@ class PilotCorrelator {
   hal::Band band_;
   float peak_share_;
   gnss::CodeBook book_;
-  std::map<gnss::SatelliteId, ChipCode> codes_;  // made when first used
+  std::map<std::pair<gnss::SatelliteId, hal::Channel>, ChipCode> codes_;  // made when first used
   std::map<long, TunedCarrier> carriers_;        // by their steps of frequency
 };
 

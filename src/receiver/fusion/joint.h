@@ -24,6 +24,7 @@ struct JointImage {
   double deflection = 0;      // power over noise_sigma, widened for the noise's tail
   bool readable = false;      // whether the peak stands out and lies well inside the image
   bool is_sure = false;       // a peak that may be noise may have any frequency
+  bool is_main_peak = false;  // most senders have told it from a pilot's side peaks
   double advance_m = 0;
   Variance advance_m2;        // from noise, echoes and misalignment: all that differs between devices
   double noise_m2 = 0;        // the part of that which is new in every epoch

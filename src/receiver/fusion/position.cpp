@@ -96,9 +96,10 @@ std::optional<RangeRows> consistent_rows(const Sky& sky, const RangeRows& all, c
   return best;
 }
 
-void allow_for_side_peaks(std::span<Pseudorange> ranges, double doubt) {
-  for (Pseudorange& range : ranges) {
-    if (gnss::signal_of(range.system).has_pilot()) range.ambiguity_m2 += doubt * integrity::kSidePeakM2;
+void allow_for_side_peaks(RangeRows& rows, std::span<const JointImage> images, double doubt) {
+  for (std::size_t i = 0; i < rows.ranges.size(); ++i) {
+    const JointImage& image = images[rows.satellites[i]];
+    if (image.shape->has_side_peaks() && !image.is_main_peak) rows.ranges[i].ambiguity_m2 += doubt * integrity::kSidePeakM2;
   }
 }
 
@@ -246,7 +247,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   // The residuals under the expected variances show how harsh the venue is, and so give better weights.
   const BestFit first = best_fit(rows->ranges, priors.time_limit_s);
   const double doubt = side_peak_doubt(sky, images, *rows, first);
-  allow_for_side_peaks(rows->ranges, doubt);
+  allow_for_side_peaks(*rows, images, doubt);
   // Where few ranges count, the bound rests on the envelope's echoes, and its fit must weigh them as that
   // does.
   if (doubt > 0 || rows->ranges.size() < kLeastToShowEchoes) {

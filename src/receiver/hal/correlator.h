@@ -35,6 +35,11 @@ constexpr LocalNs time_of_sample(std::int64_t sample) {
   return sample / 32 * 15625 + sample % 32 * 15625 / 32;
 }
 
+enum class Channel : std::uint8_t {
+  kTracked,   // the pilot, or GPS's only channel
+  kPageSync,  // Galileo's data channel, correlated like a pilot whose secondary code is gnss::page_sync_code()
+};
+
 // The signal expected in one block of 20 ms. At t local seconds after the first sample it is
 // code(code_phase_chips + t * chip rate * (1 + doppler_hz / carrier)) * exp(2 pi i (carrier_cycles + t *
 // doppler_hz)). For a signal with a pilot, the code is the pilot's, with its subcarrier and secondary code.
@@ -45,6 +50,7 @@ struct Replica {
   double doppler_hz = 0;        // the oscillator's offset included
   double carrier_cycles = 0;
   gnss::System system = gnss::System::kGps;
+  Channel channel = Channel::kTracked;
 
   gnss::SatelliteId id() const { return {system, prn}; }
 };

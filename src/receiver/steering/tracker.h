@@ -100,6 +100,7 @@ class Tracker {
   // `count` is the count_window() that began in the epoch before, or null.
   TimeVote observe_time(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search,
                         const Window* count);
+  void observe_pages(std::span<const PageLook> looks, const Grid& grid) { time_.observe_pages(looks, grid); }
   // Changes whenever the assistance's time steps against the oscillator.
   LocalNs stepped_at() const { return assisted_.stepped_at(); }
   // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.

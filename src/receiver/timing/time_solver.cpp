@@ -92,6 +92,7 @@ void TimeSolver::begin_generation() {
 // A verdict that was about to be reached must rest on later signal.
 void TimeSolver::question() {
   pilots_.question();
+  pages_ = {};
   seen_.awaits_motion.reset();
 }
 
@@ -122,6 +123,7 @@ void TimeSolver::doubt(Epoch epoch) {
 void TimeSolver::forget_evidence() {
   begin_generation();
   seen_ = {};
+  pages_ = {};
   own_.proposal_is_certain = false;
 }
 
@@ -139,6 +141,7 @@ void TimeSolver::shift(double seconds) {
   seen_.bits.shift(ms);
   tallies_.subframes.shift(ms);
   pilots_.shift(ms);
+  pages_.shift(ms);
   tallies_.edge.shift(ms);
   own_ = {};
   if (!TimeScores::reaches(ms)) {
@@ -268,6 +271,7 @@ std::optional<std::int64_t> TimeSolver::refute_stamps(const OwnTime::Finding& ow
 
 std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   if (const auto ms = check_pilots(peers, epoch)) return *ms;
+  if (const auto ms = check_pages()) return *ms;
   tallies_.edge = BitEdge(pool_bit_edge(own_.vote, peers));
   if (const auto ms = check_words(epoch)) return *ms;
   if (const auto ms = check_subframe(peers, epoch)) return *ms;
@@ -279,11 +283,8 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
   // A tunnel counts too. The oscillator may step by a second in it, while a fault of the assistance hides
   // that.
-  if (event == PilotLock::Event::kLost) doubt(epoch);
-  // The satellites' motion can rule out Galileo's other periods, if the assistance agrees.
-  const bool period_is_clear = seen_.motion && seen_.motion->is_sound && assisted_.holds(0, 0) &&
-                               seen_.motion->range &&
-                               seen_.motion->range->limit_s() < seconds(kGalileoPeriodMs);
+  if (event == PilotLock::Event::kLost || (is_known() && !pilots_.is_pinned() && pages_.refutes(epoch))) doubt(epoch);
+  const bool period_is_clear = is_galileo_period_clear(epoch);
   if (event == PilotLock::Event::kShown ||
       (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
     accept_pilots({PilotLock::shows(own_.vote) ? kPilotDoubtS : kPeersPilotDoubtS, epoch,
@@ -298,6 +299,21 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
   accept_pilots({kPilotDoubtS, epoch, true}, ms == 0 ? peers : PeerVotes{});
   pilots_.pin(sigmas);
   return ms;
+}
+
+// The satellites' motion can rule out Galileo's other periods, if the assistance agrees. Where the pages start
+// on the clock's second, it need only rule out the other seconds.
+bool TimeSolver::is_galileo_period_clear(Epoch epoch) const {
+  if (!seen_.motion || !seen_.motion->is_sound || !seen_.motion->range) return false;
+  const double limit_s = seen_.motion->range->limit_s();
+  return pages_.confirms(epoch) ? limit_s < seconds(kPageMs) : assisted_.holds(0, 0) && limit_s < seconds(kGalileoPeriodMs);
+}
+
+// Moves to the period in which the pages start. The next epoch's signal must show the time there.
+std::optional<std::int64_t> TimeSolver::check_pages() {
+  if (is_known() || !is_exact()) return std::nullopt;
+  const std::int64_t ms = pages_.error_ms(seen_.motion ? seen_.motion->error_s : 0).value_or(0);
+  return ms % kPageMs != 0 ? std::optional(move(ms)) : std::nullopt;
 }
 
 // BeiDou's code repeats after 18 s, which is just how far GPS time is from UTC.
@@ -464,7 +480,7 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   }
   // Where Galileo's pilots show, the error is a whole number of their periods, so the nearest is the best
   // guess.
-  const double least_s = is_exact() ? seconds(kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
+  const double least_s = is_exact() ? seconds(pages_.error_ms() == 0 ? kPageMs : kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
   // Far from the true time, few satellites stay in their slices, and those give only a vague estimate. So it
   // counts once two subframes have passed in which it and the assistance both put the time out of reach.
   const double reach_s = seconds(kTimeReachMs);

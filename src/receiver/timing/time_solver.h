@@ -6,6 +6,7 @@
 #include "timing/bit_sync.h"
 #include "timing/motion_range.h"
 #include "timing/own_time.h"
+#include "timing/page_sync.h"
 #include "timing/sky_tally.h"
 #include "timing/subframe_count.h"
 
@@ -51,6 +52,9 @@ class TimeSolver {
   int pilot_search_reach_ms() const;
   // Whether the subframes' count should be read, since the clock may be whole subframes off.
   bool needs_count() const;
+  // How many of the second's periods should be searched for the start of Galileo's page. A known time is
+  // only checked.
+  int page_periods() const { return pilots_.is_pinned() ? 0 : is_known() ? 1 : kPeriodsPerPage; }
 
   // The assistance puts the time within `range`, and would not show a step of less than `hidden_step_s`.
   void assist(const TimeRange& range, double hidden_step_s);
@@ -80,6 +84,7 @@ class TimeSolver {
   // Takes in this device's own signal of one epoch, and gives its vote.
   TimeVote observe(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search,
                    CountReading count = {});
+  void observe_pages(std::span<const PageLook> looks, const Grid& grid) { pages_.observe(looks, grid); }
   // Pools the votes of an epoch. A second call for the same epoch only heeds confirmed peers.
   [[nodiscard]] std::int64_t decide(PeerVotes peers, Epoch epoch);
   [[nodiscard]] std::int64_t observe_motion(const CoarseTime& coarse, Epoch epoch);
@@ -130,6 +135,7 @@ class TimeSolver {
   // Each gives the milliseconds to add, if it has decided this epoch.
   std::optional<std::int64_t> refute_stamps(const OwnTime::Finding& own, Epoch epoch);
   std::optional<std::int64_t> check_pilots(PeerVotes peers, Epoch epoch);
+  std::optional<std::int64_t> check_pages();
   std::optional<std::int64_t> check_words(Epoch epoch);
   std::optional<std::int64_t> check_subframe(PeerVotes peers, Epoch epoch);
   std::optional<std::int64_t> heed_peers(PeerVotes peers, Epoch epoch);
@@ -138,6 +144,7 @@ class TimeSolver {
   // The signal shows the time only within a period of its own. Whether the held time or the satellites'
   // motion rules out the other periods.
   bool is_alone_within(std::int64_t period_ms, int error_ms) const;
+  bool is_galileo_period_clear(Epoch epoch) const;
   void accept_pilots(const Evidence& evidence, PeerVotes peers);
   std::int64_t accept_subframe(int error_ms, PeerVotes peers, Epoch epoch);
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
@@ -162,6 +169,7 @@ class TimeSolver {
   Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
+  PageSync pages_;
   Observation own_;
   OwnTime own_time_;
   int unheard_epochs_ = kPeersLastEpochs;  // since a peer's vote came

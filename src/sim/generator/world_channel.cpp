@@ -130,7 +130,7 @@ std::int8_t WorldChannel::lnav_bit(Satellite& satellite, std::int64_t gps_bit) c
   return satellite.subframes[held][gps_bit % gnss::kBitsPerSubframe] ? -1 : 1;
 }
 
-// GPS sends its real message, which devices may predict. The others' symbols are random.
+// GPS sends its real message, which devices may predict. The others' symbols are random, but for those that start Galileo's pages.
 void WorldChannel::fill_data(Satellite& satellite, Arrival& arrival) const {
   const std::int64_t first = arrival.symbol - 1;
   if (satellite.id.system == gnss::System::kGps) {
@@ -140,7 +140,12 @@ void WorldChannel::fill_data(Satellite& satellite, Arrival& arrival) const {
   }
   const auto word = [&](std::int64_t index) { return satellite.data_key.with(index).bits() >> 32; };
   const std::uint64_t bits = (word(first / 32) | word(first / 32 + 1) << 32) >> first % 32;
-  for (int k = 0; k < kSymbolsPerSlot; ++k) arrival.data[k] = (bits >> k & 1) != 0 ? -1 : 1;
+  constexpr int kSymbolsPerPage = 1000 / gnss::signal_of(gnss::System::kGalileo).symbol_ms;
+  for (int k = 0; k < kSymbolsPerSlot; ++k) {
+    const auto in_page = static_cast<int>((first + k) % kSymbolsPerPage);
+    const bool is_sync = satellite.id.system == gnss::System::kGalileo && in_page < gnss::kPageSyncSymbols;
+    arrival.data[k] = (is_sync ? gnss::page_sync_bit(in_page) : (bits >> k & 1) != 0) ? -1 : 1;
+  }
 }
 
 void WorldChannel::describe_arrival(std::size_t which, double middle_s, Arrival& arrival) {

@@ -15,12 +15,20 @@ int wrap(std::int64_t value, int period) { return static_cast<int>((value % peri
 
 }  // namespace
 
-PilotResponse::PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, const PeakShape& shape)
+PilotResponse::PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, hal::Channel channel, const PeakShape& shape)
     : satellite_(satellite),
+      is_data_(channel == hal::Channel::kPageSync),
       signal_(gnss::signal_of(satellite)),
       shape_(shape),
-      primary_(codes.primary(satellite, gnss::Component::kPilot)),
-      secondary_(codes.secondary(satellite)) {}
+      primary_(codes.primary(satellite, is_data_ ? gnss::Component::kData : gnss::Component::kPilot)),
+      secondary_(is_data_ ? gnss::page_sync_code() : codes.secondary(satellite)) {}
+
+float PilotResponse::arriving_sign(const Arrival& arrival, int ms) const {
+  const int symbol = ms / signal_.code_period_ms();
+  if (!is_data_) return secondary_[symbol];
+  const int element = std::min(wrap(symbol - arrival.symbol + 1, signal_.secondary_chips), kSymbolsPerSlot - 1);
+  return -static_cast<float>(arrival.data[element]);
+}
 
 PilotResponse::Overlap PilotResponse::overlap_of(const hal::Replica& replica, const Block& block) const {
   const std::vector<Arrival>& arrivals = block.front().slot->arrivals;
@@ -56,6 +64,7 @@ void PilotResponse::cut_into_pieces(const hal::Replica& replica, const Block& bl
       Piece& piece = pieces_.emplace_back(Piece{q, wrap(whole_ms + k, signal_.tiered_period_ms()),
                                                 static_cast<float>(length_s / kQuarterS) * block[q].fill});
       if (overlap.arrival == nullptr) continue;
+      piece.sign = arriving_sign(block[q].slot->arrivals[overlap.which], piece.ms);
       for (int ray = 0; ray < kRays; ++ray) {
         const Wave wave =
             relative(block[q].slot->arrivals[overlap.which].rays[ray].carrier, replica, block, q);
@@ -107,15 +116,14 @@ PilotResponse::PieceValues PilotResponse::primary_correlation(const Overlap& ove
 
 float PilotResponse::secondary_sign(const Piece& piece, int ahead_ms) const {
   const int period_ms = signal_.code_period_ms();
-  return static_cast<float>(secondary_[piece.ms / period_ms] *
-                            secondary_[(piece.ms + ahead_ms) / period_ms % signal_.secondary_chips]);
+  return piece.sign * static_cast<float>(secondary_[(piece.ms + ahead_ms) / period_ms % signal_.secondary_chips]);
 }
 
 void PilotResponse::add_to_grid(const hal::Replica& replica, const Block& block, hal::BlockGrid& grid) {
   const Overlap overlap = overlap_of(replica, block);
   if (overlap.arrival == nullptr) return;
   const bool strong = overlap.arrival->power_hz > kLeakFloorHz;
-  if (overlap.ahead_ms == 0 && (!strong || std::abs(overlap.ahead_chips[0]) < kPeakReachChips)) {
+  if (!is_data_ && overlap.ahead_ms == 0 && (!strong || std::abs(overlap.ahead_chips[0]) < kPeakReachChips)) {
     std::array<Taps, kRays> peaks;
     for (int ray = 0; ray < kRays; ++ray) peaks[ray] = shape_.taps(overlap.ahead_chips[ray]);
     for (int q = 0; q < hal::kQuarters; ++q) {
@@ -194,7 +202,7 @@ void PilotResponse::draw_shifts(const hal::Replica& replica, const Block& block,
       const int period = wrap((piece.ms + ahead_ms) / period_ms - first_chip, signal_.secondary_chips);
       const Complex thermal = std::sqrt(piece.share / 2) * Complex(normals[2 * k], normals[2 * k + 1]);
       periods.at(period) +=
-          (static_cast<float>(secondary_[piece.ms / period_ms]) * values[k] + thermal) / 2.0F;
+          (piece.sign * values[k] + thermal) / 2.0F;
       count = std::max(count, period + 1);
     }
     int chip = first_chip % signal_.secondary_chips;

@@ -11,7 +11,7 @@ namespace canopy::generator {
 
 class PilotResponse {
  public:
-  PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, const PeakShape& shape);
+  PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, hal::Channel channel, const PeakShape& shape);
 
   // The noise-free part of hal::Correlator::correlate.
   void add_to_grid(const hal::Replica& replica, const Block& block, hal::BlockGrid& grid);
@@ -31,6 +31,7 @@ class PilotResponse {
     int quarter = 0;
     int ms = 0;       // within the tiered period
     float share = 0;  // of a full quarter
+    float sign = 1;   // of the secondary code or the data symbol that arrives
     std::array<Complex, kRays> gains{};
   };
   // How the replica lies on the arriving signal.
@@ -44,6 +45,7 @@ class PilotResponse {
   using PeriodCorrelation = std::array<float, kMostMsInPeriod>;
 
   Overlap overlap_of(const hal::Replica& replica, const Block& block) const;
+  float arriving_sign(const Arrival& arrival, int ms) const;
   void cut_into_pieces(const hal::Replica& replica, const Block& block, const Overlap& overlap);
   PieceValues primary_correlation(const Overlap& overlap, int ahead_ms, double tap_chips);
   const PeriodCorrelation& code_correlation(int lag_chips);
@@ -51,6 +53,7 @@ class PilotResponse {
   float secondary_sign(const Piece& piece, int ahead_ms) const;
 
   gnss::SatelliteId satellite_;
+  bool is_data_;  // Galileo's data channel, which has its pilot's power and the opposite sign
   const gnss::Signal& signal_;
   const PeakShape& shape_;
   gnss::Code primary_;

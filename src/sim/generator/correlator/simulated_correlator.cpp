@@ -96,8 +96,8 @@ void SimulatedCorrelator::validate(const hal::Replica& replica) const {
   }
 }
 
-PilotResponse& SimulatedCorrelator::pilot(gnss::SatelliteId satellite) {
-  return pilots_.try_emplace(satellite, channel_.codes(), satellite, pilot_shape_).first->second;
+PilotResponse& SimulatedCorrelator::pilot(const hal::Replica& replica) {
+  return pilots_.try_emplace({replica.id(), replica.channel}, channel_.codes(), replica.id(), replica.channel, pilot_shape_).first->second;
 }
 
 Block SimulatedCorrelator::block_of(const hal::Replica& replica) {
@@ -141,7 +141,8 @@ world::Key SimulatedCorrelator::noise_key(const hal::Replica& replica) const {
           .with(static_cast<std::int64_t>(replica.doppler_hz / same_noise_hz_));
   if (!is_pilot(replica)) return key;
   // Another millisecond of a long code is another code.
-  return key.with(replica.id()).with(static_cast<std::int64_t>(replica.code_phase_chips / gnss::kChipsPerMs));
+  const world::Key code = key.with(replica.id()).with(static_cast<std::int64_t>(replica.code_phase_chips / gnss::kChipsPerMs));
+  return replica.channel == hal::Channel::kPageSync ? code.with("data") : code;
 }
 
 void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
@@ -150,7 +151,7 @@ void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std:
     const Block block = block_of(replicas[k]);
     if (is_pilot(replicas[k])) {
       draw_grid_noise(noise_key(replicas[k]), pilot_shape_, block, grids[k]);
-      pilot(replicas[k].id()).add_to_grid(replicas[k], block, grids[k]);
+      pilot(replicas[k]).add_to_grid(replicas[k], block, grids[k]);
       continue;
     }
     draw_grid_noise(noise_key(replicas[k]), PeakShape::of_gps(), block, grids[k]);
@@ -169,7 +170,7 @@ void SimulatedCorrelator::correlate_shifts(std::span<const hal::Replica> pilots,
   for (std::size_t k = 0; k < pilots.size(); ++k) {
     const Block block = block_of(pilots[k]);
     fills[k] = fill_of(block);
-    pilot(pilots[k].id())
+    pilot(pilots[k])
         .draw_shifts(pilots[k], block, noise_key(pilots[k]).with("shifts"),
                      prompts.subspan(k * shifts, shifts));
   }
@@ -187,7 +188,7 @@ void SimulatedCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std:
     ++blocks;
     total_fill += fill_of(block);
     key = key.with(noise_key(replica).bits());
-    pilot(replica.id()).add_scan_energy(replica, block, energies);
+    pilot(replica).add_scan_energy(replica, block, energies);
   }
   for (std::size_t k = 0; k < sums.size() && blocks > 0; ++k) {
     // Each lag is the mean of two powers.

@@ -41,7 +41,7 @@ class SimulatedCorrelator final : public hal::Correlator {
   const HeldSlot& slot(std::int64_t index);
   void validate(const hal::Replica& replica) const;
   Block block_of(const hal::Replica& replica);
-  PilotResponse& pilot(gnss::SatelliteId satellite);
+  PilotResponse& pilot(const hal::Replica& replica);
   world::Key noise_key(const hal::Replica& replica) const;
 
   WorldChannel channel_;
@@ -52,7 +52,7 @@ class SimulatedCorrelator final : public hal::Correlator {
   std::int64_t end_sample_ = 0;
   std::array<HeldSlot, 16> slots_;
   std::vector<Term> terms_;
-  std::map<gnss::SatelliteId, PilotResponse> pilots_;
+  std::map<std::pair<gnss::SatelliteId, hal::Channel>, PilotResponse> pilots_;
 };
 
 }  // namespace canopy::generator
