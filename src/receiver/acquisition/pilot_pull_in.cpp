@@ -33,6 +33,8 @@ void PilotPullIn::advance(hal::Correlator& correlator) {
   Detection detection = detector.nearby();
   if (detection.sigmas < kSigmas) return;
   detection = detector.centred(detection, CollectiveDetector::Time::kFree);
+  for (std::size_t s = 0; s < sky_.size(); ++s)
+    advance_m_ += detector.advance_m(s, detection) / static_cast<double>(sky_.size());
   detection.time_s = std::round(detection.time_s * 1e3) * 1e-3;
 
   Tuning best;
@@ -43,6 +45,20 @@ void PilotPullIn::advance(hal::Correlator& correlator) {
   }
   detection.time_s += best.ms * 1e-3;
   result_ = moved_to(detector.centred(detection, CollectiveDetector::Time::kFixed), best.hz);
+}
+
+LocalNs PilotPullIn::measured_at() const { return rough_.local_at(from_s_ + kBlocks * gnss::kBitS / 2); }
+
+std::optional<Reference> PilotPullIn::result_with_tuner(LocalNs since) const {
+  if (!result_) return std::nullopt;
+  const double elapsed_s = static_cast<double>(measured_at() - since) * 1e-9;
+  const double rate = rough_.clock_rate - split_time(advance_m_ / kLightSpeed).rest_m / kLightSpeed / elapsed_s;
+  Reference result = *result_;
+  const double change = rate - result.clock_rate;
+  result.advance_clock(change * result.since_middle_s(measured_at()));
+  result.clock_rate = rate;
+  result.carrier_offset_hz += change * gnss::kCarrierHz;
+  return result;
 }
 
 // The code phases were measured in the middle of the blocks, so the clock's rate changes about that instant.

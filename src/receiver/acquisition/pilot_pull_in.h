@@ -16,6 +16,12 @@ class PilotPullIn {
   void advance(hal::Correlator& correlator);
   // Nothing if the signal did not show again, or did not all arrive.
   const std::optional<Reference>& result() const { return result_; }
+  // The instant at which the result's code phases were measured.
+  LocalNs measured_at() const;
+  // A tuner's offset passes for a rate of the clock, at which the code runs out of the pilots' slices within a
+  // second. If `rough` had the right code phases at the instant `since`, this is the result with the rate that its
+  // code has shown from then on, and the rest of its carrier as the tuner's.
+  std::optional<Reference> result_with_tuner(LocalNs since) const;
 
  private:
   // The whole milliseconds and the frequency by which a reference is off.
@@ -35,6 +41,7 @@ class PilotPullIn {
   int doubt_hz_;
   double from_s_;
   PilotScan scan_;
+  double advance_m_ = 0;  // of the mean satellite, from `rough_`
   bool is_done_ = false;
   std::optional<Reference> result_;
 };

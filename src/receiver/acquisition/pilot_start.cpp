@@ -23,7 +23,7 @@ double limit_hz(const hal::Assistance& assistance) {
 }
 
 bool is_narrow(const hal::Assistance& assistance) {
-  return assistance.position_limit_m <= kNarrowM && limit_hz(assistance) <= kNarrowHz &&
+  return assistance.position_limit_m <= kNarrowM && limit_hz(assistance) + assistance.tuner_limit_hz <= kNarrowHz &&
          assistance.time_limit_s <= kNarrowS;
 }
 
@@ -39,18 +39,19 @@ gnss::System PilotStart::next_system(gnss::SystemSet systems) {
 void PilotStart::begin(const Setting& setting) {
   const hal::Assistance& assistance = setting.assistance;
   const Reference& centre = setting.centre;
+  has_tuner_ = assistance.tuner_limit_hz > 0;
   if (const std::optional<Reference> rough = std::exchange(rough_, std::nullopt)) {
     const LocalNs from = centre.local_at(setting.from_s + kPullInFromS);
     const Reference present = rough->for_epoch(rough->epoch + std::llround(rough->since_middle_s(from)));
-    const gnss::System system = sweep_ ? sweep_->system() : next_system(setting.systems);
-    pull_in_.emplace(present, sky_at(setting.navigation, present, {system}), kPullInHz,
+    if (!pulled_in_at_) pulled_system_ = sweep_ ? sweep_->system() : next_system(setting.systems);
+    pull_in_.emplace(present, sky_at(setting.navigation, present, {pulled_system_}), pulled_in_at_ ? kGuessStepHz : kPullInHz,
                      present.since_middle_s(from) + kMiddleS);
     sweep_.reset();
     return;
   }
   if (!epochs_to_sweep_) epochs_to_sweep_ = is_narrow(assistance) ? kEpochsBetweenSweeps : 0;
   if (!sweep_ && (*epochs_to_sweep_)-- <= 0) {
-    sweep_.emplace(next_system(setting.systems), centre.clock_rate, limit_hz(assistance), setting.limits);
+    sweep_.emplace(next_system(setting.systems), centre.clock_rate, limit_hz(assistance) + assistance.tuner_limit_hz, setting.limits);
     epochs_to_sweep_ = kEpochsBetweenSweeps;
   }
   if (sweep_) {
@@ -68,8 +69,13 @@ void PilotStart::advance(hal::Correlator& correlator) {
 }
 
 std::optional<Reference> PilotStart::finish() {
-  if (const std::optional<PilotPullIn> pull_in = std::exchange(pull_in_, std::nullopt))
-    return pull_in->result();
+  if (const std::optional<PilotPullIn> pull_in = std::exchange(pull_in_, std::nullopt)) {
+    if (const auto since = std::exchange(pulled_in_at_, std::nullopt)) return pull_in->result_with_tuner(*since);
+    if (!has_tuner_ || !pull_in->result()) return pull_in->result();
+    rough_ = pull_in->result();
+    pulled_in_at_ = pull_in->measured_at();
+    return std::nullopt;
+  }
   if (sweep_) {
     if (!sweep_->has_ended()) return std::nullopt;
     rough_ = sweep_->best();

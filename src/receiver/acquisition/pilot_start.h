@@ -36,6 +36,9 @@ class PilotStart {
   std::optional<int> epochs_to_sweep_;
   std::size_t turn_ = 0;
   std::optional<Reference> rough_;  // a strong find, which the next epoch pulls in
+  std::optional<LocalNs> pulled_in_at_;  // if that find is of a first pull-in, which leaves the tuner unknown
+  bool has_tuner_ = false;
+  gnss::System pulled_system_{};
   std::optional<PilotPullIn> pull_in_;
 };
 
