@@ -17,7 +17,7 @@ constexpr double kFoundSigmas = 4.4;
 
 CarrierSpectrum::CarrierSpectrum(const Sky& sky, const OffsetRange& range) : range_(range) {
   for (const Satellite& satellite : sky) {
-    if (satellite.id.system != gnss::System::kGps) break;
+    if (satellite.id.system != sky.front().id.system) break;
     channels_.push_back({satellite.id, std::vector<Products>(frequencies(), Products::Zero())});
   }
 }

@@ -15,7 +15,7 @@ struct OffsetRange {
   bool operator==(const OffsetRange&) const = default;
 };
 
-// Each GPS satellite is correlated at coarse frequencies. The products of a block's quarters then give its
+// Each satellite of the sky's first system, which is GPS if it has any, is correlated at coarse frequencies. The products of a block's quarters then give its
 // power at any frequency between them, and add up over blocks and epochs.
 class CarrierSpectrum {
  public:

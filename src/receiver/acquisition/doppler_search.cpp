@@ -39,9 +39,13 @@ const auto& quarter_phasors() {
 
 DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s)
     : reference_(reference), since_s_(since_s) {
+  if (sky.empty()) return;
+  const gnss::Signal& signal = gnss::signal_of(sky.front().id);
+  const double period_chips = signal.tiered_period_ms() * gnss::kChipsPerMs;
+  tap_m_ = signal.has_pilot() ? hal::kPilotTapChips * gnss::kChipM : kTapM;
   double frequencies = 0;
   for (const Satellite& satellite : sky) {
-    if (satellite.id.system != gnss::System::kGps) break;
+    if (satellite.id.system != sky.front().id.system) break;
     Channel& channel = channels_.emplace_back();
     channel.hz_per_m_s = satellite.direction.head<2>() / gnss::kWavelengthM;
     const double reach_hz = channel.hz_per_m_s.norm() * kMostVelocityStepMS;
@@ -61,7 +65,7 @@ DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double 
         hal::Replica& replica = channel.replicas.emplace_back(block.replica);
         replica.doppler_hz += hz;
         const double chips = replica.code_phase_chips + hz * moving_s * gnss::kWavelengthM / gnss::kChipM;
-        replica.code_phase_chips = chips - std::floor(chips / gnss::kCodeChips) * gnss::kCodeChips;
+        replica.code_phase_chips = chips - std::floor(chips / period_chips) * period_chips;
       }
     }
   }
@@ -119,7 +123,7 @@ DopplerSearch::Change DopplerSearch::fit(const Vec2& velocity_m_s, double common
     for (const Channel& channel : channels_) {
       const double hz = channel.hz_per_m_s.dot(velocity_m_s) + common_hz;
       sum += channel.sigmas(
-          hz, hal::kPromptTap + static_cast<int>(std::lrint(hz * more_s * gnss::kWavelengthM / kTapM)));
+          hz, hal::kPromptTap + static_cast<int>(std::lrint(hz * more_s * gnss::kWavelengthM / tap_m_)));
     }
     if (sum > best.sum) std::tie(best.sum, best.since_s) = std::tuple(sum, since_s_ + more_s);
   }

@@ -50,6 +50,7 @@ class DopplerSearch {
 
   Reference reference_;
   double since_s_;
+  double tap_m_ = 1;
   std::vector<Channel> channels_;
 };
 

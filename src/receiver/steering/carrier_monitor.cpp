@@ -27,11 +27,12 @@ constexpr double kTrackingGain = 0.2;
 constexpr double kNewOffsetHz = 7;
 constexpr double kVagueSigmas = 2;
 
-double mean_gps_power(const Grid& grid) {
+// Of the grid's first system, which is GPS if it has any.
+double mean_power(const Grid& grid) {
   double sum = 0;
   double count = 0;
   for (const Slice& slice : grid.slices) {
-    if (slice.id.system != gnss::System::kGps) break;
+    if (slice.id.system != grid.slices.front().id.system) break;
     sum += slice.taps[hal::kPromptTap];
     ++count;
   }
@@ -42,14 +43,14 @@ double mean_gps_power(const Grid& grid) {
 
 bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> grids) {
   std::vector<double> powers;
-  for (const NamedGrid* named : grids) powers.push_back(mean_gps_power(named->grid));
+  for (const NamedGrid* named : grids) powers.push_back(mean_power(named->grid));
   // Most peers may be off their carriers too.
   const double power = powers.empty()
                            ? pooled_power_
                            : std::reduce(powers.begin(), powers.end()) / static_cast<double>(powers.size());
   has_dropped_ = pooled_power_ > kStrongPower && power < kDroppedShare * pooled_power_;
   pooled_power_ += kPowerGain * (power - pooled_power_);
-  own_power_ += kPowerGain * ((own != nullptr ? mean_gps_power(*own) : 0) - own_power_);
+  own_power_ += kPowerGain * ((own != nullptr ? mean_power(*own) : 0) - own_power_);
   const bool faint = own_power_ < kFaintShare * pooled_power_;
   // Noise lifts a weak signal over the line now and then, which must not start the count afresh.
   faint_epochs_ =
@@ -70,7 +71,7 @@ double CarrierMonitor::track(const Grid& own, const Reference& steered, bool is_
   std::complex<double> turn;
   double variance = 0;
   for (const Slice& slice : own.slices) {
-    if (slice.id.system != gnss::System::kGps) break;
+    if (slice.id.system != own.slices.front().id.system) break;
     turn += std::complex<double>(slice.turn) * double{slice.level};
     variance += square(slice.level) * slice.turn_variance;
   }

@@ -80,7 +80,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   pilot_search_.reset();
   searches_velocity_ = false;
   may_search_ = context.may_search;
-  if (may_search_ && context.systems.contains(gnss::System::kGps)) choose_warm_search(tracker);
+  if (may_search_) choose_warm_search(tracker);
   need_ = may_search_ ? choose_need(tracker) : Need::kNone;
   finder_.begin(
       {context, tracker, navigation, need_, lost_epochs_, hold_ >= Hold::kMisled && tracker.proven()});
@@ -130,7 +130,7 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
       aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;
   if (reach_ms > 0 && !awaits_peers_time && (tracker.quiet_epochs() == 0 || !tracker.proven()))
     pilot_search_.emplace(reference, sky, reach_ms, to_s);
-  if (gps_satellites_ > 0 && !searches_velocity_) carrier_search_.begin(tracker, reference, sky, to_s);
+  if (!sky.empty() && !searches_velocity_) carrier_search_.begin(tracker, reference, sky, to_s);
   if (searches_velocity_) {
     // The change came when the signal was lost, unless a tunnel hid it.
     const double lost_s = lost_epochs_ + 0.5;
