@@ -160,8 +160,10 @@ void add_shared_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--signal", plan.setup.signal, "Correlator outputs drawn directly, or IQ samples")
       ->check(CLI::IsMember({"samples", "correlator"}))
       ->capture_default_str();
-  command.add_option("--systems", plan.setup.systems, "GPS alone, all three systems, or either by the seed")
-      ->check(CLI::IsMember({"one", "three", "both"}))
+  command
+      .add_option("--systems", plan.setup.systems,
+                  "GPS alone, all three systems, either by the seed, or strong pilots without GPS")
+      ->check(CLI::IsMember({"one", "three", "both", "pilots"}))
       ->capture_default_str();
   command.add_option("--size", plan.setup.size, "About the mean device-seconds of a scenario")
       ->check(CLI::Range(100, 1'000'000))

@@ -122,7 +122,8 @@ Code CodeBook::secondary(SatelliteId satellite) const {
 }
 
 Code page_sync_code() {
-  return {signal_of(System::kGalileo).secondary_chips, [](int chip) { return chip < kPageSyncSymbols && page_sync_bit(chip); }};
+  return {signal_of(System::kGalileo).secondary_chips,
+          [](int chip) { return chip < kPageSyncSymbols && page_sync_bit(chip); }};
 }
 
 const std::array<std::int8_t, kCodeChips>& ca_code(int prn) {

@@ -61,8 +61,8 @@ inline constexpr double kBitS = signal_of(System::kGps).symbol_ms / 1000.0;
 inline constexpr int kBitsPerSecond = 1000 / signal_of(System::kGps).symbol_ms;
 inline constexpr int kBitsPerSubframe = 300;
 
-// The symbols with which Galileo's data channel starts each second (OS SIS ICD, 4.3.2.1), the first in the highest
-// bit.
+// The symbols with which Galileo's data channel starts each second (OS SIS ICD, 4.3.2.1), the first in the
+// highest bit.
 inline constexpr int kPageSyncSymbols = 10;
 inline constexpr unsigned kPageSync = 0b0101100000;
 constexpr bool page_sync_bit(int symbol) { return (kPageSync >> (kPageSyncSymbols - 1 - symbol) & 1U) != 0; }

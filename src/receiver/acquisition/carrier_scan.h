@@ -15,8 +15,9 @@ struct OffsetRange {
   bool operator==(const OffsetRange&) const = default;
 };
 
-// Each satellite of the sky's first system, which is GPS if it has any, is correlated at coarse frequencies. The products of a block's quarters then give its
-// power at any frequency between them, and add up over blocks and epochs.
+// Each satellite of the sky's first system, which is GPS if it has any, is correlated at coarse frequencies.
+// The products of a block's quarters then give its power at any frequency between them, and add up over
+// blocks and epochs.
 class CarrierSpectrum {
  public:
   CarrierSpectrum(const Sky& sky, const OffsetRange& range);

@@ -42,7 +42,8 @@ void PilotPullIn::advance(hal::Correlator& correlator) {
     if (tuning.power > best.power) best = tuning;
   }
   detection.time_s += best.ms * 1e-3;
-  detection = on_main_peaks(correlator, detector.centred(detection, CollectiveDetector::Time::kFixed), best.hz);
+  detection =
+      on_main_peaks(correlator, detector.centred(detection, CollectiveDetector::Time::kFixed), best.hz);
   for (std::size_t s = 0; s < sky_.size(); ++s)
     advance_m_ += detector.advance_m(s, detection) / static_cast<double>(sky_.size());
   result_ = moved_to(detection, best.hz);
@@ -53,7 +54,8 @@ LocalNs PilotPullIn::measured_at() const { return rough_.local_at(from_s_ + kBlo
 std::optional<Reference> PilotPullIn::result_with_tuner(LocalNs since) const {
   if (!result_) return std::nullopt;
   const double elapsed_s = static_cast<double>(measured_at() - since) * 1e-9;
-  const double rate = rough_.clock_rate - split_time(advance_m_ / kLightSpeed).rest_m / kLightSpeed / elapsed_s;
+  const double rate =
+      rough_.clock_rate - split_time(advance_m_ / kLightSpeed).rest_m / kLightSpeed / elapsed_s;
   Reference result = *result_;
   const double change = rate - result.clock_rate;
   result.advance_clock(change * result.since_middle_s(measured_at()));
@@ -74,25 +76,30 @@ Reference PilotPullIn::moved_to(const Detection& detection, double hz) const {
 }
 
 // The blocks that were scanned, as they are at a detection.
-std::vector<hal::Replica> PilotPullIn::blocks_of(Satellite satellite, const Detection& detection, double hz, std::int64_t end_sample) const {
+std::vector<hal::Replica> PilotPullIn::blocks_of(Satellite satellite, const Detection& detection, double hz,
+                                                 std::int64_t end_sample) const {
   const Reference reference = moved_to(detection, hz);
   const double from_s = reference.since_middle_s(rough_.local_at(from_s_)) + kMiddleS;
-  satellite.pseudorange_m -= satellite.direction.head<2>().dot(detection.position_m) + satellite.direction.z() * detection.up_m;
+  satellite.pseudorange_m -=
+      satellite.direction.head<2>().dot(detection.position_m) + satellite.direction.z() * detection.up_m;
   std::vector<hal::Replica> replicas;
-  for (const BitBlock& block : bit_blocks(satellite, reference, from_s, from_s + (kBlocks + 0.5) * gnss::kBitS)) {
+  for (const BitBlock& block :
+       bit_blocks(satellite, reference, from_s, from_s + (kBlocks + 0.5) * gnss::kBitS)) {
     if (block.replica.first_sample + hal::kSamplesPerBlock <= end_sample) replicas.push_back(block.replica);
   }
   return replicas;
 }
 
-// A scan's lags are as far apart as a pilot's peaks, so their centroids can all be 80 m off. The scan also leaves the height as it was.
+// A scan's lags are as far apart as a pilot's peaks, so their centroids can all be 80 m off. The scan also
+// leaves the height as it was.
 Detection PilotPullIn::on_main_peaks(hal::Correlator& correlator, Detection detection, double hz) const {
   constexpr double kPeakM = 20;
   constexpr double kDetectionM = 200;
   constexpr int kPasses = 4;
   std::vector<double> advances_m;
   for (const Satellite& satellite : sky_)
-    advances_m.push_back(peak_advance_m(wide_power(correlator, blocks_of(satellite, detection, hz, correlator.end_sample()))));
+    advances_m.push_back(
+        peak_advance_m(wide_power(correlator, blocks_of(satellite, detection, hz, correlator.end_sample()))));
   Eigen::Vector4d state = Eigen::Vector4d::Zero();
   for (int pass = 0; pass < kPasses; ++pass) {
     Eigen::Matrix4d normal = square(kPeakM / kDetectionM) * Eigen::Matrix4d::Identity();

@@ -18,9 +18,9 @@ class PilotPullIn {
   const std::optional<Reference>& result() const { return result_; }
   // The instant at which the result's code phases were measured.
   LocalNs measured_at() const;
-  // A tuner's offset passes for a rate of the clock, at which the code runs out of the pilots' slices within a
-  // second. If `rough` had the right code phases at the instant `since`, this is the result with the rate that its
-  // code has shown from then on, and the rest of its carrier as the tuner's.
+  // A tuner's offset passes for a rate of the clock, at which the code runs out of the pilots' slices within
+  // a second. If `rough` had the right code phases at the instant `since`, this is the result with the rate
+  // that its code has shown from then on, and the rest of its carrier as the tuner's.
   std::optional<Reference> result_with_tuner(LocalNs since) const;
 
  private:
@@ -32,7 +32,8 @@ class PilotPullIn {
   };
 
   Reference moved_to(const Detection& detection, double hz) const;
-  std::vector<hal::Replica> blocks_of(Satellite satellite, const Detection& detection, double hz, std::int64_t end_sample) const;
+  std::vector<hal::Replica> blocks_of(Satellite satellite, const Detection& detection, double hz,
+                                      std::int64_t end_sample) const;
   Detection on_main_peaks(hal::Correlator& correlator, Detection detection, double hz) const;
   Tuning tune(hal::Correlator& correlator, const Detection& detection, int hz) const;
 

@@ -23,8 +23,8 @@ double limit_hz(const hal::Assistance& assistance) {
 }
 
 bool is_narrow(const hal::Assistance& assistance) {
-  return assistance.position_limit_m <= kNarrowM && limit_hz(assistance) + assistance.tuner_limit_hz <= kNarrowHz &&
-         assistance.time_limit_s <= kNarrowS;
+  return assistance.position_limit_m <= kNarrowM &&
+         limit_hz(assistance) + assistance.tuner_limit_hz <= kNarrowHz && assistance.time_limit_s <= kNarrowS;
 }
 
 }  // namespace
@@ -44,14 +44,15 @@ void PilotStart::begin(const Setting& setting) {
     const LocalNs from = centre.local_at(setting.from_s + kPullInFromS);
     const Reference present = rough->for_epoch(rough->epoch + std::llround(rough->since_middle_s(from)));
     if (!pulled_in_at_) pulled_system_ = sweep_ ? sweep_->system() : next_system(setting.systems);
-    pull_in_.emplace(present, sky_at(setting.navigation, present, {pulled_system_}), pulled_in_at_ ? kGuessStepHz : kPullInHz,
-                     present.since_middle_s(from) + kMiddleS);
+    pull_in_.emplace(present, sky_at(setting.navigation, present, {pulled_system_}),
+                     pulled_in_at_ ? kGuessStepHz : kPullInHz, present.since_middle_s(from) + kMiddleS);
     sweep_.reset();
     return;
   }
   if (!epochs_to_sweep_) epochs_to_sweep_ = is_narrow(assistance) ? kEpochsBetweenSweeps : 0;
   if (!sweep_ && (*epochs_to_sweep_)-- <= 0) {
-    sweep_.emplace(next_system(setting.systems), centre.clock_rate, limit_hz(assistance) + assistance.tuner_limit_hz, setting.limits);
+    sweep_.emplace(next_system(setting.systems), centre.clock_rate,
+                   limit_hz(assistance) + assistance.tuner_limit_hz, setting.limits);
     epochs_to_sweep_ = kEpochsBetweenSweeps;
   }
   if (sweep_) {
@@ -70,7 +71,8 @@ void PilotStart::advance(hal::Correlator& correlator) {
 
 std::optional<Reference> PilotStart::finish() {
   if (const std::optional<PilotPullIn> pull_in = std::exchange(pull_in_, std::nullopt)) {
-    if (const auto since = std::exchange(pulled_in_at_, std::nullopt)) return pull_in->result_with_tuner(*since);
+    if (const auto since = std::exchange(pulled_in_at_, std::nullopt))
+      return pull_in->result_with_tuner(*since);
     if (!has_tuner_ || !pull_in->result()) return pull_in->result();
     rough_ = pull_in->result();
     pulled_in_at_ = pull_in->measured_at();

@@ -35,7 +35,7 @@ class PilotStart {
   std::optional<PilotSweep> sweep_;
   std::optional<int> epochs_to_sweep_;
   std::size_t turn_ = 0;
-  std::optional<Reference> rough_;  // a strong find, which the next epoch pulls in
+  std::optional<Reference> rough_;       // a strong find, which the next epoch pulls in
   std::optional<LocalNs> pulled_in_at_;  // if that find is of a first pull-in, which leaves the tuner unknown
   bool has_tuner_ = false;
   gnss::System pulled_system_{};

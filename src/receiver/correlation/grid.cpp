@@ -100,8 +100,8 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
     out.put(saturate<std::uint8_t>(std::min(sigmas, kMostTrend) + kMostTrend), kTrendBits);
   write_ids(out, grid.slices);
   if (marks_peaks) {
- for (const Slice& slice : grid.slices) out.put_flag(slice.holds_main_peak);
-}
+    for (const Slice& slice : grid.slices) out.put_flag(slice.holds_main_peak);
+  }
   write_basis(out, grid);
   write_slices(out, grid, looks_code * kLooksStep, coarseness);
   return bytes;
@@ -147,8 +147,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
   if (marks_peaks && !has_remarks) {
- for (Slice& slice : grid.slices) slice.holds_main_peak = in.get_flag();
-}
+    for (Slice& slice : grid.slices) slice.holds_main_peak = in.get_flag();
+  }
   read_basis(in, grid, has_remarks);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;

@@ -7,20 +7,23 @@ constexpr int kMiddle = std::tuple_size_v<WideTaps> / 2;
 // One block in so many is looked at, which tells the peaks apart from about 28 dB-Hz, and costs two fifths of
 // the window's correlations.
 constexpr std::size_t kStride = 5;
-// Without echoes a side peak has 0.57 of the main one's amplitude, or 0.72 in the narrow band. Echoes that
-// cancel the direct path leave two equal peaks, and neither may count.
-constexpr double kMostAmplitudeShare = 0.85;
+// Without echoes a side peak has about 0.6 of the main one's amplitude. Echoes come late, so they can lift
+// the late side peak over the main one, but hardly the early one. Under the envelope's echoes these shares
+// pass 94% of main peaks, and a peak that is 110 m off in one false lock of 1,600.
+constexpr double kMostEarlierShare = 0.7;
+constexpr double kMostLaterShare = 0.9;
 // The log-likelihood ratio against two equal peaks.
 constexpr double kLeastEvidence = 4;
-// The looks speak for the window only if it is not much stronger than they are. A burst may fall between them.
+// The looks speak for the window only if it is not much stronger than they are. A burst may fall between
+// them.
 constexpr double kMostUnseenRatio = 2;
 
-bool outshines(double power, double other, double looks) {
+bool outshines(double power, double other, double most_share, double looks) {
   const double amplitude = std::sqrt(std::max(power, 0.0));
   const double lesser = std::sqrt(std::max(other, 0.0));
   // A weak block's power has a variance of 1 + 2 p, where the amplitude alone would give it 2 p.
   const double squaring_loss = 1 + 1 / std::max(power, 1e-9);
-  return lesser < kMostAmplitudeShare * amplitude &&
+  return lesser < most_share * amplitude &&
          looks * square(amplitude - lesser) / 2 > kLeastEvidence * squaring_loss;
 }
 
@@ -46,30 +49,37 @@ void add_power(const hal::BlockGrid& grid, std::span<float> power) {
 
 WideTaps wide_power(hal::Correlator& correlator, std::span<const hal::Replica> blocks) {
   std::vector<hal::Replica> replicas;
-  for (const hal::Replica& block : blocks) replicas.insert(replicas.end(), {beside(block, -1), block, beside(block, 1)});
+  for (const hal::Replica& block : blocks)
+    replicas.insert(replicas.end(), {beside(block, -1), block, beside(block, 1)});
   std::vector<hal::BlockGrid> grids(replicas.size());
   correlator.correlate(replicas, grids);
   WideTaps power{};
-  for (std::size_t g = 0; g < grids.size(); ++g) add_power(grids[g], std::span(power).subspan(g % 3 * hal::kPilotTaps));
+  for (std::size_t g = 0; g < grids.size(); ++g)
+    add_power(grids[g], std::span(power).subspan(g % 3 * hal::kPilotTaps));
   return power;
 }
 
 double peak_advance_m(const WideTaps& power) {
   const auto peak = std::max_element(power.begin() + 1, power.end() - 1) - power.begin();
   const double bend = 2 * power[peak] - power[peak - 1] - power[peak + 1];
-  const double between = bend > 0 ? std::clamp((power[peak + 1] - power[peak - 1]) / (2 * bend), -1.0, 1.0) : 0;
+  const double between =
+      bend > 0 ? std::clamp((power[peak + 1] - power[peak - 1]) / (2 * bend), -1.0, 1.0) : 0;
   return (static_cast<double>(peak - kMiddle) + between) * hal::kPilotTapChips * gnss::kChipM;
 }
 
 PeakKind peak_kind(const WideTaps& power, double looks) {
   const auto peak = std::ranges::max_element(power) - power.begin();
-  float elsewhere = 0;
+  float earlier = 0;
+  float later = 0;
   for (int k = 0; k < std::ssize(power); ++k) {
-    if (std::abs(k - peak) > 1) elsewhere = std::max(elsewhere, power[k]);
+    if (k > peak + 1) earlier = std::max(earlier, power[k]);
+    if (k < peak - 1) later = std::max(later, power[k]);
   }
-  if (std::abs(peak - kMiddle) <= 1 && outshines(power[peak], elsewhere, looks)) return PeakKind::kMain;
+  if (std::abs(peak - kMiddle) <= 1 && outshines(power[peak], earlier, kMostEarlierShare, looks) &&
+      outshines(power[peak], later, kMostLaterShare, looks))
+    return PeakKind::kMain;
   const float inside = std::ranges::max(std::span(power).subspan(kMiddle - 1, 3));
-  return outshines(power[peak], inside, looks) ? PeakKind::kOutshone : PeakKind::kUnclear;
+  return outshines(power[peak], inside, kMostLaterShare, looks) ? PeakKind::kOutshone : PeakKind::kUnclear;
 }
 
 MainPeaks::MainPeaks(const Reference& reference, const Sky& sky, double from_s, double to_s) {

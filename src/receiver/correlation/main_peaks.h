@@ -1,5 +1,5 @@
-// Tells a pilot's main peak from its side peaks by looking beyond both ends of its slice. A device without GPS
-// needs this, because the residuals of so few satellites cannot show that its reference is no false lock.
+// Tells a pilot's main peak from its side peaks by looking beyond both ends of its slice. A device without
+// GPS needs this, because the residuals of so few satellites cannot show that its reference is no false lock.
 #pragma once
 
 #include "correlation/window.h"

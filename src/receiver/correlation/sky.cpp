@@ -53,7 +53,8 @@ std::optional<Satellite> Viewpoint::see(const gnss::Ephemeris& record,
 }
 
 bool Sky::has(gnss::System system) const {
-  return std::ranges::any_of(*this, [&](const Satellite& satellite) { return satellite.id.system == system; });
+  return std::ranges::any_of(*this,
+                             [&](const Satellite& satellite) { return satellite.id.system == system; });
 }
 
 Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference, gnss::SystemSet systems) {

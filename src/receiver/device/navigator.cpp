@@ -80,7 +80,8 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
     }
     window.emplace(*reference, sky, sleeps_ ? kGapS : 0, first_part_s, end_s_);
     main_peaks_ = {*reference, sky, sleeps_ ? kGapS : 0, end_s_};
-    if (!sleeps_ && tracker().quiet_epochs() == 0) pages_.request(*reference, sky, tracker().time().page_periods());
+    if (!sleeps_ && tracker().quiet_epochs() == 0)
+      pages_.request(*reference, sky, tracker().time().page_periods());
   }
   parts_.begin(std::move(window));
 }

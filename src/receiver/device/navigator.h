@@ -2,8 +2,8 @@
 #pragma once
 
 #include "bulletin/orbit_source.h"
-#include "device/anchoring.h"
 #include "correlation/main_peaks.h"
+#include "device/anchoring.h"
 #include "device/device.h"
 #include "device/duty_cycle.h"
 #include "device/own_parts.h"

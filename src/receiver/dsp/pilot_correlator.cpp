@@ -113,7 +113,8 @@ const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
   if (const auto held = codes_.find(key); held != codes_.end()) return held->second;
   const bool is_data = replica.channel == hal::Channel::kPageSync;
   return codes_
-      .try_emplace(key, book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot), is_data ? gnss::page_sync_code() : book_.secondary(satellite))
+      .try_emplace(key, book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot),
+                   is_data ? gnss::page_sync_code() : book_.secondary(satellite))
       .first->second;
 }
 

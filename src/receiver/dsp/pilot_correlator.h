@@ -38,7 +38,7 @@ class PilotCorrelator {
   float peak_share_;
   gnss::CodeBook book_;
   std::map<std::pair<gnss::SatelliteId, hal::Channel>, ChipCode> codes_;  // made when first used
-  std::map<long, TunedCarrier> carriers_;        // by their steps of frequency
+  std::map<long, TunedCarrier> carriers_;                                 // by their steps of frequency
 };
 
 }  // namespace canopy::dsp

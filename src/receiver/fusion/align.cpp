@@ -145,7 +145,8 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     if (slice.holds_main_peak) {
       int tap = 0;
       slice.taps.maxCoeff(&tap);
-      result.slices[s].main_peak_m = static_cast<float>((tap - hal::kPromptTap) * hal::kPilotTapChips * gnss::kChipM - shift_m);
+      result.slices[s].main_peak_m =
+          static_cast<float>((tap - hal::kPromptTap) * hal::kPilotTapChips * gnss::kChipM - shift_m);
     }
   }
   return result;

@@ -44,7 +44,8 @@ struct ShiftedSlice {
   float gain = 1;
   float turn_variance = 0;
   const Shape* shape = nullptr;
-  std::optional<float> main_peak_m{};  // its advance to half a tap, if the sender has told it from the side peaks
+  std::optional<float>
+      main_peak_m{};  // its advance to half a tap, if the sender has told it from the side peaks
 };
 
 // One grid, ready to be summed. Slices are in the order of the sky.

@@ -48,7 +48,8 @@ bool is_main_peak(Contributions contributions, std::size_t s, double advance_m) 
   int lead = 0;
   for (const Contribution* contribution : contributions) {
     const ShiftedSlice& slice = contribution->slices[s];
-    if (slice.usable) lead += slice.main_peak_m && std::abs(*slice.main_peak_m - advance_m) < kSamePeakM ? 1 : -1;
+    if (slice.usable)
+      lead += slice.main_peak_m && std::abs(*slice.main_peak_m - advance_m) < kSamePeakM ? 1 : -1;
   }
   return lead > 0;
 }
@@ -90,7 +91,7 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
   image.readable = image.deflection >= integrity::kLeastDeflection &&
                    std::abs(image.advance_m) <= image.shape->readable_reach_m();
   image.is_sure = image.deflection >= kSureDeflection;
-  image.is_main_peak = is_main_peak(contributions, s, image.advance_m);
+  image.is_main_peak = image.readable && is_main_peak(contributions, s, image.advance_m);
   const double rad_per_hz = 2 * kPi * kHalfBlockS;
   image.doppler_hz = std::arg(turn) / rad_per_hz;
   image.doppler_hz2 = turn_noise / square(rad_per_hz * std::max(image.power / 2, 1e-6)) +

@@ -12,7 +12,8 @@ Replica shifted(Replica replica, int ms) {
 }
 
 bool is_well_formed(const Replica& replica) {
-  const bool has_channel = replica.channel == Channel::kTracked || (replica.channel == Channel::kPageSync && replica.system == gnss::System::kGalileo);
+  const bool has_channel = replica.channel == Channel::kTracked || (replica.channel == Channel::kPageSync &&
+                                                                    replica.system == gnss::System::kGalileo);
   return has_channel && gnss::index_of(replica.system) < gnss::kSystems.size() && replica.prn >= 1 &&
          replica.prn <= gnss::signal_of(replica.system).max_prn && std::isfinite(replica.code_phase_chips) &&
          std::isfinite(replica.carrier_cycles) && std::abs(replica.doppler_hz) <= kSampleRateHz / 2;

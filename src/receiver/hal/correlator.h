@@ -37,7 +37,8 @@ constexpr LocalNs time_of_sample(std::int64_t sample) {
 
 enum class Channel : std::uint8_t {
   kTracked,   // the pilot, or GPS's only channel
-  kPageSync,  // Galileo's data channel, correlated like a pilot whose secondary code is gnss::page_sync_code()
+  kPageSync,  // Galileo's data channel, correlated like a pilot whose secondary code is
+              // gnss::page_sync_code()
 };
 
 // The signal expected in one block of 20 ms. At t local seconds after the first sample it is

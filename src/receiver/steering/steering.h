@@ -50,7 +50,9 @@ class Steering {
   // Gives the own grid its lock state, its vote on the time and its basis, and drops the pilots that do not
   // show. The time solver takes in the tracks once in an epoch, at the call that `is_last`.
   void annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last);
-  void observe_pages(std::span<const PageLook> looks, const Grid& grid) { tracker_.observe_pages(looks, grid); }
+  void observe_pages(std::span<const PageLook> looks, const Grid& grid) {
+    tracker_.observe_pages(looks, grid);
+  }
 
   // Settles the time, and works out where the peers would have the device look.
   void prepare(const FusionInput& input, const Inbox& inbox);

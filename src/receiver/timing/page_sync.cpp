@@ -16,8 +16,9 @@ constexpr double kMostEvidence = kCertainEvidence + 10;
 // share of the signal's power allows for sums that differ by a tenth.
 constexpr double kMismatchShare = 0.003;
 
-// The log-likelihood ratio of random symbols against a page's start. It is that of the sums' difference, given
-// their mean. At a page's start the difference is noise alone, so no fade and no wrong level can refute it.
+// The log-likelihood ratio of random symbols against a page's start. It is that of the sums' difference,
+// given their mean. At a page's start the difference is noise alone, so no fade and no wrong level can refute
+// it.
 double evidence_against(const PageLook& look, double block_level) {
   const std::complex<double> apart = std::complex<double>(look.data - look.pilot) / std::numbers::sqrt2;
   const std::complex<double> together = std::complex<double>(look.data + look.pilot) / std::numbers::sqrt2;
@@ -26,8 +27,9 @@ double evidence_against(const PageLook& look, double block_level) {
   const double of_data = 1 + 2 * block_level / gnss::kPageSyncSymbols;
   const std::complex<double> expected = (of_data - of_pilot) / (of_data + of_pilot) * together;
   const double if_random = std::max(2 * of_data * of_pilot / (of_data + of_pilot), if_page);
-  return std::clamp(std::norm(apart) / if_page - std::norm(apart - expected) / if_random - std::log(if_random / if_page),
-                    -kMostLookEvidence, kMostLookEvidence);
+  return std::clamp(
+      std::norm(apart) / if_page - std::norm(apart - expected) / if_random - std::log(if_random / if_page),
+      -kMostLookEvidence, kMostLookEvidence);
 }
 
 // Zero unless most of the samples came.
@@ -56,8 +58,10 @@ void PageReader::request(const Reference& reference, const Sky& sky, int periods
     for (const Satellite& satellite : sky) {
       if (satellite.id.system != gnss::System::kGalileo) continue;
       const double from_s = sent_s + satellite.pseudorange_m / kLightSpeed - 0.5e-3;
-      const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, from_s, from_s + 2.5 * gnss::kBitS);
-      requests_.push_back({{satellite.id, reference.local_at(sent_s)}, {blocks.at(0).replica, blocks.at(1).replica}});
+      const std::vector<BitBlock> blocks =
+          bit_blocks(satellite, reference, from_s, from_s + 2.5 * gnss::kBitS);
+      requests_.push_back(
+          {{satellite.id, reference.local_at(sent_s)}, {blocks.at(0).replica, blocks.at(1).replica}});
     }
   }
 }
@@ -65,7 +69,9 @@ void PageReader::request(const Reference& reference, const Sky& sky, int periods
 void PageReader::advance(hal::Correlator& correlator) {
   if (requests_.empty()) return;
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
-  const auto is_due = [&](const Request& request) { return request.blocks.back().first_sample <= last_start; };
+  const auto is_due = [&](const Request& request) {
+    return request.blocks.back().first_sample <= last_start;
+  };
   std::vector<hal::Replica> replicas;
   const std::size_t first = looks_.size();
   for (const Request& request : requests_) {

@@ -1,5 +1,5 @@
-// Time from the symbols that start each of Galileo's pages. Its pilot repeats every 100 ms, and these say which
-// of those ten periods starts the second. A device with GPS or BeiDou does not need them.
+// Time from the symbols that start each of Galileo's pages. Its pilot repeats every 100 ms, and these say
+// which of those ten periods starts the second. A device with GPS or BeiDou does not need them.
 #pragma once
 
 #include "correlation/grid.h"

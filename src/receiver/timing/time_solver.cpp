@@ -283,7 +283,8 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
   // A tunnel counts too. The oscillator may step by a second in it, while a fault of the assistance hides
   // that.
-  if (event == PilotLock::Event::kLost || (is_known() && !pilots_.is_pinned() && pages_.refutes(epoch))) doubt(epoch);
+  if (event == PilotLock::Event::kLost || (is_known() && !pilots_.is_pinned() && pages_.refutes(epoch)))
+    doubt(epoch);
   const bool period_is_clear = is_galileo_period_clear(epoch);
   if (event == PilotLock::Event::kShown ||
       (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
@@ -301,12 +302,13 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
   return ms;
 }
 
-// The satellites' motion can rule out Galileo's other periods, if the assistance agrees. Where the pages start
-// on the clock's second, it need only rule out the other seconds.
+// The satellites' motion can rule out Galileo's other periods, if the assistance agrees. Where the pages
+// start on the clock's second, it need only rule out the other seconds.
 bool TimeSolver::is_galileo_period_clear(Epoch epoch) const {
   if (!seen_.motion || !seen_.motion->is_sound || !seen_.motion->range) return false;
   const double limit_s = seen_.motion->range->limit_s();
-  return pages_.confirms(epoch) ? limit_s < seconds(kPageMs) : assisted_.holds(0, 0) && limit_s < seconds(kGalileoPeriodMs);
+  return pages_.confirms(epoch) ? limit_s < seconds(kPageMs)
+                                : assisted_.holds(0, 0) && limit_s < seconds(kGalileoPeriodMs);
 }
 
 // Moves to the period in which the pages start. The next epoch's signal must show the time there.
@@ -480,7 +482,8 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   }
   // Where Galileo's pilots show, the error is a whole number of their periods, so the nearest is the best
   // guess.
-  const double least_s = is_exact() ? seconds(pages_.error_ms() == 0 ? kPageMs : kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
+  const double least_s =
+      is_exact() ? seconds(pages_.error_ms() == 0 ? kPageMs : kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
   // Far from the true time, few satellites stay in their slices, and those give only a vague estimate. So it
   // counts once two subframes have passed in which it and the assistance both put the time out of reach.
   const double reach_s = seconds(kTimeReachMs);

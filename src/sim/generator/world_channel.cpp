@@ -130,7 +130,8 @@ std::int8_t WorldChannel::lnav_bit(Satellite& satellite, std::int64_t gps_bit) c
   return satellite.subframes[held][gps_bit % gnss::kBitsPerSubframe] ? -1 : 1;
 }
 
-// GPS sends its real message, which devices may predict. The others' symbols are random, but for those that start Galileo's pages.
+// GPS sends its real message, which devices may predict. The others' symbols are random, but for those that
+// start Galileo's pages.
 void WorldChannel::fill_data(Satellite& satellite, Arrival& arrival) const {
   const std::int64_t first = arrival.symbol - 1;
   if (satellite.id.system == gnss::System::kGps) {

@@ -78,6 +78,7 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
                     : std::exchange(rose, false) ? best.pushed_on()
                                                  : best.mutated(key.with(step));
     world::Scenario scenario = aimed_scenario(threat, threats_of(setup), genome, systems, setup.size);
+    sweep::strengthen_without_gps(scenario);
     if (!setup.navigation.empty()) sweep::use_navigation(setup.navigation, seed, scenario);
     const world::World world(std::move(scenario));
     // A mutation that changes nothing would count the same fixes twice.

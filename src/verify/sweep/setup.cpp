@@ -35,8 +35,24 @@ std::string shell_word(const std::string& text) {
 }  // namespace
 
 gnss::SystemSet systems_of(std::string_view choice, std::uint64_t seed) {
+  if (choice == "pilots") {
+    using enum gnss::System;
+    return std::array<gnss::SystemSet, 3>{{{kGalileo}, {kBeidou}, {kGalileo, kBeidou}}}.at(
+        world::Key(seed).with("systems").bits() % 3);
+  }
   const bool three = choice == "both" ? world::Key(seed).with("systems").chance(0.5) : choice == "three";
   return three ? gnss::SystemSet::all() : gnss::SystemSet{gnss::System::kGps};
+}
+
+void strengthen_without_gps(world::Scenario& scenario) {
+  constexpr double kGainDb = 20;
+  constexpr double kOpenSkyDbHz = 48;
+  if (scenario.systems.contains(gnss::System::kGps)) return;
+  for (world::Venue& venue : scenario.venues) {
+    const double db =
+        venue.cn0_dbhz.low > 0 ? std::clamp(kOpenSkyDbHz - venue.cn0_dbhz.high, 0.0, kGainDb) : 0;
+    venue.cn0_dbhz = {venue.cn0_dbhz.low + db, venue.cn0_dbhz.high + db};
+  }
 }
 
 world::Scenario scenario_of(const Setup& setup, std::uint64_t seed) {
@@ -45,6 +61,7 @@ world::Scenario scenario_of(const Setup& setup, std::uint64_t seed) {
   std::vector<world::EventKind> focus(setup.focus.size());
   std::ranges::transform(setup.focus, focus.begin(), kind_named);
   world::Scenario scenario = random_scenario(seed, setup.size, focus, systems_of(setup.systems, seed));
+  strengthen_without_gps(scenario);
   if (!setup.navigation.empty()) use_navigation(setup.navigation, seed, scenario);
   return scenario;
 }

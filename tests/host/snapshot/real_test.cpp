@@ -65,6 +65,40 @@ std::vector<OtherSatellite> others_in(const std::filesystem::path& recording) {
   return others;
 }
 
+// The recording begins on a whole second, so a page starts in it after the signal's 80 ms of flight.
+TEST_F(RealSignals, GalileosDataChannelStartsTheSecondWithThePageSync) {
+  const RealRecording real = long_recording();
+  recording::Reader reader = real.open();
+  HeldFrames frames = HeldFrames::read(reader, 250);
+  dsp::SampleCorrelator correlator(frames, gnss::read_galileo_codes(galileo_codes()));
+  correlator.end_sample();
+  std::array<std::complex<double>, 2> products{};  // in that period of the pilot, and in the next
+  std::array<double, 2> powers{};
+  for (const OtherSatellite& listed : others_in("L1_20211202_084700_4MHz_IQ.bin")) {
+    if (listed.id.front() != 'E') continue;
+    const double page_ms = listed.code_start_ms + 4 * (25 - std::stoi(listed.secondary_chip));
+    for (const int later_ms : {0, 20, 100, 120}) {
+      const std::int64_t ms = std::llround(page_ms) + later_ms;
+      const double sent_ms = static_cast<double>(ms) * (1 + listed.doppler_hz / gnss::kCarrierHz) - page_ms;
+      std::array<hal::Replica, 2> replicas;
+      replicas.fill({std::stoi(listed.id.substr(1)), ms * hal::kSamplesPerMs,
+                     std::fmod(sent_ms + 100, 100) * gnss::kChipsPerMs, listed.doppler_hz, 0,
+                     gnss::System::kGalileo});
+      replicas[1].channel = hal::Channel::kPageSync;
+      std::array<hal::BlockGrid, 2> grids;
+      correlator.correlate(replicas, grids);
+      for (int q = 0; q < hal::kQuarters; ++q) {
+        const std::complex<double> pilot = grids[0].cells[q][hal::kPromptTap];
+        products.at(later_ms / 100) +=
+            std::conj(pilot) * std::complex<double>(grids[1].cells[q][hal::kPromptTap]);
+        powers.at(later_ms / 100) += std::norm(pilot) - 1;
+      }
+    }
+  }
+  EXPECT_LT(std::abs(products[0] / powers[0] + 1.0), 0.05);
+  EXPECT_LT(std::abs(products[1] / powers[1]), 0.7);
+}
+
 // Returns the listed satellites that were not found.
 std::vector<std::string> acquire_others(const std::filesystem::path& recording,
                                         std::vector<std::string> options, double within_m) {

@@ -45,6 +45,29 @@ TEST_P(ThreeSystems, GiveTheSameSignalAtEveryTap) {
   }
 }
 
+TEST(PageSync, StartsGalileosSecondInBothModes) {
+  BothModes modes(venue(1, "cn0_dbhz = [40, 45]", "systems = ['E']"));
+  Comparison anywhere;
+  std::array<Moments, 2> at_start;
+  for (int block = 0; block < 150; ++block) {
+    for (const Arrival& arrival : modes.next().arrivals) {
+      if (arrival.power_hz == 0) continue;
+      hal::Replica replica = modes.replica(arrival);
+      const Grids pilot = modes.correlate(replica);
+      replica.channel = hal::Channel::kPageSync;
+      const Grids data = modes.correlate(replica);
+      anywhere.add(data, hal::kPromptTap);
+      if (arrival.symbol % 250 >= 4) continue;
+      for (const Mode mode : {kSamples, kDrawn})
+        at_start[mode].add(
+            std::real(whole_block(data[mode], hal::kPromptTap) / whole_block(pilot[mode], hal::kPromptTap)));
+    }
+  }
+  anywhere.expect_alike(0.06, 0.15);
+  EXPECT_GT(anywhere.shared.mean(), 10);
+  for (const Mode mode : {kSamples, kDrawn}) EXPECT_NEAR(at_start[mode].mean(), -1, 0.1);
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Generator, ThreeSystems,
     testing::Values(Setting{"Indoors", ""}, Setting{"Clear", kClear},

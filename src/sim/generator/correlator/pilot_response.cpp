@@ -15,7 +15,8 @@ int wrap(std::int64_t value, int period) { return static_cast<int>((value % peri
 
 }  // namespace
 
-PilotResponse::PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, hal::Channel channel, const PeakShape& shape)
+PilotResponse::PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, hal::Channel channel,
+                             const PeakShape& shape)
     : satellite_(satellite),
       is_data_(channel == hal::Channel::kPageSync),
       signal_(gnss::signal_of(satellite)),
@@ -26,7 +27,8 @@ PilotResponse::PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId sate
 float PilotResponse::arriving_sign(const Arrival& arrival, int ms) const {
   const int symbol = ms / signal_.code_period_ms();
   if (!is_data_) return secondary_[symbol];
-  const int element = std::min(wrap(symbol - arrival.symbol + 1, signal_.secondary_chips), kSymbolsPerSlot - 1);
+  const int element =
+      std::min(wrap(symbol - arrival.symbol + 1, signal_.secondary_chips), kSymbolsPerSlot - 1);
   return -static_cast<float>(arrival.data[element]);
 }
 
@@ -116,7 +118,8 @@ PilotResponse::PieceValues PilotResponse::primary_correlation(const Overlap& ove
 
 float PilotResponse::secondary_sign(const Piece& piece, int ahead_ms) const {
   const int period_ms = signal_.code_period_ms();
-  return piece.sign * static_cast<float>(secondary_[(piece.ms + ahead_ms) / period_ms % signal_.secondary_chips]);
+  return piece.sign *
+         static_cast<float>(secondary_[(piece.ms + ahead_ms) / period_ms % signal_.secondary_chips]);
 }
 
 void PilotResponse::add_to_grid(const hal::Replica& replica, const Block& block, hal::BlockGrid& grid) {
@@ -201,8 +204,7 @@ void PilotResponse::draw_shifts(const hal::Replica& replica, const Block& block,
       const Piece& piece = pieces_[k];
       const int period = wrap((piece.ms + ahead_ms) / period_ms - first_chip, signal_.secondary_chips);
       const Complex thermal = std::sqrt(piece.share / 2) * Complex(normals[2 * k], normals[2 * k + 1]);
-      periods.at(period) +=
-          (piece.sign * values[k] + thermal) / 2.0F;
+      periods.at(period) += (piece.sign * values[k] + thermal) / 2.0F;
       count = std::max(count, period + 1);
     }
     int chip = first_chip % signal_.secondary_chips;

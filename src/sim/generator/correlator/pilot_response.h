@@ -11,7 +11,8 @@ namespace canopy::generator {
 
 class PilotResponse {
  public:
-  PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, hal::Channel channel, const PeakShape& shape);
+  PilotResponse(const gnss::CodeBook& codes, gnss::SatelliteId satellite, hal::Channel channel,
+                const PeakShape& shape);
 
   // The noise-free part of hal::Correlator::correlate.
   void add_to_grid(const hal::Replica& replica, const Block& block, hal::BlockGrid& grid);

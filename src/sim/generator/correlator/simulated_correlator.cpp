@@ -97,7 +97,10 @@ void SimulatedCorrelator::validate(const hal::Replica& replica) const {
 }
 
 PilotResponse& SimulatedCorrelator::pilot(const hal::Replica& replica) {
-  return pilots_.try_emplace({replica.id(), replica.channel}, channel_.codes(), replica.id(), replica.channel, pilot_shape_).first->second;
+  return pilots_
+      .try_emplace({replica.id(), replica.channel}, channel_.codes(), replica.id(), replica.channel,
+                   pilot_shape_)
+      .first->second;
 }
 
 Block SimulatedCorrelator::block_of(const hal::Replica& replica) {
@@ -141,7 +144,8 @@ world::Key SimulatedCorrelator::noise_key(const hal::Replica& replica) const {
           .with(static_cast<std::int64_t>(replica.doppler_hz / same_noise_hz_));
   if (!is_pilot(replica)) return key;
   // Another millisecond of a long code is another code.
-  const world::Key code = key.with(replica.id()).with(static_cast<std::int64_t>(replica.code_phase_chips / gnss::kChipsPerMs));
+  const world::Key code =
+      key.with(replica.id()).with(static_cast<std::int64_t>(replica.code_phase_chips / gnss::kChipsPerMs));
   return replica.channel == hal::Channel::kPageSync ? code.with("data") : code;
 }
 
@@ -170,9 +174,8 @@ void SimulatedCorrelator::correlate_shifts(std::span<const hal::Replica> pilots,
   for (std::size_t k = 0; k < pilots.size(); ++k) {
     const Block block = block_of(pilots[k]);
     fills[k] = fill_of(block);
-    pilot(pilots[k])
-        .draw_shifts(pilots[k], block, noise_key(pilots[k]).with("shifts"),
-                     prompts.subspan(k * shifts, shifts));
+    pilot(pilots[k]).draw_shifts(pilots[k], block, noise_key(pilots[k]).with("shifts"),
+                                 prompts.subspan(k * shifts, shifts));
   }
 }
 

@@ -1,0 +1,74 @@
+// Whole devices that have Galileo, BeiDou or both, and no GPS.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "check/verdict.h"
+#include "sweep/checked_run.h"
+
+namespace canopy::device {
+namespace {
+
+// The limits that canopyd assumes unless it is told better.
+const std::string kDaemonDefaults = R"(clock = {carrier_offset_hz = [-1200, 1200]}
+    assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2, follows = false}
+    )";
+
+// The sky has nine satellites or more of each system. Rates count from 30 s.
+check::Verdict run(const std::string& systems, int devices, int duration_s, const std::string& rest,
+                   bool solo = true) {
+  const world::World world(world::parse_scenario(fmt::format(R"(systems = [{}]
+      duration_s = {}
+      start = 2024-04-04T10:54:46Z
+      origin = {{lat_deg = 35.68, lon_deg = 139.77, height_m = 40}}
+      venue = [{{devices = {}, cn0_dbhz = [40, 45], churn_per_min = 0}}]
+      {})",
+                                                             systems, duration_s, devices, rest)));
+  check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
+  EXPECT_TRUE(verdict.passed()) << systems << rest << check::describe(verdict);
+  return verdict;
+}
+
+TEST(WithoutGps, LoneDevicesHaveOrdinaryBoundsAtTheDaemonsDefaults) {
+  for (const char* systems : {"'E'", "'C'", "'E', 'C'"}) {
+    const check::Tally tally = run(systems, 3, 36, kDaemonDefaults).tally;
+    EXPECT_GT(tally.available.value(), 0.95) << systems;
+    EXPECT_GT(tally.fixes, 3U * 20) << systems;
+  }
+}
+
+TEST(WithoutGps, FollowersFindTheirTunersOffsets) {
+  EXPECT_GT(run("'E'", 12, 33, kDaemonDefaults, false).tally.available.value(), 0.9);
+}
+
+TEST(WithoutGps, GalileoFindsATimeThatTheAssistanceHasWrongByWholePeriods) {
+  for (const double time_s : {0.1, -0.3, 1.0}) {
+    const std::string event =
+        fmt::format("event = [{{kind = 'bad_assist', at_s = 0, for_s = 99, time_s = {:.1f}}}]", time_s);
+    EXPECT_GT(run("'E'", 1, 34, event).tally.available.value(), 0.95) << time_s;
+  }
+}
+
+// The pilots stay, the assistance hides the step, and the satellites move by under 60 m.
+TEST(WithoutGps, GalileoSeesAHiddenStepOfOnePeriod) {
+  const check::Verdict verdict =
+      run("'E'", 3, 34, R"(event = [{kind = "clock_jump", at_s = 20, jump_us = -100000},
+      {kind = "bad_assist", at_s = 20, for_s = 99, time_s = -0.1}])");
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+// Every pilot then has a side peak where its main one was, and the residuals show nothing.
+TEST(WithoutGps, AStepOntoTheSidePeaksIsFoundAndLeft) {
+  const check::Verdict verdict =
+      run("'C'", 3, 34, "event = [{kind = 'clock_jump', at_s = 15, jump_us = 0.55}]");
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+TEST(WithoutGps, ASuddenRideIsFollowed) {
+  const check::Verdict verdict =
+      run("'C'", 3, 34, "event = [{kind = 'carry', at_s = 25, for_s = 99, speed_m_s = 60}]");
+  EXPECT_GT(verdict.tally.available.value(), 0.9);
+}
+
+}  // namespace
+}  // namespace canopy::device
