@@ -47,6 +47,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kRangingUndated, "ranging_undated",
      "ranging results are not used: each must echo its request's token or state its own time, and be recent"},
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
+    {kAnchorsInconsistent, "anchors_inconsistent",
+     "the ranges to anchors fit no place and are ignored: more are misplaced than their list allows for"},
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are missing, or near their end: the device needs a new navigation file or bulletin"},
     {kTimeWrong, "time_wrong",
@@ -100,7 +102,11 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const bool waits_for_turn = full && has_passes && !heard;
   const bool is_poor = full && !now.solo && !why_no_good_fix(now).empty();
   const bool is_silent = !heard && !has_passes && !refused && !hears_other_version && !cannot_send;
-  const bool has_ranged = !now.solo && before.inputs.rangings > 0 && rangings > 0;
+  const auto of_peers = [](const Status& status) {
+    return status.inputs.rangings - status.health.anchor_rangings;
+  };
+  const bool ranges_peers = of_peers(now) > of_peers(before);
+  const bool has_ranged = !now.solo && of_peers(before) > 0 && ranges_peers;
 
   std::vector<Problem> found;
   const auto add_if = [&](bool present, Problem problem) {
@@ -131,10 +137,11 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(waits_for_turn && link.stale > before.health.link.stale && lacks_time, kLinkSlow);
   add_if(waits_for_turn && !lacks_time, kHostsBusy);
   add_if(now.inputs.dropped_sensor_lines > before.inputs.dropped_sensor_lines, kSensorLinesDropped);
-  add_if(has_had_neighbours && rangings == 0 && !waits_for_turn, kNoRanging);
+  add_if(has_had_neighbours && !ranges_peers && !waits_for_turn, kNoRanging);
   add_if(full && 2 * (now.health.undated_rangings - before.health.undated_rangings) > rangings,
          kRangingUndated);
   add_if(now.health.ranging == relative_nav::RangingState::kDisagrees, kRangingDisagrees);
+  add_if(now.health.anchors == device::AnchorState::kInconsistent, kAnchorsInconsistent);
   add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);
   add_if(std::abs(time_error_s(now).value_or(0)) >
              now.inputs.time_limit_s + kTimeReadingErrorS + (now.guest ? now.health.deadline_lead_s : 0),

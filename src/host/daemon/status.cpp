@@ -49,6 +49,7 @@ std::vector<Figure> figures(const Status& status) {
        "Ranging results dropped as of unknown or too great an age"},
       {"sensor_lines_dropped_total", status.inputs.dropped_sensor_lines,
        "Sensor lines dropped as malformed or not of this run"},
+      {"anchor_rangings_total", health.anchor_rangings, "Ranging results that were of anchors"},
       {"anchors_answering", health.anchors_answering, "Anchors that have answered in the last 10 s"},
       {"ranging_has_timestamps", health.ranging == relative_nav::RangingState::kTimestamps ? 1 : 0,
        "1 if ranging gives the peers' clocks as well as their distances"},

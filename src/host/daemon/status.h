@@ -58,6 +58,7 @@ enum class Problem {
   kNoRanging,
   kRangingUndated,
   kRangingDisagrees,
+  kAnchorsInconsistent,
   kEphemerisExpiring,
   kTimeWrong,
   kDeadlineEarly,

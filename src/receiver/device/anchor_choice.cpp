@@ -24,6 +24,9 @@ constexpr double kAimM = 35;
 constexpr double kUselessM = 62;
 // More exchanges with one anchor gain less than those with another would if a result were lost.
 constexpr int kMostExchanges = 2;
+// A last range that is longer than a walk since explains is of a blocked or misplaced anchor, and will be so
+// again.
+constexpr double kWalkM = 15;
 // An anchor that was not in the last rounds counts as this much further, since its clock's rate is not known.
 constexpr double kChangeM = 3;
 
@@ -145,6 +148,7 @@ std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wi
   for (const Candidate& anchor : anchors) {
     integrity::AnchorDisc& disc = discs.emplace_back(anchor.disc);
     disc.exchanges = static_cast<int>(std::ranges::count(round, anchor.id));
+    if (answers(anchor.contact)) disc.range_m = std::max(disc.range_m, anchor.contact.range_m - kWalkM);
     if (now_s_ - anchor.contact.answered_s > 2) disc.range_m += kChangeM;
   }
   integrity::AnchorRegion region(wish.ecef, discs);

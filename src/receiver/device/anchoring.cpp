@@ -46,8 +46,12 @@ void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
   const double delay_s = std::min(assistance_.sample_delay_s.value_or(INFINITY), hal::kMostSampleDelayS);
   std::erase_if(readings.ranging, [&](const hal::RangingResult& result) {
     if (!listed_.contains(result.peer)) return false;
-    if (const auto range_m = ranges_.add(result, now, std::llround(delay_s * 1e9)))
+    ++results_;
+    if (const auto range_m = ranges_.add(result, now, std::llround(delay_s * 1e9))) {
       choice_.note_answer(result.peer, *range_m);
+    } else {
+      ++dropped_results_;
+    }
     return true;
   });
 }

@@ -39,6 +39,9 @@ class Anchoring {
 
   AnchorState state() const { return listed_.empty() ? AnchorState::kNone : state_; }
   int answering() const { return static_cast<int>(choice_.answering(listed_).size()); }
+  // So far, and those of them that could not be used.
+  std::uint64_t results() const { return results_; }
+  std::uint64_t dropped_results() const { return dropped_results_; }
 
  private:
   bool stands_alone() const { return may_miss_crowd_ || disputed_epochs_ > 0; }
@@ -55,6 +58,8 @@ class Anchoring {
   std::vector<DeviceId> round_;
   int turns_ = 0;
   int epochs_since_round_ = 0;
+  std::uint64_t results_ = 0;
+  std::uint64_t dropped_results_ = 0;
   bool may_miss_crowd_ = solo_;
   AnchorState state_ = AnchorState::kTooFew;  // at the last fix
   std::optional<Vec3> fix_ecef_;

@@ -101,7 +101,8 @@ class Device::Core {
   Health health() const {
     Health health = health_;
     health.ranging = neighbourhood_.ranging_state();
-    health.undated_rangings = neighbourhood_.undated_rangings() + requests_.refused();
+    health.undated_rangings =
+        neighbourhood_.undated_rangings() + requests_.refused() + navigator_.anchors().dropped_results();
     outputs_.count_into(health);
     publisher_.count_into(health);
     const bool locked =
@@ -116,6 +117,7 @@ class Device::Core {
     health.repeater_test = navigator_.repeater_test();
     health.bound_cause = navigator_.bound_cause();
     health.anchors = navigator_.anchors().state();
+    health.anchor_rangings = navigator_.anchors().results();
     health.anchors_answering = navigator_.anchors().answering();
     health.link = link_.counters();
     health.false_bulletin_parts = relay_.false_parts();

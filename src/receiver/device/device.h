@@ -69,6 +69,7 @@ struct Health {
   BoundCause bound_cause = BoundCause::kNarrow;      // of the latest fix
   AnchorState anchors = AnchorState::kNone;          // likewise
   int anchors_answering = 0;
+  std::uint64_t anchor_rangings = 0;
   link::LinkCounters link;
   std::uint64_t false_bulletin_parts = 0;
   std::optional<double>

@@ -10,8 +10,8 @@ namespace {
 using ::testing::HasSubstr;
 using testing::run_canopy;
 
-// Plays the ranging radio of a device whose recording a daemon reads: it answers each request on one named pipe
-// with a line on the other. Three anchors stand around the hall's middle.
+// Plays the ranging radio of a device whose recording a daemon reads: it answers each request on one named
+// pipe with a line on the other. Three anchors stand around the hall's middle.
 class AnchorDriver {
  public:
   AnchorDriver(const world::World& world, const std::string& requests, const std::string& sensors)
@@ -23,8 +23,11 @@ class AnchorDriver {
         }) {}
 
   std::string venue_toml() const {
-    const auto place = [](const gnss::Geodetic& at) { return fmt::format("[{}, {}, {}]", at.lat_deg, at.lon_deg, at.height_m); };
-    std::string text = "[[venue]]\nname = 'hall'\nradius_m = 30\nplace = " + place(device_.site().centre) + "\nanchors = [";
+    const auto place = [](const gnss::Geodetic& at) {
+      return fmt::format("[{}, {}, {}]", at.lat_deg, at.lon_deg, at.height_m);
+    };
+    std::string text =
+        "[[venue]]\nname = 'hall'\nradius_m = 30\nplace = " + place(device_.site().centre) + "\nanchors = [";
     for (DeviceId id = 9000; id < 9003; ++id)
       text += fmt::format("{{id = {}, place = {}}},", id, place(gnss::to_geodetic(ecef_of(id))));
     return text + "]\n";
@@ -83,26 +86,33 @@ TEST_F(AmongAnchors, ADaemonRangesThoseOfItsBulletinAndReportsWhenTheyConflict) 
   must_run({"keys", "certify", dir_ / "metro", "1"});
   must_run({"keys", "certify", dir_ / "metro", "2", "--role", "bulletin"});
   must_run({"bulletin", "sign", dir_ / "bulletin", "--key", dir_ / "metro/devices/2.key", "--members",
-            dir_ / "metro/members", "--navigation", file(1, ".rnx"), "--at", "2024-03-01T07:59:00Z", "--venues",
-            dir_.write("venues.toml", driver.venue_toml())});
+            dir_ / "metro/members", "--navigation", file(1, ".rnx"), "--at", "2024-03-01T07:59:00Z",
+            "--venues", dir_.write("venues.toml", driver.venue_toml())});
   const Running daemon(playing(1) + Words{"--solo", "--key", dir_ / "metro/devices/1.key", "--members",
-                                          dir_ / "metro/members", "--bulletin", dir_ / "bulletin", "--sensors",
-                                          dir_ / "sensors", "--ranging-requests", dir_ / "requests"});
+                                          dir_ / "metro/members", "--bulletin", dir_ / "bulletin",
+                                          "--sensors", dir_ / "sensors", "--ranging-requests",
+                                          dir_ / "requests"});
   watch(1);
-  const auto rests_on_anchors = [](const hal::Output& output) { return output.fix.bound_h_hypothesis == "anchors"; };
-  ASSERT_TRUE(await(1, 2, [&](const hal::Output& output) { return rests_on_anchors(output) && output.fix.bound_h_m < 110; }))
-      << daemon.printed();
+  const auto rests_on_anchors = [](const hal::Output& output) {
+    return output.fix.bound_h_hypothesis == "anchors";
+  };
+  ASSERT_TRUE(await(1, 2, [&](const hal::Output& output) {
+    return rests_on_anchors(output) && output.fix.bound_h_m < 110;
+  })) << daemon.printed();
   EXPECT_EQ(status(1)["anchors_answering"], 3);
 
   driver.steal();
-  EXPECT_TRUE(await(1, 2, [&](const hal::Output& output) { return is_fix(output) && !rests_on_anchors(output); }));
+  EXPECT_TRUE(
+      await(1, 2, [&](const hal::Output& output) { return is_fix(output) && !rests_on_anchors(output); }));
   EXPECT_EQ(status(1)["anchors"], "inconsistent");
+  EXPECT_THAT(status(1).dump(), HasSubstr("anchors_inconsistent"));
 }
 
 TEST_F(AmongAnchors, ARunInRealTimeKeepsItsClaimsAndReplays) {
-  const auto scenario = dir_.write("hall.toml",
-                                   "duration_s = 12\nbulletin.reach = 1\nvenue = [{devices = 1, radius_m = 30, "
-                                   "cn0_dbhz = 35, churn_per_min = 0, anchors = 4}]\n");
+  const auto scenario =
+      dir_.write("hall.toml",
+                 "duration_s = 12\nbulletin.reach = 1\nvenue = [{devices = 1, radius_m = 30, "
+                 "cn0_dbhz = 35, churn_per_min = 0, anchors = 4}]\n");
   must_run({"run", scenario, "--signal", "correlator", "--audit", "--out", dir_ / "run"});
   EXPECT_THAT(run_canopy({"check", dir_ / "run"}).out, HasSubstr("anchors"));
   int replayed = 0;

@@ -44,6 +44,13 @@ TEST_F(Diagnosing, NewDeviceIsGivenTimeToHearAndToRange) {
   EXPECT_THAT(after(10, [](Status&) {}), ElementsAre(Problem::kPeersSilent, Problem::kNoRanging));
 }
 
+TEST_F(Diagnosing, RangesToAnchorsShowNoPeer) {
+  const auto ranges_anchors = [](Status& status) {
+    status.health.anchor_rangings = status.inputs.rangings += 8;
+  };
+  EXPECT_THAT(after(30, ranges_anchors), ElementsAre(Problem::kPeersSilent, Problem::kNoRanging));
+}
+
 TEST_F(Diagnosing, RangingThatStopsOrDisagreesIsNamedUntilItMends) {
   EXPECT_THAT(after(100, sound), IsEmpty());
   EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.accepted; }), ElementsAre(Problem::kNoRanging));

@@ -169,7 +169,9 @@ void Relay::serve_sensors(Station& station, double now_s) {
   }
   hal::Readings readings = station.radio.sensors().poll(now_s);
   // The world does not know of real power cuts and partitions. An anchor is on no machine.
-  std::erase_if(readings.ranging, [&](const auto& result) { return stage_.world.has_device(result.peer) && !router_.hears(result.peer); });
+  std::erase_if(readings.ranging, [&](const auto& result) {
+    return stage_.world.has_device(result.peer) && !router_.hears(result.peer);
+  });
   feed(rig.feeder, readings, station.port, oscillator.local_ns(now_s));
 }
 
