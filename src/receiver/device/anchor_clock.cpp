@@ -8,7 +8,7 @@ namespace {
 
 using Result = hal::RangingResult;
 
-// Two oscillators differ by no more than this.
+// An anchor's oscillator, and a step of this device's that the assistance has yet to show, add up to no more.
 constexpr double kMostRate = 200e-6;
 // Exchanges that are closer than this are of one round, and show no rate.
 constexpr LocalNs kSameRoundNs = 500 * kNsPerMs;
@@ -53,10 +53,10 @@ Prediction predict(std::span<const Result> earlier, const Result& result) {
 
 }  // namespace
 
-double AnchorClock::lengthening_m(const Result& result) {
+double AnchorClock::lengthening_m(const Result& result, double own_ppm) {
   std::erase_if(earlier_, [&](const Result& old) { return std::abs(result.sent - old.sent) > kMemoryNs; });
   const double half_turnaround_m = std::abs(metres(result.peer_replied - result.peer_received)) / 2;
-  double lengthening_m = kMostRate * half_turnaround_m;
+  double lengthening_m = (kMostRate + std::max(-1e-6 * own_ppm, 0.0)) * half_turnaround_m;
 
   const auto end = std::ranges::lower_bound(earlier_, result.sent - kSameRoundNs, {}, &Result::sent);
   if (end != earlier_.begin() && end[-1].sent - earlier_.front().sent > kSameRoundNs) {

@@ -12,8 +12,9 @@ namespace canopy::device {
 
 class AnchorClock {
  public:
-  // What to add to the result's two-way range. It is never negative.
-  double lengthening_m(const hal::RangingResult& result);
+  // What to add to the result's two-way range. It is never negative. `own_ppm` is the oscillator's error by
+  // the assistance.
+  double lengthening_m(const hal::RangingResult& result, double own_ppm);
 
  private:
   std::vector<hal::RangingResult> earlier_;  // by `sent`

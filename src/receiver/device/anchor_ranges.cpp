@@ -20,6 +20,7 @@ constexpr LocalNs kCoarseNs = 50 * kNsPerMs;
 double seconds(LocalNs span_ns) { return static_cast<double>(span_ns) * 1e-9; }
 
 // An exchange lies between its request and its result's arrival, and near any time that the driver states.
+// The oscillator's readings lag the samples at the antenna by up to `delay_ns`.
 std::optional<std::pair<LocalNs, LocalNs>> span_of(const hal::RangingResult& result, LocalNs now,
                                                    LocalNs delay_ns) {
   const bool is_stated = result.distance_m ? result.sent != 0 : result.sent_is_local;
@@ -50,11 +51,14 @@ void AnchorRanges::begin(Epoch epoch, LocalNs fix_at) {
   });
 }
 
-std::optional<double> AnchorRanges::add(const hal::RangingResult& result, LocalNs now, LocalNs delay_ns) {
+std::optional<double> AnchorRanges::add(const hal::RangingResult& result, LocalNs now,
+                                        const hal::Assistance& assistance) {
+  const double delay_s = std::min(assistance.sample_delay_s.value_or(INFINITY), hal::kMostSampleDelayS);
   const std::optional<relative_nav::Ranging> ranging = relative_nav::to_ranging(result);
-  const auto span = ranging ? span_of(result, now, delay_ns) : std::nullopt;
+  const auto span = ranging ? span_of(result, now, std::llround(delay_s * 1e9)) : std::nullopt;
   if (!span) return std::nullopt;
-  const double clock_m = result.distance_m ? 0 : clocks_[result.peer].lengthening_m(result);
+  const double clock_m =
+      result.distance_m ? 0 : clocks_[result.peer].lengthening_m(result, assistance.frequency_ppm);
   ranges_.insert(std::ranges::upper_bound(ranges_, span->first, std::greater(), &Range::earliest),
                  {result.peer, ranging->range_m + clock_m + kSurveyM, span->first, span->second, fix_at_});
   if (ranges_.size() > kMostKept) ranges_.pop_back();

@@ -15,9 +15,8 @@ class AnchorRanges {
  public:
   // Opens an epoch whose fix is for the oscillator's reading `fix_at`.
   void begin(Epoch epoch, LocalNs fix_at);
-  // Returns the range, unless the result is impossible or does not show its age. The oscillator's reading
-  // `now` lags the samples at the antenna by up to `delay_ns`.
-  std::optional<double> add(const hal::RangingResult& result, LocalNs now, LocalNs delay_ns);
+  // Returns the range, unless the result is impossible or does not show its age.
+  std::optional<double> add(const hal::RangingResult& result, LocalNs now, const hal::Assistance& assistance);
 
   struct Fix {
     LocalNs at = 0;

@@ -43,11 +43,10 @@ void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
     if (int& places = readings.assistance->ranging_partners; places > 0)
       places = std::max(places - choice_.sessions(), 1);
   }
-  const double delay_s = std::min(assistance_.sample_delay_s.value_or(INFINITY), hal::kMostSampleDelayS);
   std::erase_if(readings.ranging, [&](const hal::RangingResult& result) {
     if (!listed_.contains(result.peer)) return false;
     ++results_;
-    if (const auto range_m = ranges_.add(result, now, std::llround(delay_s * 1e9))) {
+    if (const auto range_m = ranges_.add(result, now, assistance_)) {
       choice_.note_answer(result.peer, *range_m);
     } else {
       ++dropped_results_;

@@ -39,14 +39,14 @@ std::vector<double> errors_m(const Oscillator& oscillator) {
   for (int second = 0; second < 14; ++second) {
     const hal::RangingResult result = oscillator.exchange(second);
     if (const auto ranging = relative_nav::to_ranging(result))
-      errors.push_back(ranging->range_m + clock.lengthening_m(result) - kDistanceM);
+      errors.push_back(ranging->range_m + clock.lengthening_m(result, 1e6 * oscillator.rate) - kDistanceM);
   }
   return errors;
 }
 
 TEST(AnchorClock, AllowsForAnyRateUntilItHasMeasuredIt) {
-  const std::vector<double> errors = errors_m({.rate = -100e-6});
-  EXPECT_NEAR(errors[1], 12, 0.5);
+  const std::vector<double> errors = errors_m({.rate = -560e-6});
+  EXPECT_NEAR(errors[1], 24, 0.5);
   EXPECT_NEAR(errors[2], 0, 0.5);
 }
 
@@ -72,7 +72,7 @@ class AnchorRangesTest : public ::testing::Test {
   bool add(DeviceId anchor, std::optional<double> asked_s, std::optional<double> stated_s, double arrived_s) {
     hal::RangingResult result{.peer = anchor, .sent = stated_s ? at(*stated_s) : 0, .distance_m = kDistanceM};
     if (asked_s) result.token = at(*asked_s);
-    return ranges_.add(result, at(arrived_s), 0).has_value();
+    return ranges_.add(result, at(arrived_s), {}).has_value();
   }
   AnchorEvidence evidence(double fix_s) const { return ranges_.evidence(listed_, {at(fix_s), 0, 102}); }
 

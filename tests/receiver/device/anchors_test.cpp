@@ -112,6 +112,33 @@ TEST(Anchors, HoldRidersAtTheFastestSpeedWhoseResultsComeLate) {
   EXPECT_GE(std::ranges::count(outcome.fixes(), "anchors", &check::Second::hypothesis), 16);
 }
 
+// A liar puts each fix 150 m off, so that the level has only its margin to spare on the far side. A misplaced
+// anchor pulls the region towards the fix, and hops take the devices the other way between their ranges and
+// their fixes.
+TEST(Anchors, HoldSpoofedDevicesThroughHopsAndStepsOfTheirOscillators) {
+  for (const bool hops : {true, false}) {
+    std::string events;
+    for (int at_s = 14; at_s < 70; at_s += 8) {
+      events += hops ? fmt::format(
+                           "{{kind = 'carry', at_s = {}.5, for_s = 0.5, speed_m_s = 100}},"
+                           "{{kind = 'carry', at_s = {}, for_s = 0.5, speed_m_s = -100}},",
+                           at_s, at_s + 3)
+                     : fmt::format("{{kind = 'clock_jump', at_s = {}.87, jump_ppm = -100}},", at_s);
+    }
+    const Outcome outcome = run(world::parse_scenario(R"(
+        duration_s = 72
+        bulletin.reach = 1
+        ranging = {sigma_m = 2, blocked = 0}
+        venue = [{radius_m = 60, devices = 8, churn_per_min = 0, anchors = 16, anchor_layout = "floor"}]
+        event = [{kind = "liar", at_s = 0, for_s = 99, offset_m = 150, heading_deg = 270},
+                 {kind = "bad_anchor", at_s = 0, for_s = 99, share = 0, offset_m = 25, heading_deg = 270},)" +
+                                                      events + "]"),
+                                true);
+    EXPECT_GT(outcome.fixes().size(), 300);
+    for (const check::Second& fix : outcome.fixes()) EXPECT_LT(fix.error_h_m, fix.bound_h_m) << hops;
+  }
+}
+
 TEST(Anchors, AnAccelerometerTakesMostOfARideOutOfTheirLevel) {
   world::Scenario scenario = hall(1, 30, "");
   // A walker's sharp turn saturates the sensor, which then says nothing for some seconds.
