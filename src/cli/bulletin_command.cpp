@@ -142,7 +142,8 @@ void add_bulletin_command(CLI::App& app) {
   CLI::App* signing = command->add_subcommand("sign", "Write a bulletin, or replace one");
   signing->add_option("FILE", arguments->file, "The bulletin")->required();
   signing->add_option("--key", arguments->key, "From `canopy keys certify --role bulletin`")->required();
-  signing->add_option("--members", arguments->members, "The member list. Default: `members` beside the key");
+  signing->add_option("--members", arguments->members,
+                      "The member list. Default: `members` beside or above the key");
   signing->add_option("--navigation", arguments->navigation, "A RINEX navigation file")->required();
   signing->add_option("--venues", arguments->venues, "A TOML file of venues, with their floors and anchors");
   signing->add_option("--hours", arguments->hours, "How long devices may use it")

@@ -18,8 +18,12 @@ bool is_busy(const std::future<T>& work) {
 }  // namespace
 
 BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
-                             const std::filesystem::path& data, device::Device& device, Note note)
-    : device_(device), note_(std::move(note)), kept_{data / bulletin::kKeptFileName} {
+                             const std::filesystem::path& data, const std::filesystem::path& heads,
+                             device::Device& device, Note note)
+    : device_(device),
+      note_(std::move(note)),
+      kept_{data / bulletin::kKeptFileName},
+      heads_(read({File{heads}}).front()) {
   for (const std::filesystem::path& path : dropped) dropped_.push_back({path});
   dropped_ = read(std::move(dropped_));
   if (os::has_content(kept_.path)) kept_ = read({kept_}).front();
@@ -52,6 +56,7 @@ void BulletinFiles::offer(File& file) {
 }
 
 void BulletinFiles::offer_again() {
+  device_.recall_bulletins(Bytes(heads_.content.begin(), heads_.content.end()));
   offer(kept_);
   for (File& file : dropped_) offer(file);
 }
@@ -74,16 +79,24 @@ void BulletinFiles::poll(std::int64_t now_ns) {
 void BulletinFiles::keep() {
   const bulletin::Shelf& shelf = device_.bulletins();
   if (is_busy(writing_) || std::exchange(kept_edition_, shelf.edition()) == shelf.edition()) return;
-  const Bytes items = shelf.lasting_items();
-  std::string content(items.begin(), items.end());
-  if (std::exchange(kept_.content, content) == content) return;
-  writing_ = std::async(std::launch::async, [this, content = std::move(content)] {
+  std::vector<File> changed;
+  for (const auto& [file, bytes] :
+       {std::pair(&heads_, shelf.lasting_heads()), {&kept_, shelf.lasting_items()}}) {
+    const std::string content(bytes.begin(), bytes.end());
+    if (std::exchange(file->content, content) != content) changed.push_back(*file);
+  }
+  if (!changed.empty())
+    writing_ = std::async(std::launch::async, &BulletinFiles::write, this, std::move(changed));
+}
+
+void BulletinFiles::write(const std::vector<File>& files) const {
+  for (const File& file : files) {
     try {
-      os::replace_file(kept_.path, content);
+      os::replace_file(file.path, file.content);
     } catch (const InputError& error) {
-      note_(fmt::format("{}. After a restart this device will need the bulletin again", error.what()));
+      note_(fmt::format("{}. The bulletin is used all the same", error.what()));
     }
-  });
+  }
 }
 
 }  // namespace canopy::daemon

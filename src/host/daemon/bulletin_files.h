@@ -1,6 +1,7 @@
-// A daemon's bulletins on disk: the files that the operator drops in, and the copy of the newest that it
-// keeps in its data folder, so that it has ephemerides when it restarts underground. A disk may stall, so
-// other threads read and write them.
+// A daemon's bulletins on disk: the files that the operator drops in, a copy of the newest in its data
+// folder, so that it has ephemerides when it restarts underground, and that one's heads in a second place, so
+// that it takes no older one if the folder is restored. A disk may stall, so other threads read and write
+// them.
 #pragma once
 
 #include <filesystem>
@@ -16,7 +17,7 @@ class BulletinFiles {
 
   // Hands the device what the files hold now. One that is absent or damaged is reported, and is no error.
   BulletinFiles(const std::vector<std::filesystem::path>& dropped, const std::filesystem::path& data,
-                device::Device& device, Note note);
+                const std::filesystem::path& heads, device::Device& device, Note note);
 
   // Call at every step.
   void poll(std::int64_t now_ns);
@@ -34,10 +35,12 @@ class BulletinFiles {
   static std::vector<File> read(std::vector<File> files);
   void offer(File& file);
   void keep();
+  void write(const std::vector<File>& files) const;
 
   device::Device& device_;
   const Note note_;
   File kept_;
+  File heads_;
   std::vector<File> dropped_;
   std::int64_t looked_ns_ = 0;
   std::uint64_t kept_edition_ = 0;

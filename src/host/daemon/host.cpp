@@ -91,7 +91,7 @@ class Host {
   StatusPort status_port_;
   std::optional<StatusPort> metrics_port_;
   device::Device device_;
-  BulletinFiles bulletins_{options_.bulletins, options_.data, device_, note};
+  BulletinFiles bulletins_{options_.bulletins, options_.data, keys_.beside_record("bulletin"), device_, note};
 
   bool stopping_ = false;
   bool step_now_ = false;

@@ -101,6 +101,22 @@ Bytes Shelf::lasting_items() const {
   return file;
 }
 
+Bytes Shelf::lasting_heads() const {
+  Bytes heads;
+  for (const std::shared_ptr<const Item>& item : items_) {
+    if (item->label.kind != Kind::kAllClear) ByteWriter(heads).put_bytes(item->head.bytes());
+  }
+  return heads;
+}
+
+void Shelf::recall(ByteView heads) {
+  ByteReader in(heads);
+  while (const std::optional<Head> head = Head::read(in)) {
+    if (wants(head->label()) && head->verify(keyring_)) mark(head->label());
+  }
+  set_keyring(keyring_);  // held() loses what those have replaced
+}
+
 void Shelf::append_to(Bytes& state) const {
   if (marks_.empty()) return;
   ByteWriter out(state);

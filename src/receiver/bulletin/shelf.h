@@ -43,6 +43,10 @@ class Shelf {
   // The items that are worth keeping over a restart, as a file, and a number that changes when they do.
   Bytes lasting_items() const;
   std::uint64_t edition() const { return edition_; }
+  // Their heads, for a host to keep outside its data folder, which may be put back to an old copy. After
+  // recall() of those the shelf takes no older item. It passes over heads that are not genuine.
+  Bytes lasting_heads() const;
+  void recall(ByteView heads);
 
   // Adds to the end of a device's state which items it has had, so that it takes no older one after a
   // restart. restore() takes that off again.

@@ -487,6 +487,7 @@ LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
 void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
 std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
+void Device::recall_bulletins(ByteView heads) { core_->shelf().recall(heads); }
 const bulletin::Shelf& Device::bulletins() const { return core_->shelf(); }
 std::vector<bulletin::Shelf::Outcome> Device::offer_bulletin(ByteView file) {
   return core_->shelf().offer_file(file);

@@ -95,6 +95,8 @@ class Device {
   // neighbours. Returns what became of each. Throws InputError if the file is damaged.
   std::vector<bulletin::Shelf::Outcome> offer_bulletin(ByteView file);
   const bulletin::Shelf& bulletins() const;
+  // As Shelf::recall().
+  void recall_bulletins(ByteView heads);
 
  private:
   class Core;

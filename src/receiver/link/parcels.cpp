@@ -11,7 +11,7 @@ constexpr double kIdleShare = 0.003;
 // Of this device's time on a shared channel, where a parcel holds up the grids behind it. The share that is
 // set aside comes on top.
 constexpr double kAirShare = 0.1;
-constexpr int kFewPeersBytesS = 4000;
+constexpr int kFewPeersBytesS = 1600;
 // A message each way, with predictions. Until the links have formed, their load is far below what it will be.
 constexpr int kBytesPerUnicastPeer = 620;
 constexpr int kBytesPerMulticastPeer = 360;
@@ -42,9 +42,9 @@ void Parcels::update(const LinkTime& now, std::span<const DeviceId> peers, int r
 int Parcels::load() const {
   if (share_ == 0) return 0;
   const int capacity = end_.budget.capacity();
-  return std::clamp(static_cast<int>(share_ * capacity),
-                    std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8),
-                    std::max(capacity - kFewPeersBytesS, capacity / 4));
+  return std::clamp(
+      static_cast<int>(share_ * capacity), std::min(2 * kExchangeBytes / kWindowSeconds, capacity / 8),
+      std::max(capacity - kFewPeersBytesS - (end_.discovers() ? end_.roll.load() : 0), capacity / 4));
 }
 
 bool Parcels::is_neighbour(DeviceId id) const {

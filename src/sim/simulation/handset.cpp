@@ -177,6 +177,7 @@ void Handset::start() {
                                   .systems = world_.scenario().systems,
                                   .guest = truth_.member().guest};
   process_ = std::make_unique<Process>(*this, settings);
+  process_->core.recall_bulletins(bulletin_heads_);
   process_->core.offer_bulletin(disk_.read(bulletin::kKeptFileName));
   client_.set_connected(true);
   set_disk();
@@ -264,6 +265,7 @@ void Handset::step(Process& process) {
   const LocalNs wanted = process.core.step();
   if (const bulletin::Shelf& shelf = process.core.bulletins(); process.kept_edition != shelf.edition()) {
     process.kept_edition = shelf.edition();
+    bulletin_heads_ = shelf.lasting_heads();
     disk_.replace(bulletin::kKeptFileName, shelf.lasting_items());
   }
   catch_up();

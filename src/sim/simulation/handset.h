@@ -94,6 +94,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   const link::Keyring keyring_;
   link::Sealer auditor_;
   const run::Bulletins* bulletins_ = nullptr;
+  Bytes bulletin_heads_;  // which a daemon keeps with its keys, outside its data folder
   std::unique_ptr<Keeper> keeper_;
   const std::vector<run::Action> plan_;
   std::size_t next_action_ = 0;

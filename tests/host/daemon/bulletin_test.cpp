@@ -86,9 +86,11 @@ TEST_F(Bulletins, DaemonsWithoutEphemeridesWaitForOneAndPassItOnAndNeverGoBack) 
   ASSERT_TRUE(names_floor(2, "Quay"));
   ASSERT_TRUE(await(2, 2, is_fix));
 
-  // Its copy is put back to the older one. Its log still knows of the newer, which its peer gives it again.
+  // Its data folder is put back to one that has only the older. It waits until its peer gives it the newer.
   second->signal(SIGKILL);
   second->ending();
+  std::filesystem::remove_all(file(2, ".data"));
+  std::filesystem::create_directory(file(2, ".data"));
   dir_.write("2.data/bulletin", testing::read_text(dir_ / "older"));
   second.emplace(words(2));
   EXPECT_TRUE(second->prints("this device has had a later one")) << second->printed();

@@ -142,6 +142,7 @@ TEST(Options, ShippedConfigFileIsValid) {
   const std::string shipped = CANOPY_SOURCE_DIR "/packaging/canopyd.toml";
   const Options options = parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-"});
   EXPECT_TRUE(standalone_of(options).live());
+  EXPECT_EQ(options.multicast.interface, "wlan0");
 }
 
 TEST(Options, ConfigFaultsNameTheirLine) {

@@ -59,6 +59,18 @@ TEST_F(Shelves, RemembersTheNewestOverARestartThatLosesTheItem) {
   EXPECT_EQ(offer(metro_.venues(200)), kTaken);
 }
 
+TEST_F(Shelves, GenuineHeadsKeepAnOlderItemOutAfterTheLogIsLost) {
+  offer(metro_.venues(200));
+  const Bytes heads = shelf_.lasting_heads();
+  shelf_ = Shelf(metro_.keyring());
+  shelf_.recall(split_items(testing::Operator(2).venues(300)).front().head.bytes());
+  EXPECT_EQ(offer(metro_.venues(199)), kTaken);
+  shelf_.recall(heads);
+  EXPECT_EQ(venue_in(200), "none");
+  EXPECT_EQ(offer(metro_.venues(199)), kOlder);
+  EXPECT_EQ(offer(metro_.venues(200)), kTaken);
+}
+
 TEST_F(Shelves, LeavesTheStateOfADeviceWithoutBulletinsAsItWas) {
   for (const Bytes& state : {Bytes(), Bytes(3, 0xFF), Bytes(200, 1)}) {
     EXPECT_EQ(shelf_.restore(state).size(), state.size());

@@ -247,8 +247,10 @@ link::SigningKey read_signing_key(const std::filesystem::path& key, const std::f
   if (own == nullptr)
     throw InputError(key.string() +
                      " is a whole network's key. Sign with one from `canopy keys certify --role`");
-  return read_member_list(members.empty() ? key.parent_path() / kMemberListName : members)
-      .signing_key(own->keys);
+  std::filesystem::path list = members.empty() ? key.parent_path() / kMemberListName : members;
+  const std::filesystem::path operators = key.parent_path() / ".." / kMemberListName;
+  if (members.empty() && !os::has_content(list) && os::has_content(operators)) list = operators;
+  return read_member_list(list).signing_key(own->keys);
 }
 
 }  // namespace canopy::daemon

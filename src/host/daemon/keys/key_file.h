@@ -67,7 +67,8 @@ void draft_member_list(Drafts& drafts, const std::filesystem::path& file, ByteVi
 link::MemberList read_member_list(const std::filesystem::path& file);
 // For the content of that file.
 link::MemberList parse_member_list(std::string_view bytes, const std::filesystem::path& file);
-// For a signer of bulletins or all-clears. With no `members` the list is beside the key.
+// For a signer of bulletins or all-clears. With no `members` the list is beside the key, or else in the
+// folder above, as in the operator's folder.
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members);
 
 std::string to_hex(const link::Secret& bytes);

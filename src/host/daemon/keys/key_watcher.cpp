@@ -92,8 +92,8 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
                second_record.empty() ? fs::path(key_.string() + ".revision") : second_record},
               note_),
       earlier_list_file_(data / "members.earlier"),
-      // Not in the data folder, which is copied for audits. Several devices may share the second copy.
-      earlier_keys_file_(fmt::format("{}.{}.locked", keeper_.files()[1].string(), id)) {
+      // Not in the data folder, which is copied for audits.
+      earlier_keys_file_(beside_record("locked")) {
   if (key_.empty()) return;
   record_damage_ = keeper_.read(device_keys_of(read_own_key(), id_).authorities);
   const Look found = look(std::nullopt, true);
@@ -321,6 +321,10 @@ bool KeyWatcher::obey(std::span<const link::Notice> notices) {
   follow_record();
   if (is_outdated_ && !was_outdated) note_("from a neighbour, " + outdated_text());
   return true;
+}
+
+fs::path KeyWatcher::beside_record(std::string_view ending) const {
+  return fmt::format("{}.{}.{}", keeper_.files()[1].string(), id_, ending);
 }
 
 bool KeyWatcher::poll(std::int64_t now_ns) {

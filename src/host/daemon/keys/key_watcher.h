@@ -19,6 +19,8 @@ class KeyWatcher {
              const std::filesystem::path& data, Note note, const std::filesystem::path& second_record = {});
 
   const link::Keyring& keyring() const { return keyring_; }
+  // A name for a file of this device's beside the record's second copy, which several devices may share.
+  std::filesystem::path beside_record(std::string_view ending) const;
   // Of the newest member list that has been used. Zero under a shared key.
   std::uint32_t revision() const { return keeper_.record().last ? keeper_.record().last->revision : 0; }
   // Whether the operator has to act: the files cannot be read or are refused, neighbours have shown them to
