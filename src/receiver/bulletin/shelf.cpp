@@ -78,7 +78,10 @@ Shelf::Verdict Shelf::offer(Item item) {
   item.label = *label;
   if (!unpack(item)) return Verdict::kUnreadable;
   mark(*label);
-  if (label->kind != Kind::kAllClear) ++edition_;
+  if (label->kind != Kind::kAllClear) {
+    ++edition_;
+    heads_[label->kind] = item.head.bytes();
+  }
   const auto kind_of = [](const std::shared_ptr<const Item>& held) { return held->label.kind; };
   items_.insert(std::ranges::upper_bound(items_, label->kind, {}, kind_of),
                 std::make_shared<const Item>(std::move(item)));
@@ -103,16 +106,16 @@ Bytes Shelf::lasting_items() const {
 
 Bytes Shelf::lasting_heads() const {
   Bytes heads;
-  for (const std::shared_ptr<const Item>& item : items_) {
-    if (item->label.kind != Kind::kAllClear) ByteWriter(heads).put_bytes(item->head.bytes());
-  }
+  for (const auto& [kind, head] : heads_) ByteWriter(heads).put_bytes(head);
   return heads;
 }
 
 void Shelf::recall(ByteView heads) {
   ByteReader in(heads);
   while (const std::optional<Head> head = Head::read(in)) {
-    if (wants(head->label()) && head->verify(keyring_)) mark(head->label());
+    if (!wants(head->label()) || !head->verify(keyring_)) continue;
+    mark(head->label());
+    heads_[head->label().kind] = head->bytes();
   }
   set_keyring(keyring_);  // held() loses what those have replaced
 }

@@ -63,6 +63,7 @@ class Shelf {
   std::vector<std::shared_ptr<const Item>> items_;
   // Of the newest items that the device has had, whether or not it still has them.
   std::vector<Label> marks_;
+  std::map<Kind, Bytes> heads_;  // of the lasting ones among those, as far as it has them
   Held held_;
   std::uint64_t edition_ = 0;
 };
