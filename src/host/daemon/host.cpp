@@ -51,6 +51,17 @@ device::Settings settings_of(const Options& options, const link::Keyring& keyrin
   return settings;
 }
 
+// A recording without ephemerides is bad input, unless a bulletin may bring them while it plays.
+std::unique_ptr<standalone::FrontEnd> open_front_end(const Options& options, const link::Keyring& keyring) {
+  if (!options.standalone) return nullptr;
+  standalone::Settings settings = *options.standalone;
+  settings.waits_for_ephemerides =
+      settings.live() || !options.bulletins.empty() || (!options.solo && bulletin::names_signers(keyring));
+  if (settings.navigation.empty() && !settings.waits_for_ephemerides)
+    throw InputError("--navigation is required, since the member list names no signer of bulletins");
+  return std::make_unique<standalone::FrontEnd>(settings, note);
+}
+
 std::unique_ptr<hal::Correlator> open_correlator(const Options& options, frontend::Receiver& front_end) {
   if (options.guest) return std::make_unique<hal::NoSignal>();
   if (options.correlator.empty())
@@ -110,8 +121,7 @@ Host::Host(const Options& options)
                      : std::make_unique<NmeaPort>(options.nmea, options.readers, options.nmea_bound)),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       keys_(options.id, options.key, options.members, options.data, note, options.key_record),
-      standalone_(options.standalone ? std::make_unique<standalone::FrontEnd>(*options.standalone, note)
-                                     : nullptr),
+      standalone_(open_front_end(options, keys_.keyring())),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
       inputs_(front_end_, options.systems, options.correlator.empty() && !options.guest,
               standalone_ ? std::nullopt : options.sample_delay_s),

@@ -167,10 +167,8 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
     throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
   }
-  const bool may_get_bulletins = !options.solo || !options.bulletins.empty();
-  if (s.navigation.empty() && !may_get_bulletins)
+  if (s.navigation.empty() && options.solo && options.bulletins.empty())
     throw InputError("--navigation is required with --solo: a RINEX navigation file. Or give --bulletin");
-  s.waits_for_ephemerides = s.live() || may_get_bulletins;
   s.position = rough_position(typed, s.samples);
   if (s.live() && !options.sample_delay_s) {
     throw InputError(

@@ -22,11 +22,7 @@ bool hold(Dated<Content>& held, const Label& label, std::optional<Content> conte
 
 void Shelf::set_keyring(link::Keyring keyring) {
   keyring_ = std::move(keyring);
-  has_signers_ = std::ranges::any_of(keyring_, [](const link::Credentials& keys) {
-    return keys.roles && std::ranges::any_of(*keys.roles, [](const auto& member) {
-             return std::ranges::count(kKinds, member.second, &KindRules::role) > 0;
-           });
-  });
+  has_signers_ = names_signers(keyring_);
   held_ = {};
   for (const std::shared_ptr<const Item>& item : std::exchange(items_, {})) offer(*item);
 }
