@@ -11,8 +11,8 @@ constexpr float kMostLevel = 6;
 // Pilots above this level, about 15 dB-Hz in all, keep four fifths of their information without the ramp, and
 // GPS's bits would add a twentieth. Leaving both out halves the work.
 constexpr float kStrongPilotLevel = 0.35F;
-// Fewer known bits in a window gain nothing.
-constexpr float kLeastKnownBlocks = 4;
+// Fewer known bits in a window gain little.
+constexpr float kLeastKnownBlocks = 6;
 // People stop and start every few seconds.
 constexpr float kFadingMemory = 0.8F;
 // The logs of the prior odds that a satellite is hidden, and that its predicted bits are wrong. Either way

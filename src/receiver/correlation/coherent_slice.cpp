@@ -1,14 +1,14 @@
-// A slice's power is the quadratic form z' W z of its blocks. A block whose bit has the mean m holds a
-// coherent share m^2 of the signal, and the rest acts as noise. With D = 1 + level (1 - m^2), the Wiener
-// filter is
-//
-//   W = diag(1 - 1 / D) + G F G,   where G = diag(m / D) and F is the filter of a pilot.
-//
-// So a block whose bit is unknown counts by its power alone.
+// A slice's power is the quadratic form z' W z of its blocks. Among blocks with known bits W is a pilot's
+// filter, and any other block counts by its power alone. The two kinds get equal shares of the expected
+// power, though the known ones are quieter: peers take a slice for the mean over its span, and date a ride by
+// the power that is left.
 #include "correlation/coherent_slice.h"
 
 namespace canopy::device {
 namespace {
+
+// A part with next to no known bits keeps its plain slice.
+constexpr float kLeastGain = 1.1F;
 
 // The sums of values[b - lag] * values[b] over the first `count` blocks, for both signs of each lag.
 Row pairs_of(const ByBlock& values, int count) {
@@ -35,35 +35,26 @@ struct Moments {
 class Form {
  public:
   Form(const Carrier& carrier, const PathBelief& belief, const Expectation& expected)
-      : carrier_(carrier), filter_(belief.filter(expected)) {
-    const ByBlock noise = 1 + expected.level * (1 - carrier.signs.square());
-    wipes_ = carrier.signs / noise;
-    alone_ = 1 - 1 / noise;
+      : carrier_(carrier), filter_(belief.filter(expected)), known_(carrier.signs.abs() * carrier.fills) {
     const ComplexRow correlation = belief.correlation();
     matched_ = filter_.re * correlation.re + filter_.im * correlation.im;
+    const Row pairs = pairs_of(known_, carrier.count);
+    alone_ = (1 - carrier.signs.abs()) * ((pairs * matched_).sum() / pairs[0]);
   }
-
-  const ByBlock& wipes() const { return wipes_; }
 
   Moments moments(int count) const {
     if (count == 0) return {};
-    const auto sum = [&](const ByBlock& values) { return values.head(count).sum(); };
-    const ByBlock& fills = carrier_.fills;
-    const ByBlock coherent = filter_.re[0] * wipes_.square();
-    const Row signal_pairs = pairs_of(wipes_ * carrier_.signs * fills, count);
-    const Row noise_pairs = pairs_of(wipes_.square() * fills, count);
-    const float together = (signal_pairs * matched_).sum();
-    const float apart = sum((alone_ + coherent * (1 - carrier_.signs.square())) * fills.square());
+    const Row pairs = pairs_of(known_, count);
+    const ByBlock alone = alone_ * carrier_.fills;
+    const float together = (pairs * matched_).sum();
+    const float apart = alone.square().head(count).sum();
     // A signal a adds a' W W a to the variance of a slope. Whatever its fading, that is at most its measured
     // power a' W a times the largest eigenvalue, which is the filter's response to the best tone.
-    const ComplexRow tones = transform({noise_pairs * filter_.re, noise_pairs * filter_.im});
-    const float most = noise_pairs[0] > 0 ? (tones.re + tones.im.abs()).maxCoeff() / noise_pairs[0] : 0;
-    const float overlap = noise_pairs[0] > 0 ? sum(alone_ * wipes_.square() * fills) / noise_pairs[0] : 0;
-    return {sum((alone_ + coherent) * fills), together + apart,
-            (noise_pairs * (filter_.re.square() + filter_.im.square())).sum() +
-                sum(alone_ * (alone_ + 2 * coherent) * fills.square()),
-            together * (most + 2 * overlap) + sum(alone_ * (alone_ + 2 * coherent) * fills.square()) +
-                most * sum(coherent * (1 - carrier_.signs.square()) * fills.square())};
+    const ComplexRow tones = transform({pairs * filter_.re, pairs * filter_.im});
+    const float most = pairs[0] > 0 ? (tones.re + tones.im.abs()).maxCoeff() / pairs[0] : 0;
+    return {(alone + filter_.re[0] * known_).head(count).sum(),
+            together + (alone * carrier_.fills).head(count).sum(),
+            (pairs * (filter_.re.square() + filter_.im.square())).sum() + apart, together * most + apart};
   }
 
   // Over the present part. `factors` wipe the bits and the ramp off.
@@ -77,9 +68,9 @@ class Form {
  private:
   const Carrier& carrier_;
   ComplexRow filter_;
+  ByBlock known_;  // the fills of the blocks with known bits
   Row matched_;    // the filter times the signal's correlation
-  ByBlock wipes_;  // G
-  ByBlock alone_;  // 1 - 1 / D
+  ByBlock alone_;  // the weights of the other blocks
 };
 
 }  // namespace
@@ -111,16 +102,17 @@ void integrate_slice(const Carrier& carrier, const PathBelief& belief, float mid
   const Moments earlier = form.moments(carrier.first);
   const float signal = whole.signal - earlier.signal;
   const float noise = whole.noise - earlier.noise;
-  if (!(signal > 0 && noise > 0)) return;
+  const float gain = (whole.beside - earlier.beside) / noise;
+  if (!(signal > 0 && noise > 0 && gain > kLeastGain)) return;
 
   Phasors factors = without_ramp(belief.ramp_hz_s(), middle);
-  factors.re *= form.wipes();
-  factors.im *= form.wipes();
+  factors.re *= carrier.signs;
+  factors.im *= carrier.signs;
   const int edge = gnss::signal_of(slice.id).has_pilot() ? hal::kFirstPilotTap : 0;
   for (int k = edge; k < hal::kTaps - edge; ++k)
     slice.taps[k] = (form.of(carrier.tap(k), factors) - (whole.floor - earlier.floor)) / signal;
   slice.looks = signal * signal / noise;
-  slice.gain = std::max((whole.beside - earlier.beside) / noise, 1.0F);
+  slice.gain = gain;
 }
 
 }  // namespace canopy::device

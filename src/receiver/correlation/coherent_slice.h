@@ -16,7 +16,7 @@ struct Carrier {
   int count;
   int first;  // of the present part
   ByBlock fills = ByBlock::Zero();
-  // The mean of each block's data bit: 1 or -1 if it is known, and 0 if nothing is known of it.
+  // Each block's data bit: 1 or -1, or 0 if it is not known.
   ByBlock signs = ByBlock::Zero();
 };
 

@@ -3,10 +3,17 @@
 namespace canopy::device {
 namespace {
 
+// An integrated part also holds its products with the earlier blocks, which give it up to twice its share of
+// the blocks. A noisy part never gets less, or the sum would hide a loss of the signal in it.
+float share_of(const Slice& part, const Slice& sum, float of_blocks) {
+  if (part.gain == 1 || sum.gain == 1) return of_blocks;
+  const auto weight = [&](const Slice& slice) { return slice.looks / (1 + slice.gain * sum.level); };
+  return std::clamp(weight(part) / (weight(sum) + weight(part)), of_blocks, 2 * of_blocks);
+}
+
 // `turn_share` is the part's share of the blocks, which is what a Doppler turn's noise depends on.
 void add_slice(Slice& sum, const Slice& part, float turn_share) {
-  const auto weight = [&](const Slice& slice) { return slice.looks / (1 + slice.gain * sum.level); };
-  const float share = weight(part) / (weight(sum) + weight(part));
+  const float share = share_of(part, sum, turn_share);
   const float sums_noise = (1 - share) * (1 - share) / sum.looks;
   const float parts_noise = share * share / part.looks;
   sum.taps += share * (part.taps - sum.taps);

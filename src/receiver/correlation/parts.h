@@ -10,9 +10,8 @@ namespace canopy::device {
 // The ids of the parts inside the sum that ends with `last`.
 std::vector<hal::GridId> parts_up_to(const hal::GridId& last);
 
-// Adds the next part to a sum. Each slice is weighted by its noise beside the peak, and the sum takes the
-// part's lock state and vote. False, with the sum unchanged, unless the part has the same satellites and ends
-// later.
+// Adds the next part to a sum, which takes the part's lock state and vote. False, with the sum unchanged,
+// unless the part has the same satellites and ends later.
 bool add_part(Grid& sum, const Grid& part);
 
 }  // namespace canopy::device

@@ -19,9 +19,10 @@ struct Air {
   double power = 0.3;
   double offset_hz = 2;
   double ramp_hz_s = 0;
-  double spread_hz = 0;  // between neighbouring satellites
-  int known_from = 0;
-  int wrong = 0;  // the bits of the first so many satellites are predicted wrongly
+  double spread_hz = 0;   // between neighbouring satellites
+  int known = kBlocks;    // the first so many bits
+  int present = kBlocks;  // the signal is lost after so many blocks
+  int wrong = 0;          // the bits of the first so many satellites are predicted wrongly
 };
 
 class Coherent : public ::testing::Test {
@@ -35,11 +36,12 @@ class Coherent : public ::testing::Test {
       const double hz = air.offset_hz + air.spread_hz * (prn - 5);
       for (int b = 0; b < kBlocks; ++b) {
         const std::int8_t sign = draw_sign();
-        if (b >= air.known_from)
+        if (b < air.known)
           track.bits.signs.at(b - gnss::KnownBits::kFirst) = prn <= air.wrong ? draw_sign() : sign;
         const double t = (b - kBlocks / 2.0) * gnss::kBitS;
         const std::complex<float> signal(
-            std::polar(std::sqrt(air.power), prn + kPi * t * (2 * hz + air.ramp_hz_s * t)) * (1.0 * sign));
+            std::polar(std::sqrt(air.power), prn + kPi * t * (2 * hz + air.ramp_hz_s * t)) *
+            (b < air.present ? sign : 0.0));
         Block& block = track.blocks.emplace_back(Block{b, 1});
         for (const int k : {kEmpty, kEarly, hal::kPromptTap, kLate})
           block.taps[k] = {noise(random_), noise(random_)};
@@ -107,10 +109,16 @@ TEST_F(Coherent, KnownBitsAreIntegratedOverTheWholeWindowAlongARamp) {
 }
 
 TEST_F(Coherent, BlocksWithUnknownBitsCountByTheirPower) {
-  const Means means = means_of({.known_from = kBlocks / 2});
+  const Means means = means_of({.known = kBlocks / 2});
   EXPECT_NEAR(means.power, 0.315, 0.03);
-  EXPECT_GT(means.looks, 4 * kBlocks);
+  EXPECT_GT(means.looks, 1.7 * kBlocks);
   expect_true_noise(means);
+}
+
+// The pool's power dates a ride by that share.
+TEST_F(Coherent, ASignalThatEndsEarlyKeepsNoMoreThanItsShareOfTheWindow) {
+  for (const int known : {kBlocks / 2, kBlocks})
+    EXPECT_LT(means_of({.known = known, .present = kBlocks / 2}).power / 0.3, 0.58) << known;
 }
 
 TEST_F(Coherent, FittingThePathMakesNoPeakOutOfNoise) {
@@ -156,22 +164,18 @@ TEST_F(Coherent, CarriersThatAWrongVelocityHasPartedKeepTheirPower) {
     EXPECT_GT(slice.taps[hal::kPromptTap], 1);
 }
 
-TEST(Parts, AShortIntegratedPartDoesNotOutweighALongPlainOne) {
-  const auto part = [](float looks, float gain, double to_s) {
-    Grid grid{some_reference(), LockState::kFound, {}, looks / gain, {}};
-    grid.slices.push_back(
-        {.id = {gnss::System::kGps, 1}, .turn = {}, .level = 2, .looks = looks, .gain = gain});
+TEST(Parts, APlainPartKeepsItsShareBesideAnIntegratedOne) {
+  const auto part = [](float blocks, float gain, float power, double to_s) {
+    Grid grid{some_reference(), LockState::kFound, {}, blocks, {}};
+    grid.slices.push_back({{gnss::System::kGps, 1}, Taps::Constant(power), {}, 0.2F, 0, blocks * gain, gain});
     grid.to_s = to_s;
     return grid;
   };
-  const auto information = [](const Grid& grid) {
-    return grid.slices[0].looks / (1 + 2 * grid.slices[0].gain);
-  };
-  const Grid first = part(42, 1, 0.86);
-  const Grid second = part(49, 7, 1);
-  Grid sum = first;
-  ASSERT_TRUE(add_part(sum, second));
-  EXPECT_NEAR(information(sum), information(first) + information(second), 0.01);
+  Grid sum = part(20, 20, 1, 0.4);
+  ASSERT_TRUE(add_part(sum, part(20, 1, 0, 0.8)));
+  const Slice& slice = sum.slices[0];
+  EXPECT_FLOAT_EQ(slice.taps[hal::kPromptTap], 0.5F);
+  EXPECT_NEAR((1 + slice.gain) / slice.looks, (21.0 / 400 + 2.0 / 20) / 4, 1e-6);
 }
 
 // Its noise is nearly exponential, and passes 5.5 deviations in one image of 150.
