@@ -104,7 +104,7 @@ void add_plan_command(CLI::App& app) {
       ->check(CLI::IsMember({"samples", "correlator"}))
       ->capture_default_str();
   command->add_flag("--no-solo", arguments->no_solo, "Leave out the runs without peer links");
-  command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate pilots past 20 ms");
+  command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate past 20 ms");
   command->add_flag("--real-time", request.real_time, "Real processes, sockets and logs");
   command->add_option("--out", arguments->out, "A folder for plan.html, with the plots, and plan.json");
   command->add_flag("--json", arguments->json, "Print JSON in place of the tables");

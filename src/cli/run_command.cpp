@@ -107,7 +107,7 @@ void add_run_command(CLI::App& app) {
                     "Record and check each fix's claims and each grid's way, and keep what replay needs");
   command->add_flag("--twin-rule", arguments->options.twin_rule,
                     "Also count as covered all that version 0.1 did");
-  command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate pilots past 20 ms");
+  command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate past 20 ms");
   command->add_option("--signal", arguments->signal, "IQ samples, or correlator outputs drawn directly")
       ->check(CLI::IsMember({"samples", "correlator"}))
       ->capture_default_str();

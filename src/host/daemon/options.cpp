@@ -54,7 +54,7 @@ void add_device_options(CLI::App& app, Options& o) {
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
   app.add_flag("--guest", o.guest,
                "Take no samples, and fix from the neighbours' signal. Needs a guest's key");
-  app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate pilots past 20 ms (the default)");
+  app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate the signal past 20 ms (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
   app.add_flag("--quiet", o.quiet, "Do not report changes of state");
 
