@@ -83,10 +83,25 @@ Vec3 ionosphere_errors_m(const Klobuchar& model, const Geodetic& place, const Ve
                           delay_m * here(&Climate::north_per_deg) * offset_deg.y());
 }
 
-Vec3 storm_errors_m(const Vec3& direction_enu) {
+Vec3 plane_gradient(const Vec3& direction_enu) {
   const auto [offset_deg, obliquity] = pierce_point(direction_enu);
-  return obliquity * Vec3(kStormLevelM, kStormSlopeMDeg * offset_deg.x(), kStormSlopeMDeg * offset_deg.y());
+  return obliquity * Vec3(1, offset_deg.x(), offset_deg.y());
 }
+
+Vec3 model_plane(const Klobuchar& model, const Geodetic& place, GpsTime time) {
+  const auto delay_m = [&](const Vec3& direction) { return ionosphere_delay_m(model, place, direction, time); };
+  // Between two signals from opposite sides, 14 degrees over the horizon.
+  const auto slope_m_deg = [&](int axis) {
+    const Vec3 ahead = (Vec3::UnitZ() / 4 + Vec3::Unit(axis)).normalized();
+    const Vec3 behind = (Vec3::UnitZ() / 4 - Vec3::Unit(axis)).normalized();
+    return (delay_m(ahead) - delay_m(behind)) / (2 * plane_gradient(ahead)[1 + axis]);
+  };
+  return {delay_m(Vec3::UnitZ()), slope_m_deg(0), slope_m_deg(1)};
+}
+
+Vec3 storm_sigmas() { return {kStormLevelM, kStormSlopeMDeg, kStormSlopeMDeg}; }
+
+Vec3 storm_errors_m(const Vec3& direction_enu) { return plane_gradient(direction_enu).cwiseProduct(storm_sigmas()); }
 
 // Saastamoinen's zenith delay in a standard atmosphere at 70% humidity, with the mapping function of RTCA
 // DO-229, which stays finite at the horizon.

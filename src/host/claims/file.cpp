@@ -25,7 +25,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Quantity, {{Quantity::kOwnSignalOffsetM, "own_signa
                                         {Quantity::kHiddenNeighbours, "hidden_neighbours"},
                                         {Quantity::kWitnesses, "witnesses"},
                                         {Quantity::kReflectedSatellites, "reflected_satellites"},
-                                        {Quantity::kTimeErrorS, "time_error_s"}})
+                                        {Quantity::kIonosphereErrorM, "ionosphere_error_m"},
+{Quantity::kTimeErrorS, "time_error_s"}})
 
 namespace {
 
@@ -110,6 +111,8 @@ void to_json(json& object, const Limit& limit) {
   put(object, "risk", limit.risk, 0.0);
   put(object, "for_s", limit.for_s, 0.0);
   put(object, "ring_distance", limit.ring_distance, Limit().ring_distance);
+  put(object, "satellites", limit.satellites, Limit().satellites);
+  put(object, "delay_m", limit.delay_m, 0.0);
 }
 void from_json(const json& object, Limit& limit) {
   object.get_to(static_cast<Claim&>(limit));
@@ -119,6 +122,8 @@ void from_json(const json& object, Limit& limit) {
   take(object, "risk", limit.risk);
   take(object, "for_s", limit.for_s);
   take(object, "ring_distance", limit.ring_distance);
+  take(object, "satellites", limit.satellites);
+  take(object, "delay_m", limit.delay_m);
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Claims, peers, fix_instant, regions, limits)

@@ -3,6 +3,7 @@
 #include "base/work.h"
 #include "bulletin/floor.h"
 #include "fusion/sky_position.h"
+#include "positioning/all_clear.h"
 #include "positioning/rides.h"
 
 namespace canopy::device {
@@ -202,6 +203,10 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                   : integrity::OwnRide{};
   own_ride_.felt = accelerometer_.felt(
       clock.local_at(0), tracker().assistance().sample_delay_s.value_or(hal::kMostSampleDelayS));
+  ionosphere_ = tracker().knows_time() ? ionosphere_by(held_.all_clears, clock, tracker().assistance(),
+                                                       records().navigation().ionosphere)
+                                       : std::nullopt;
+  monitor_.tell(ionosphere_);
   monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), places, own, neighbourhood_,
                    tracker().carried_m_s(), sample});
 }
@@ -273,6 +278,11 @@ void Navigator::commit(Answer& answer) {
   if (answer.output.status != hal::Status::kFix) return;
   monitor_.note(answer.output.fix, answer.anchors);
   anchors_.note(answer.output.fix, answer.anchors);
+  if (settings_.audit && ionosphere_) {
+    const Reference clock = tracker().clock(epoch_);
+    claim_ionosphere(*ionosphere_, records().navigation().ionosphere, clock, steering_.sky(clock),
+                     answer.output.fix.claims);
+  }
 }
 
 void Navigator::close(const Inbox& inbox) {

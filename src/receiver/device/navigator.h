@@ -135,6 +135,7 @@ class Navigator {
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;
+  std::optional<integrity::MeasuredIonosphere> ionosphere_;
   OwnVelocity own_velocity_;
   std::vector<const NamedGrid*> grids_;
   std::vector<relative_nav::SkyPosition> places_;  // by each of those alone

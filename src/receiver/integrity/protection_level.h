@@ -53,6 +53,7 @@ struct Allowance {
   double plane_m = 0;
   double up_m2 = 0;
   double up_m = 0;
+  Vec3 ionosphere_sigmas = Vec3::Zero();  // a bias in each of Pseudorange::ionosphere_errors_m
 };
 
 inline double major_variance(const Mat2& m2) {

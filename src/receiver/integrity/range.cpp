@@ -28,6 +28,12 @@ State gradient(const Pseudorange& range) {
   return row;
 }
 
+int wrong_among(std::span<const Pseudorange> ranges) {
+  gnss::SystemSet systems;
+  for (const Pseudorange& range : ranges) systems.insert(range.system);
+  return venue_limits(systems).wrong_satellites;
+}
+
 StateMatrix prior_information(double system_offset_m2) {
   State diagonal = State::Constant(1 / system_offset_m2);
   diagonal.head<kTime + 1>().setConstant(kNoInformation);

@@ -64,6 +64,8 @@ using State = Eigen::Matrix<double, kStates, 1>;
 using StateMatrix = Eigen::Matrix<double, kStates, kStates>;
 
 State gradient(const Pseudorange& range);
+// How many of these ranges the envelope lets be wrong.
+int wrong_among(std::span<const Pseudorange> ranges);
 // The deviation of a system's offset. The systems' times differ by 3 m and a receiver delays each by 1 m
 // more. Echoes also delay a wide peak more than a narrow one.
 inline constexpr Variance kSystemOffsetM2{4 * 4, 12 * 12};

@@ -21,8 +21,11 @@ constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
 constexpr double kLeastStormEvidence = 1;
 constexpr double kPlainStormEvidence = 4;
 constexpr double kMostSteepness = 2;
-// How far such a storm lies off its plane, for each degree to a pierce point. It is a fifth of the slope.
-constexpr double kBendMDeg = 1.4;
+// How far such a storm lies off its plane, for each degree to a pierce point.
+constexpr double kBendMDeg = kBendShare * 7;
+// A device whose own ranges give these odds covers a storm in spite of an all-clear. A front can reach it before it
+// reaches the surveyed receiver.
+constexpr double kSureStormEvidence = 7;
 // A misfit begins to count as a storm at so many deviations, and is a plain one at one more. The envelope's
 // harshest venue reaches that in about one epoch of 100.
 constexpr double kLeastMisfitSigmas = 1;
@@ -72,17 +75,17 @@ class Regions {
   // major variance than to the trace.
   bool is_covered(const Subset& subset, const Subset& all, double radius_m2, const Quantiles& most,
                   const Separation& separation) const {
-    const Allowance& allowance = question_.allowance;
     const double plane_m2 =
         radius_m2 + most.plane * (subset.plane_m2.trace() - all.plane_m2.trace()) +
         std::max(of_ionosphere(most).plane, 0.0) * subset.ionosphere_m.topRows<2>().squaredNorm();
     const double up_m2 = squared_height_m2(subset, most);
+    const Radii biases = biases_of(subset);
     const auto holds = [&](const ProtectionLevels& levels, const Vec3& point_m) {
       const Vec3 apart_m = subset.position_m - point_m;
-      const double room_m = levels.horizontal.metres - allowance.plane_m;
+      const double room_m = levels.horizontal.metres - biases.horizontal_m;
       const double bias = apart_m.head<2>().squaredNorm();
       const double spare_m2 = square(room_m) - bias - plane_m2;
-      const double up_room_m = levels.vertical.metres - allowance.up_m - std::abs(apart_m.z());
+      const double up_room_m = levels.vertical.metres - biases.vertical_m - std::abs(apart_m.z());
       return room_m > 0 && spare_m2 > 0 && square(spare_m2) >= 4 * bias * plane_m2 && up_room_m > 0 &&
              square(up_room_m) >= up_m2;
     };
@@ -108,14 +111,25 @@ class Regions {
            of_ionosphere(of_ranges).line * subset.ionosphere_m.row(kUp).squaredNorm();
   }
 
-  Radii radii_of(const Subset& subset) const {
+  // The ionosphere's three biases may have any signs.
+  Radii biases_of(const Subset& subset) const {
     const Allowance& allowance = question_.allowance;
+    if (!has_ionosphere_bias_) return {allowance.plane_m, allowance.up_m};
+    const Mat3 shifts_m = subset.ionosphere_m * allowance.ionosphere_sigmas.asDiagonal();
+    const Vec2 east_m = shifts_m.col(1).head<2>();
+    const Vec2 north_m = shifts_m.col(2).head<2>();
+    const double slopes_m = std::sqrt(east_m.squaredNorm() + north_m.squaredNorm() + 2 * std::abs(east_m.dot(north_m)));
+    return {allowance.plane_m + shifts_m.col(0).head<2>().norm() + slopes_m, allowance.up_m + shifts_m.row(kUp).lpNorm<1>()};
+  }
+
+  Radii radii_of(const Subset& subset) const {
+    const Radii biases = biases_of(subset);
     const Quantiles of_ranges = quantiles_.at(subset.chi2);
     const Mat2 shape_m2 = squared_radii_m2(subset, of_ranges, 1);
     const double towards_plane =
         quantiles_.known().towards_plane(shape_m2.trace() / major_variance(shape_m2) - 1);
-    return {allowance.plane_m + std::sqrt(major_variance(squared_radii_m2(subset, of_ranges, towards_plane))),
-            allowance.up_m + std::sqrt(squared_height_m2(subset, of_ranges))};
+    return {biases.horizontal_m + std::sqrt(major_variance(squared_radii_m2(subset, of_ranges, towards_plane))),
+            biases.vertical_m + std::sqrt(squared_height_m2(subset, of_ranges))};
   }
 
   ProtectionLevels about(const Vec3& point_m, const Subset& subset, const Radii& radii) const {
@@ -128,6 +142,7 @@ class Regions {
   VenueQuantiles quantiles_;
   Threat threat_;
   std::optional<double> fitted_share_;
+  bool has_ionosphere_bias_ = !question_.allowance.ionosphere_sigmas.isZero(0);
 };
 
 // A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
@@ -186,18 +201,6 @@ void cover_storm(std::span<const Pseudorange> ranges, StormSize size, const Subs
       .cover_each(fit, question.wrong_satellites, separation);
 }
 
-// No delay is negative, so a steep storm bends where it meets the calm part of the sky. These ranges have an
-// error for `share` of that bend, which grows with their pierce points' distance.
-std::vector<Pseudorange> off_plane(std::span<const Pseudorange> ranges, double share, const Venue& venue) {
-  std::vector<Pseudorange> bent(ranges.begin(), ranges.end());
-  for (Pseudorange& range : bent) {
-    const double sigma_m = share * kBendMDeg * gnss::storm_errors_m(range.direction).tail<2>().norm();
-    // Small residuals scale a range's variance down, to a typical venue's share at least.
-    range.shared_m2.overbound += square(sigma_m) / venue.expected_share;
-  }
-  return bent;
-}
-
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
 // Wrong satellites are no rarer in a storm, and can hide it. A storm that shows may be far steeper than the
 // fit says, since the fit's prior holds it back. It is therefore covered again with steeper slopes, and
@@ -213,14 +216,14 @@ void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const
   if (shown <= 1) return;
   // The bend only adds delay, so it raises the level of the plane that fits.
   const double bent = std::min(shown - 1, 1.0);
-  cover_storm(off_plane(ranges, bent, venue), {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm,
+  std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
+  add_bend(off_plane, bent * kBendMDeg, venue.expected_share);
+  cover_storm(off_plane, {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm,
               question, venue, separation);
 }
 
-int wrong_among(std::span<const Pseudorange> ranges) {
-  gnss::SystemSet systems;
-  for (const Pseudorange& range : ranges) systems.insert(range.system);
-  return venue_limits(systems).wrong_satellites;
+bool is_all_clear(const Earlier& earlier) {
+  return earlier.ionosphere && earlier.ionosphere->is_clear && earlier.storm < kSureStormEvidence;
 }
 
 // The allowance is an error of the step from the grids to the device, which moves no peak within its image.
@@ -286,31 +289,38 @@ double storm_by_misfit(std::vector<Pseudorange> ranges, double time_limit_s) {
 }
 
 void Separator::add(std::span<const Pseudorange> ranges) {
-  const SeparationInput& question = question_;
-  Separation& separation = widest_;
-  if (std::ssize(ranges) < kTime + question.wrong_satellites) {
-    separation.levels = separation.about_centre = ProtectionLevels::unbounded(Threat::kSatellites);
+  if (std::ssize(ranges) < kTime + question_.wrong_satellites) {
+    widest_.levels = widest_.about_centre = ProtectionLevels::unbounded(Threat::kSatellites);
     return;
   }
   // Any four peaks fit some place, even a strong signal's cross-correlations.
-  are_sure_ &= std::ssize(ranges) > kTime + question.wrong_satellites;
+  are_sure_ &= std::ssize(ranges) > kTime + question_.wrong_satellites;
   are_sure_ &= std::ranges::all_of(
       ranges, [](const Pseudorange& range) { return range.deflection >= kSureDeflection; });
+  const std::optional<MeasuredIonosphere>& measured = question_.earlier.ionosphere;
+  if (measured) cover(measured->correct(ranges), &*measured);
+  if (!is_all_clear(question_.earlier)) cover(ranges, nullptr);
+}
+
+void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosphere* measured) {
+  const SeparationInput& question = question_;
+  Separation& separation = widest_;
+  question_.allowance.ionosphere_sigmas = measured != nullptr ? measured->bias_sigmas() : Vec3::Zero();
   const NormalEquations equations(ranges, question.time_limit_s);
   const Downdates fit(ranges, equations);
   Subset best = fit.best_without(question.wrong_satellites);
   const Venue venue = venue_of(ranges, misfit_of(best));
   // All sets have one sky, so the first speaks for them.
-  if (!std::exchange(has_sought_storm_, true))
+  if (measured == nullptr && !std::exchange(has_sought_storm_, true))
     question_.earlier.storm = std::max(question.earlier.storm, storm_evidence(ranges, question.time_limit_s));
   separation.centre_m = question.centre_m.value_or(best.position_m);
   question_.centre_m = separation.centre_m;
 
   Regions(question, venue, best.freedom, std::min(kLastingRisk * question.risk_factor, 1.0),
-          Threat::kSatellites)
+          measured != nullptr && !measured->is_clear ? Threat::kIonosphere : Threat::kSatellites)
       .cover_each(fit, question.wrong_satellites, separation);
 
-  cover_storms(ranges, fit.all(), question, venue, separation);
+  if (measured == nullptr) cover_storms(ranges, fit.all(), question, venue, separation);
 
   const Subset stepped = fit.without(fit.time());
   // One system has no hypothesis of a wrong system, and tells the time least well, so the time takes that
@@ -347,9 +357,17 @@ std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
                                           const SeparationInput& question) {
   const ThreatRow& ride = row_of(Threat::kRide);
   if (ride.risk * question.risk_factor >= ride.prior) return std::nullopt;
-  const Subset all = NormalEquations(ranges, question.time_limit_s).solve().subset;
   Separation separation;
-  cover_rare(all, all, Threat::kRide, question, venue_of(ranges, misfit_of(all)), separation);
+  const auto cover = [&](std::span<const Pseudorange> some, const SeparationInput& asked) {
+    const Subset all = NormalEquations(some, asked.time_limit_s).solve().subset;
+    cover_rare(all, all, Threat::kRide, asked, venue_of(some, misfit_of(all)), separation);
+  };
+  if (const std::optional<MeasuredIonosphere>& measured = question.earlier.ionosphere) {
+    SeparationInput biased = question;
+    biased.allowance.ionosphere_sigmas = measured->bias_sigmas();
+    cover(measured->correct(ranges), biased);
+  }
+  if (!is_all_clear(question.earlier)) cover(ranges, question);
   return separation.levels.horizontal.metres;
 }
 

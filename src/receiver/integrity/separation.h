@@ -5,15 +5,17 @@
 #include <optional>
 
 #include "integrity/best_fit.h"
+#include "integrity/measured_ionosphere.h"
 #include "integrity/protection_level.h"
 #include "integrity/quantiles.h"
 
 namespace canopy::integrity {
 
-// The residuals of earlier epochs in the same venue.
+// The residuals of earlier epochs in the same venue, and a surveyed receiver's word on the ionosphere.
 struct Earlier : MisfitHistory {  // under the envelope's variances, for the bound
   Scatter scatter{};              // under the expected variances, for the accuracy
   double storm = 0;               // as StormMemory has it
+  std::optional<MeasuredIonosphere> ionosphere{};
 };
 
 struct SeparationInput {
@@ -55,6 +57,9 @@ class Separator {
   Separation result() const;
 
  private:
+  // `measured` is null unless the ranges have been corrected by it.
+  void cover(std::span<const Pseudorange> ranges, const MeasuredIonosphere* measured);
+
   SeparationInput question_;
   Separation widest_;
   bool has_sought_storm_ = false;

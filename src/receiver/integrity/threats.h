@@ -54,6 +54,10 @@ struct Envelope {
   double assistance_wander_share = 0.1;
   // A vehicle reaches this speed at once, and no motion sensor notices.
   double ride_m_s = 100;
+  // Beside an all-clear, a storm takes this long to rise, to at most this level and this slope on each axis.
+  double storm_rise_s = 600;
+  double storm_level_m = 50;
+  double storm_slope_m_deg = 5;
 };
 inline constexpr Envelope kEnvelope;
 

@@ -72,6 +72,7 @@ void StormMemory::learn(std::span<const Pseudorange> ranges, double time_limit_s
 
 Earlier StormMemory::added_to(Earlier earlier, double by_misfit) const {
   earlier.storm = std::max(evidence_, by_misfit);
+  earlier.ionosphere = measured_;
   return earlier;
 }
 

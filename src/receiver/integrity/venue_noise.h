@@ -26,11 +26,14 @@ class StormMemory {
  public:
   // Once an epoch, with the best ranges that it had and their storm_by_misfit().
   void learn(std::span<const Pseudorange> ranges, double time_limit_s, double by_misfit = kNoStorm);
+  // At the start of each epoch.
+  void tell(const std::optional<MeasuredIonosphere>& measured) { measured_ = measured; }
   // With the evidence of the last epochs, or this epoch's misfit if that says more.
   Earlier added_to(Earlier earlier, double by_misfit = kNoStorm) const;
 
  private:
   double evidence_ = 0;
+  std::optional<MeasuredIonosphere> measured_;
 };
 
 }  // namespace canopy::integrity

@@ -45,6 +45,8 @@ class Monitor {
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
     link::Sample sample;
   };
+  // Before update(), with what holds in that epoch.
+  void tell(const std::optional<integrity::MeasuredIonosphere>& measured) { storm_.tell(measured); }
   // Called once in each epoch, before the fusion.
   void update(const Observation& observation);
 

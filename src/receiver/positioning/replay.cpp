@@ -9,7 +9,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 9;
+constexpr std::uint8_t kFormat = 10;
 
 // What a grid was to the fix.
 struct Use {
@@ -63,6 +63,11 @@ void visit_record(Archive& archive, Record& record) {
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
            e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share, e->storm);
+    bool is_measured = e->ionosphere.has_value();
+    fields(is_measured);
+    if (!is_measured) continue;
+    auto& measured = e->ionosphere.emplace(e->ionosphere.value_or(integrity::MeasuredIonosphere{}));
+    fields(measured.plane, measured.sigma, measured.bias, measured.bend_m_deg, measured.is_clear);
   }
   for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
     archive.length(*regions);

@@ -27,7 +27,15 @@ bulletin::Venues venues_of(const world::World& world) {
 
 bool Bulletins::reach(DeviceId id) const { return world_.member(id).gets_bulletins; }
 
-std::int64_t Bulletins::edition(double time_s) const { return world_.scenario().bulletin.issued_s(time_s); }
+// A statement reaches the operator's devices a second after the end of its window.
+Statement Bulletins::statement(double time_s) const {
+  constexpr Epoch kEpochsBack = 2;
+  if (!statements_) return {};
+  const auto second = static_cast<Epoch>(std::clamp(time_s, 0.0, world_.scenario().bulletin.until_s));
+  return statements_(world_.first_epoch() + second - kEpochsBack);
+}
+
+std::int64_t Bulletins::edition(double time_s) const { return world_.scenario().bulletin.issued_s(time_s) + statement(time_s).epoch; }
 
 Bytes Bulletins::at(double time_s) const {
   const world::BulletinSettings& settings = world_.scenario().bulletin;
@@ -38,7 +46,9 @@ Bytes Bulletins::at(double time_s) const {
                                         issued + settings.life_s, signing_key(world_, link::Role::kBulletin));
     signed_s_ = issued_s;
   }
-  return bulletin_;
+  Bytes file = statement(time_s).item;
+  file.insert(file.end(), bulletin_.begin(), bulletin_.end());
+  return file;
 }
 
 }  // namespace canopy::run

@@ -5,6 +5,7 @@
 
 #include "simulation/handset.h"
 #include "simulation/memory.h"
+#include "simulation/roof_receiver.h"
 #include "simulation/used_disks.h"
 #include "simulation/workers.h"
 
@@ -108,7 +109,7 @@ class Simulation {
   double now_s_ = 0;
   std::vector<DeviceId> waiting_;  // the next to enter is last
   const link::MemberList members_;
-  const run::Bulletins bulletins_{world_};
+  const run::Bulletins bulletins_{world_, roof_statements(world_)};
   Disks used_disks_;                                // of those who have yet to enter
   std::vector<std::unique_ptr<Handset>> handsets_;  // as the members
   std::vector<Handset*> present_;

@@ -124,9 +124,17 @@ double assistance_off_m(const World& world, const Device& device, double time_s)
   return wrong_m + (device.motion(time_s).position - device.motion(device.member().enter_s).position).norm();
 }
 
+// An all-clear allows for a storm's usual rise, and one that was signed before a faster storm outlives its start.
+bool outruns_all_clear(const World& world, double time_s) {
+  const BulletinSettings& bulletin = world.scenario().bulletin;
+  return bulletin.has_all_clear() && time_s - kAllClearLifeS < bulletin.until_s &&
+         Ionosphere(world.scenario()).moves_faster_than(kLeastStormRiseS, {time_s - kAllClearLifeS, time_s});
+}
+
 bool covered_at(const World& world, const Device& device, const Rules& rules, double time_s) {
   const std::vector<Event>& events = world.scenario().events;
   if (assistance_off_m(world, device, time_s) > kMaxBadAssistM) return false;
+  if (outruns_all_clear(world, time_s)) return false;
   const auto in_force = [&](EventKind kind) {
     return std::ranges::any_of(
         events, [&](const Event& event) { return event.kind == kind && event.active(time_s); });

@@ -225,6 +225,18 @@ double Facts::hidden_neighbours(const hal::Limit& limit, double time_s) const {
   return static_cast<double>(hidden.size());
 }
 
+// A device also looks for satellites under the world's mask. No fix rests on those, since they have no signal.
+double Facts::ionosphere_error_m(const hal::Limit& limit, double time_s) const {
+  std::array<double, 2> delays_m{};
+  for (std::size_t k = 0; k < delays_m.size(); ++k) {
+    if (limit.satellites[k] >= gnss::kSatelliteIndices) throw InputError("a claim names no satellite");
+    const auto id = gnss::SatelliteId::from_index(limit.satellites[k]);
+    if (!device_.sky().visible(id, time_s)) return 0;
+    delays_m[k] = device_.sky().path(id, time_s, device_.motion(time_s)).ionosphere_m;
+  }
+  return std::abs(delays_m[0] - delays_m[1] - limit.delay_m);
+}
+
 double Facts::value_at(const hal::Limit& limit, double time_s) const {
   const auto count = [](std::span<const DeviceId> ids, const auto& counts) {
     return static_cast<double>(std::ranges::count_if(ids, counts));
@@ -247,6 +259,8 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
       return world::count_witnesses(world_, device_, time_s);
     case Quantity::kReflectedSatellites:
       return reflected_satellites(limit, time_s);
+    case Quantity::kIonosphereErrorM:
+      return ionosphere_error_m(limit, time_s);
     case Quantity::kTimeErrorS:  // a step at the very end of the window belongs to the next one
       return 1e-9 * std::abs(static_cast<double>(claims_.fix_instant) -
                              static_cast<double>(device_.oscillator().local_ns(from_s_ + 1 - kInstantS)));

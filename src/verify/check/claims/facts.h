@@ -31,6 +31,7 @@ class Facts {
   double time_of(const hal::Place& place) const;
   std::optional<Vec3> error_of_offsets_m(const hal::Region& region) const;
   double hidden_neighbours(const hal::Limit& limit, double time_s) const;
+  double ionosphere_error_m(const hal::Limit& limit, double time_s) const;
   double value_at(const hal::Limit& limit, double time_s) const;
   bool is_in_harsher_venue(DeviceId peer, double time_s) const;
   bool is_wrong(DeviceId peer, double time_s) const;

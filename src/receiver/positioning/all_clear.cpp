@@ -1,0 +1,73 @@
+#include "positioning/all_clear.h"
+
+#include "bulletin/all_clear.h"
+#include "gnss/atmosphere.h"
+
+namespace canopy::device {
+namespace {
+
+using integrity::MeasuredIonosphere;
+
+// Either window's signal may lie at either of its ends.
+constexpr double kWindowS = 1;
+
+// A false signal can put the reference anywhere, so the region must hold all that the assistance allows.
+double farthest_m(const gnss::Geodetic& place, const Reference& reference, const hal::Assistance& assistance) {
+  const Vec3 ecef = gnss::to_ecef(place);
+  return std::max((gnss::to_ecef(assistance.position) - ecef).norm() + assistance.position_limit_m +
+                      integrity::kEnvelope.assistance_m,
+                  (reference.ecef - ecef).norm());
+}
+
+std::optional<MeasuredIonosphere> read(const bulletin::Item& item, const Reference& reference,
+                                       const hal::Assistance& assistance, const gnss::Klobuchar& model) {
+  const Epoch age_s = reference.epoch + 1 - item.label.issued;
+  if (age_s < 0 || !item.label.holds_in(reference.epoch)) return std::nullopt;
+  const std::optional<bulletin::AllClear> stated = bulletin::decode_all_clear(item.content);
+  if (!stated) return std::nullopt;
+  const double distance_m = farthest_m(stated->place, reference, assistance);
+  if (!(distance_m <= stated->radius_m)) return std::nullopt;
+  const Vec3 modelled = gnss::model_plane(model, stated->place, {item.label.issued, 0});
+  const MeasuredIonosphere then{stated->plane - modelled, stated->sigma, stated->bias, stated->bend_m_deg,
+                                stated->is_clear};
+  return then.after(static_cast<double>(age_s) + kWindowS, distance_m);
+}
+
+}  // namespace
+
+std::optional<MeasuredIonosphere> ionosphere_by(std::span<const std::shared_ptr<const bulletin::Item>> statements,
+                                                const Reference& reference, const hal::Assistance& assistance,
+                                                const gnss::Klobuchar& model) {
+  std::vector<MeasuredIonosphere> held;
+  for (const auto& item : statements) {
+    if (const auto measured = read(*item, reference, assistance, model)) held.push_back(*measured);
+  }
+  if (held.empty()) return std::nullopt;
+  const MeasuredIonosphere first = std::ranges::min(held, {}, [](const MeasuredIonosphere& measured) {
+    return std::pair(measured.is_clear, measured.vagueness());
+  });
+  return !first.is_clear || first.vagueness() <= 1 ? std::optional(first) : std::nullopt;
+}
+
+void claim_ionosphere(const MeasuredIonosphere& measured, const gnss::Klobuchar& model, const Reference& reference, const Sky& sky, hal::Claims& claims) {
+  const gnss::Geodetic place = gnss::to_geodetic(reference.ecef);
+  const auto height = [](const Satellite& satellite) { return satellite.direction.z(); };
+  const auto delay_m = [&](const Satellite& satellite) {
+    return gnss::ionosphere_delay_m(model, place, satellite.direction, reference.middle_time()) + gnss::plane_gradient(satellite.direction).dot(measured.plane);
+  };
+  std::array<const Satellite*, 4> lowest{};
+  for (const Satellite& satellite : sky) {
+    const Satellite*& low = lowest[(satellite.direction.x() > 0 ? 1 : 0) + (satellite.direction.y() > 0 ? 2 : 0)];
+    if (low == nullptr || height(satellite) < height(*low)) low = &satellite;
+  }
+  for (const Satellite* low : lowest) {
+    if (low == nullptr) continue;
+    const Satellite& high = *std::ranges::max_element(sky, {}, height);
+    hal::Limit& limit = claims.limit("ionosphere", hal::Quantity::kIonosphereErrorM,
+                                     measured.most_error_m(low->direction, high.direction));
+    limit.satellites = {low->id.index(), high.id.index()};
+    limit.delay_m = delay_m(*low) - delay_m(high);
+  }
+}
+
+}  // namespace canopy::device

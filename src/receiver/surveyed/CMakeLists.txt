@@ -1,0 +1,1 @@
+canopy_library(surveyed canopy_base canopy_bulletin canopy_gnss canopy_hal canopy_integrity canopy_link)

@@ -1,0 +1,144 @@
+#include "surveyed/ionosphere.h"
+
+#include "gnss/atmosphere.h"
+#include "gnss/orbit.h"
+#include "integrity/protection_level.h"
+#include "integrity/subsets.h"
+
+namespace canopy::surveyed {
+namespace {
+
+using integrity::Downdates;
+using integrity::Pseudorange;
+using integrity::Subset;
+
+// A city. Its devices see the ionosphere within half a degree of where the receiver does.
+constexpr double kRegionM = 50'000;
+// A weaker signal is not from the open sky.
+constexpr double kLeastCn0Dbhz = 30;
+// The deviations of a range: by a roof's echoes, and by a second's noise at a C/N0 of 1 Hz.
+constexpr double kEchoesM = 1.2;
+constexpr double kNoiseM = 150;
+// The ranges fit if their chi-square is within so many deviations. A sound sky fails that in one epoch of 1,000.
+constexpr double kFitSigmas = 3.1;
+// A subset is excluded, as having a wrong satellite, at the deviations for a risk of 1e-9.
+constexpr double kExcludedSigmas = 6;
+// An ionosphere is calm while its level and slopes are within so many deviations of a storm from its model's.
+constexpr double kCalmSigmas = 1;
+
+// The fits of the integrity module solve for a place and a clock. With the plane's gradient in the place of the
+// direction, they solve for the two slopes, the level and the clock.
+Vec3 as_direction(const Vec3& plane) { return {plane[1], plane[2], plane[0]}; }
+Vec3 plane_of(const Subset& subset) {
+  return {subset.position_m.z(), subset.position_m.x(), subset.position_m.y()};
+}
+
+Downdates fit_of(std::span<const Pseudorange> delays) {
+  return {delays, integrity::NormalEquations(delays, 0)};
+}
+
+// Each has the delay beyond the broadcast model as its `advance_m`.
+std::vector<Pseudorange> delays_of(const hal::Fix& fix, gnss::GpsTime time, const gnss::Geodetic& place,
+                                   const gnss::NavigationData& navigation) {
+  const Vec3 ecef = gnss::to_ecef(place);
+  const Mat3 to_enu = gnss::enu_from_ecef(place);
+  std::vector<Pseudorange> delays;
+  for (const hal::SatelliteReading& reading : fix.satellites) {
+    const gnss::Ephemeris* record = gnss::select_ephemeris(navigation, reading.id(), time);
+    if (record == nullptr || !(reading.cn0_dbhz >= kLeastCn0Dbhz)) continue;
+    const gnss::Sight sight = gnss::sight(*record, ecef, time);
+    const Vec3 direction = to_enu * sight.direction;
+    const double modelled_m = sight.pseudorange_m + gnss::troposphere_delay_m(place, direction) +
+                              gnss::ionosphere_delay_m(navigation.ionosphere, place, direction, time);
+    const double noise_m2 = square(kNoiseM) / std::pow(10, reading.cn0_dbhz / 10);
+    delays.push_back(
+        {.system = reading.system,
+         .direction = as_direction(gnss::plane_gradient(direction)),
+         .rate_m_s = sight.rate_m_s,
+         .advance_m = reading.pseudorange_m - modelled_m,
+         .own_m2 = {noise_m2, noise_m2},
+         .shared_m2 = integrity::shared_variance(kEchoesM, gnss::excess_sigma_m(*record), direction.z())});
+  }
+  return delays;
+}
+
+// Wilson and Hilferty's cube root makes a chi-square Gaussian.
+bool fits(const Subset& subset, double sigmas) {
+  if (subset.freedom < 1) return true;
+  const double variance = 2.0 / (9 * subset.freedom);
+  return std::cbrt(subset.chi2 / subset.freedom) <= 1 - variance + sigmas * std::sqrt(variance);
+}
+
+bool is_calm(const Subset& subset) {
+  const Vec3 sigmas = plane_of(subset).cwiseQuotient(gnss::storm_sigmas());
+  return fits(subset, kFitSigmas) && std::abs(sigmas[0]) <= kCalmSigmas && sigmas.tail<2>().norm() <= kCalmSigmas;
+}
+
+// If no more than `wrong` satellites keep the sky from being calm, this leaves them out and returns their number.
+int drop_outliers(std::vector<Pseudorange>& delays, int wrong) {
+  std::vector<Pseudorange> kept = delays;
+  for (int dropped = 0; dropped <= wrong; ++dropped) {
+    const Downdates fit = fit_of(kept);
+    if (fit.all().freedom < wrong) break;
+    if (is_calm(fit.all())) {
+      delays = std::move(kept);
+      return dropped;
+    }
+    Eigen::Index worst = 0;
+    for (Eigen::Index i = 1; i < fit.time(); ++i)
+      if (fit.without(i).chi2 < fit.without(worst).chi2) worst = i;
+    kept.erase(kept.begin() + worst);
+  }
+  return 0;
+}
+
+// No delay is negative, so a storm bends where it meets the calm part of the sky. This widens the delays by the
+// least bend that leaves them no misfit, and returns it.
+double allow_for_bend(std::vector<Pseudorange>& delays) {
+  constexpr double kFirstMDeg = 0.05;
+  constexpr double kStep = 1.3;
+  constexpr int kMostSteps = 30;
+  if (fits(fit_of(delays).all(), kFitSigmas)) return 0;
+  double bend_m_deg = kFirstMDeg;
+  for (int step = 0; step < kMostSteps; ++step) {
+    bend_m_deg *= kStep;
+    for (Pseudorange& delay : delays) delay.ambiguity_m2 = square(bend_m_deg) * delay.direction.head<2>().squaredNorm();
+    if (const Subset all = fit_of(delays).all(); all.chi2 <= all.freedom) break;
+  }
+  return bend_m_deg;
+}
+
+// A wrong satellite may hide a part of a storm, so the errors cover each subset that could be the sound one.
+void state_errors(const Downdates& fit, int wrong, bulletin::AllClear& statement) {
+  Vec3 variances = Vec3::Zero();
+  fit.for_each_without(wrong, [&](const Subset& subset) {
+    if (!fits(subset, kExcludedSigmas)) return;
+    const double slope_variance = integrity::major_variance(subset.plane_m2);
+    variances = variances.cwiseMax(Vec3(subset.up_m2, slope_variance, slope_variance));
+    statement.bias = statement.bias.cwiseMax((plane_of(subset) - plane_of(fit.all())).cwiseAbs());
+  });
+  // Twice the variances cover any correlation between the level and the slopes.
+  statement.sigma = (2 * variances).cwiseSqrt();
+}
+
+}  // namespace
+
+std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
+                                                     const gnss::NavigationData& navigation) {
+  if (output.status != hal::Status::kFix || output.fix.peers > 0) return std::nullopt;
+  const gnss::GpsTime time{output.epoch + 1, 0};
+  std::vector<Pseudorange> delays = delays_of(output.fix, time, place, navigation);
+  const int wrong = integrity::wrong_among(delays);
+  if (std::ssize(delays) < integrity::kTime + wrong) return std::nullopt;
+
+  // The edge of a storm may have reached only the satellites that were left out, so they too forbid an all-clear.
+  const bool has_all = drop_outliers(delays, wrong) == 0 && output.fix.excluded.empty();
+  bulletin::AllClear statement{place, kRegionM, has_all && is_calm(fit_of(delays).all())};
+  statement.bend_m_deg = allow_for_bend(delays);
+  const Downdates fit = fit_of(delays);
+  statement.plane = gnss::model_plane(navigation.ionosphere, place, time) + plane_of(fit.all());
+  state_errors(fit, wrong, statement);
+  return statement;
+}
+
+}  // namespace canopy::surveyed
