@@ -16,6 +16,7 @@ enum Remedy {
   kSystems,
   kSignal,
   kSky,
+  kAllClear,
   kMulticast,
   kLink,
   kRanging,
@@ -33,10 +34,11 @@ struct Advice {
 
 const std::vector<Advice>& all_advice() {
   static const std::vector<Advice> advice = {
-      {{"satellites", "system", "time_step", "time_step_and_satellite", "ionosphere", "satellites_disagree",
+      {{"satellites", "system", "time_step", "time_step_and_satellite", "satellites_disagree",
         "bound_too_wide"},
        "too few satellites are clear enough to show whether one of them is a reflection",
        {kSystems, kDevices, kSky}},
+      {{"ionosphere"}, "the bound allows for a storm of the ionosphere", {kAllClear, kSystems, kDevices}},
       {{"peers", "unconfirmed", "peers_disagree"},
        "the fix rests on so few peers that it would move far if a fifth of them were wrong",
        {kDevices, kMulticast, kSignal}},
@@ -98,6 +100,9 @@ std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
                                  })
                  ? "more of the sky (venue.sky_blocked_deg)"
                  : "";
+    case kAllClear:
+      return scenario.bulletin.has_all_clear() ? ""
+                                               : "a surveyed receiver (bulletin.all_clear, bulletin.reach)";
     case kMulticast:
       return scenario.link.multicast ? "" : "multicast (link.multicast)";
     case kLink:

@@ -89,7 +89,9 @@ Vec3 plane_gradient(const Vec3& direction_enu) {
 }
 
 Vec3 model_plane(const Klobuchar& model, const Geodetic& place, GpsTime time) {
-  const auto delay_m = [&](const Vec3& direction) { return ionosphere_delay_m(model, place, direction, time); };
+  const auto delay_m = [&](const Vec3& direction) {
+    return ionosphere_delay_m(model, place, direction, time);
+  };
   // Between two signals from opposite sides, 14 degrees over the horizon.
   const auto slope_m_deg = [&](int axis) {
     const Vec3 ahead = (Vec3::UnitZ() / 4 + Vec3::Unit(axis)).normalized();
@@ -101,7 +103,9 @@ Vec3 model_plane(const Klobuchar& model, const Geodetic& place, GpsTime time) {
 
 Vec3 storm_sigmas() { return {kStormLevelM, kStormSlopeMDeg, kStormSlopeMDeg}; }
 
-Vec3 storm_errors_m(const Vec3& direction_enu) { return plane_gradient(direction_enu).cwiseProduct(storm_sigmas()); }
+Vec3 storm_errors_m(const Vec3& direction_enu) {
+  return plane_gradient(direction_enu).cwiseProduct(storm_sigmas());
+}
 
 // Saastamoinen's zenith delay in a standard atmosphere at 70% humidity, with the mapping function of RTCA
 // DO-229, which stays finite at the horizon.

@@ -15,8 +15,8 @@ struct PiercePoint {
 };
 PiercePoint pierce_point(const Vec3& direction_enu);
 
-// A plane of the ionosphere is its vertical delay overhead in metres, and that delay's slopes to the east and to the
-// north in metres a degree. A signal's delay is the plane's dot product with this.
+// A plane of the ionosphere is its vertical delay overhead in metres, and that delay's slopes to the east and
+// to the north in metres a degree. A signal's delay is the plane's dot product with this.
 Vec3 plane_gradient(const Vec3& direction_enu);
 // The plane that lies closest to ionosphere_delay_m().
 Vec3 model_plane(const Klobuchar& model, const Geodetic& place, GpsTime time);

@@ -26,7 +26,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Quantity, {{Quantity::kOwnSignalOffsetM, "own_signa
                                         {Quantity::kWitnesses, "witnesses"},
                                         {Quantity::kReflectedSatellites, "reflected_satellites"},
                                         {Quantity::kIonosphereErrorM, "ionosphere_error_m"},
-{Quantity::kTimeErrorS, "time_error_s"}})
+                                        {Quantity::kTimeErrorS, "time_error_s"}})
 
 namespace {
 

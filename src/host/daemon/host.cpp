@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "daemon/all_clear_writer.h"
 #include "daemon/bulletin_files.h"
 #include "daemon/diagnosis.h"
 #include "daemon/input_monitor.h"
@@ -98,6 +99,7 @@ class Host {
   std::unique_ptr<hal::Correlator> correlator_;
   UdpNetwork network_;
   Publisher publisher_;
+  AllClearWriter all_clear_{options_, [this] { return inputs_.navigation(); }, publisher_};
   ReplayGuard outputs_;
   StatusPort status_port_;
   std::optional<StatusPort> metrics_port_;
@@ -132,7 +134,7 @@ Host::Host(const Options& options)
            [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); }},
           options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get()),
-      outputs_(standalone_.get(), log_, options.data, publisher_),
+      outputs_(standalone_.get(), log_, options.data, all_clear_),
       status_port_(options.data, poller_, [this] { return status(); }),
       device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
   if (!options.metrics.empty()) {

@@ -20,6 +20,7 @@ struct Typed {
   recording::FormatOptions format;
   std::string time;
   std::vector<double> position;
+  std::vector<double> surveyed;
   std::vector<std::string> peers;
   standalone::Settings settings;
   std::vector<std::string> systems;
@@ -104,6 +105,32 @@ void add_signal_options(CLI::App& app, Typed& typed) {
       ->delimiter(',');
   add_path(app, "--galileo-codes", typed.galileo_codes,
            "The table of Galileo's codes. Without it, Galileo is not used");
+}
+
+void add_surveyed_options(CLI::App& app, Typed& typed, Options& o) {
+  app.option_defaults()->group("A surveyed receiver under the open sky");
+  CLI::Option* const place =
+      app.add_option("--surveyed", typed.surveyed,
+                     "Its antenna's latitude, longitude and ellipsoidal height, to 0.5 m")
+          ->delimiter(',')
+          ->expected(3);
+  place->needs(add_path(app, "--all-clear", o.all_clear, "The file for its statements of the ionosphere")
+                   ->needs(place));
+}
+
+void resolve_surveyed(Typed& typed, Options& options) {
+  const std::vector<double>& p = typed.surveyed;
+  if (!(std::abs(p[0]) <= 90 && std::abs(p[1]) <= 180 && std::abs(p[2]) <= 9000))
+    throw InputError("--surveyed must be latitude, longitude and height, in degrees and metres");
+  if (options.key.empty())
+    throw InputError("--all-clear needs --key, from `canopy keys certify --role all-clear`");
+  if (!options.bulletins.empty())
+    throw InputError("--surveyed takes its ephemerides from --navigation, and no --bulletin");
+  if (options.guest) throw InputError("a --guest has no signal, so it cannot be --surveyed");
+  options.surveyed = {p[0], p[1], p[2]};
+  options.solo = true;
+  options.signing_key.swap(options.key);
+  if (typed.position.empty()) typed.position = p;
 }
 
 // A front end that correlates by itself has its own codes, and a guest needs none.
@@ -226,6 +253,7 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
   add_device_options(app, options);
   add_signal_options(app, typed);
   add_standalone_options(app, typed);
+  add_surveyed_options(app, typed, options);
   read_numbers_as_typed(app);
   try {
     app.parse(argc, argv);
@@ -236,6 +264,7 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
     throw InputError(error.what());
   }
   if (options.retract) return options;
+  if (!typed.surveyed.empty()) resolve_surveyed(typed, options);
   if (!options.solo && !options.guest && options.key.empty()) {
     throw InputError("--key is required, unless --solo. `canopy keys certify` or `canopy keygen` makes one");
   }

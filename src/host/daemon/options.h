@@ -40,6 +40,12 @@ struct Options {
   // multicast. It is off because a guest adds nothing to its crowd and has no fix without one. Turn it on for
   // a phone that cannot take samples. See journal/system/guests.md.
   bool guest = false;
+  // With these the device is solo, and signs statements of the ionosphere that narrow the bounds of a city's
+  // devices. They are off because they need a surveyed antenna under the open sky. Set them on one such
+  // receiver. See journal/position/all-clear.md.
+  std::optional<gnss::Geodetic> surveyed;
+  std::filesystem::path all_clear;
+  std::filesystem::path signing_key;  // its --key, which is then no key of the link
   bool coherent = true;
   bool quiet = false;
   bool retract = false;  // runs no device, and only `nmea` and `data` count

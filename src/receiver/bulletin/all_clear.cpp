@@ -18,8 +18,9 @@ bool is_credible(const AllClear& statement) {
   return std::abs(place.lat_deg) <= 90 && std::abs(place.lon_deg) <= 360 &&
          std::abs(place.height_m) <= kMostHeightM && statement.radius_m >= 0 &&
          statement.radius_m <= kMostRadiusM && lies_within(statement.plane, -kMostDelayM, kMostDelayM) &&
-         lies_within(statement.sigma, kLeastSigma, kMostDelayM) && lies_within(statement.bias, 0, kMostDelayM) &&
-         statement.bend_m_deg >= 0 && statement.bend_m_deg <= kMostDelayM;
+         lies_within(statement.sigma, kLeastSigma, kMostDelayM) &&
+         lies_within(statement.bias, 0, kMostDelayM) && statement.bend_m_deg >= 0 &&
+         statement.bend_m_deg <= kMostDelayM;
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// What a receiver at a surveyed place says of the ionosphere over it in one epoch. It is the content of a signed
-// item, whose time of issue is the end of that epoch. docs/message-format.md gives the bytes.
+// What a receiver at a surveyed place says of the ionosphere over it in one epoch. It is the content of a
+// signed item, whose time of issue is the end of that epoch. docs/message-format.md gives the bytes.
 #pragma once
 
 #include <optional>
@@ -12,8 +12,8 @@ namespace canopy::bulletin {
 // By this age, what a storm may have added takes away most of what an all-clear gains.
 inline constexpr int kAllClearLifeS = 30;
 
-// Each vector is a plane, as gnss::plane_gradient() has it: the vertical delay overhead in metres, and its slopes to
-// the east and to the north in metres a degree.
+// Each vector is a plane, as gnss::plane_gradient() has it: the vertical delay overhead in metres, and its
+// slopes to the east and to the north in metres a degree.
 struct AllClear {
   gnss::Geodetic place;
   double radius_m = 0;    // of the region about that place for which it speaks

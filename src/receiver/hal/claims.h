@@ -70,7 +70,7 @@ enum class Quantity : std::uint8_t {
   kWitnesses,            // as the envelope counts them
   kReflectedSatellites,  // at this device or at its peers, of whom Premise::wrong_peers may be left out
   kTimeErrorS,           // of Claims::fix_instant, either way
-  kIonosphereErrorM,  // of Limit::delay_m, either way
+  kIonosphereErrorM,     // of Limit::delay_m, either way
 };
 
 // The quantity lies between `least` and `most`.
@@ -84,7 +84,8 @@ struct Limit : Claim {
   double for_s = 0;  // or since the process started, if that is less
   // Only neighbours within this distance on the link's ring count.
   std::uint32_t ring_distance = std::numeric_limits<std::uint32_t>::max();
-  // The ionosphere delays the first of two satellites, given by their indices, by this much more than the second.
+  // The ionosphere delays the first of two satellites, given by their indices, by this much more than the
+  // second.
   std::array<std::size_t, 2> satellites{};
   double delay_m = 0;
 };

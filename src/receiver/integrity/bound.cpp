@@ -20,6 +20,16 @@ ProtectionLevels bound_whole(const Source& source, const Evidence& evidence) {
   return levels;
 }
 
+// A level beside wrong peers is named for them. One that a storm's hypothesis sets keeps that name, unless
+// leaving them out has made it half as wide again as `all`.
+ProtectionLevels named_for(Threat peers, const ProtectionLevels& levels, const ProtectionLevels& all) {
+  const auto named = [&](const ProtectionLevel& level, const ProtectionLevel& with_all) {
+    const bool is_storm = level.set_by == Threat::kIonosphere && level.metres < 1.5 * with_all.metres;
+    return is_storm ? level : ProtectionLevel{level.metres, peers};
+  };
+  return {named(levels.horizontal, all.horizontal), named(levels.vertical, all.vertical)};
+}
+
 // By the pool, whichever of the suspects are wrong. They are at least as many as each rung says. `all` is
 // with none wrong.
 Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Suspects suspects) {
@@ -35,7 +45,7 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
     const Separation rest = separate_peers(pool.ranges, evidence.influence, suspects, question);
     worst.centre_m = rest.centre_m;
     worst.about_centre.cover(rest.about_centre);
-    worst.levels.cover(is_first ? rest.levels : rest.levels.named(Threat::kUnluckySample));
+    worst.levels.cover(named_for(is_first ? suspects.threat() : Threat::kUnluckySample, rest.levels, all));
     if (!worst.levels.is_bounded()) break;
   }
   // Where the geometry's term is the larger part of a level, the hypothesis is that the ranges mislead.

@@ -40,7 +40,8 @@ double MeasuredIonosphere::vagueness() const {
 double MeasuredIonosphere::most_error_m(const Vec3& direction, const Vec3& other) const {
   const Vec3 gradient = gnss::plane_gradient(direction) - gnss::plane_gradient(other);
   const double variance_m2 = gradient.cwiseProduct(sigma).squaredNorm() +
-                             square(bend_sigma_m(bend_m_deg, direction)) + square(bend_sigma_m(bend_m_deg, other));
+                             square(bend_sigma_m(bend_m_deg, direction)) +
+                             square(bend_sigma_m(bend_m_deg, other));
   return gradient.cwiseAbs().dot(bias) + lasting_sigmas() * std::sqrt(variance_m2);
 }
 

@@ -198,7 +198,9 @@ Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& 
     if (!separator.result().levels.is_bounded()) break;
   }
   Separation worst = separator.result();
-  worst.levels = worst.levels.named(suspects.self ? Threat::kOwnSignal : Threat::kPeers);
+  for (ProtectionLevel* level : {&worst.levels.horizontal, &worst.levels.vertical}) {
+    if (level->set_by != Threat::kIonosphere) level->set_by = suspects.threat();
+  }
   return worst;
 }
 

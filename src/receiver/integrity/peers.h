@@ -26,6 +26,8 @@ struct Influence {
 struct Suspects {
   std::size_t peers = 0;
   bool self = false;
+
+  Threat threat() const { return self ? Threat::kOwnSignal : Threat::kPeers; }
 };
 
 // The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. Unless the

@@ -16,15 +16,15 @@ constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this, peaks that may be noise say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
-// Between these log odds for a sloping ionosphere, the deviation of a storm's slopes grows to twice the usual
-// storm's, which holds over 7 m a degree. The excess paths of a harsh venue often give the lower odds.
+// From these log odds for a sloping ionosphere to a plain storm's, the deviation of a storm's slopes grows to
+// twice the usual storm's, which holds over 7 m a degree. The excess paths of a harsh venue often give the
+// lower odds.
 constexpr double kLeastStormEvidence = 1;
-constexpr double kPlainStormEvidence = 4;
 constexpr double kMostSteepness = 2;
 // How far such a storm lies off its plane, for each degree to a pierce point.
 constexpr double kBendMDeg = kBendShare * 7;
-// A device whose own ranges give these odds covers a storm in spite of an all-clear. A front can reach it before it
-// reaches the surveyed receiver.
+// A device whose own ranges give these odds covers a storm in spite of an all-clear. A front can reach it
+// before it reaches the surveyed receiver.
 constexpr double kSureStormEvidence = 7;
 // A misfit begins to count as a storm at so many deviations, and is a plain one at one more. The envelope's
 // harshest venue reaches that in about one epoch of 100.
@@ -118,8 +118,10 @@ class Regions {
     const Mat3 shifts_m = subset.ionosphere_m * allowance.ionosphere_sigmas.asDiagonal();
     const Vec2 east_m = shifts_m.col(1).head<2>();
     const Vec2 north_m = shifts_m.col(2).head<2>();
-    const double slopes_m = std::sqrt(east_m.squaredNorm() + north_m.squaredNorm() + 2 * std::abs(east_m.dot(north_m)));
-    return {allowance.plane_m + shifts_m.col(0).head<2>().norm() + slopes_m, allowance.up_m + shifts_m.row(kUp).lpNorm<1>()};
+    const double slopes_m =
+        std::sqrt(east_m.squaredNorm() + north_m.squaredNorm() + 2 * std::abs(east_m.dot(north_m)));
+    return {allowance.plane_m + shifts_m.col(0).head<2>().norm() + slopes_m,
+            allowance.up_m + shifts_m.row(kUp).lpNorm<1>()};
   }
 
   Radii radii_of(const Subset& subset) const {
@@ -128,8 +130,9 @@ class Regions {
     const Mat2 shape_m2 = squared_radii_m2(subset, of_ranges, 1);
     const double towards_plane =
         quantiles_.known().towards_plane(shape_m2.trace() / major_variance(shape_m2) - 1);
-    return {biases.horizontal_m + std::sqrt(major_variance(squared_radii_m2(subset, of_ranges, towards_plane))),
-            biases.vertical_m + std::sqrt(squared_height_m2(subset, of_ranges))};
+    return {
+        biases.horizontal_m + std::sqrt(major_variance(squared_radii_m2(subset, of_ranges, towards_plane))),
+        biases.vertical_m + std::sqrt(squared_height_m2(subset, of_ranges))};
   }
 
   ProtectionLevels about(const Vec3& point_m, const Subset& subset, const Radii& radii) const {
@@ -218,8 +221,8 @@ void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const
   const double bent = std::min(shown - 1, 1.0);
   std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
   add_bend(off_plane, bent * kBendMDeg, venue.expected_share);
-  cover_storm(off_plane, {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm,
-              question, venue, separation);
+  cover_storm(off_plane, {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm, question, venue,
+              separation);
 }
 
 bool is_all_clear(const Earlier& earlier) {

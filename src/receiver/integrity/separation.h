@@ -37,6 +37,7 @@ struct Separation {
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 
+inline constexpr double kPlainStormEvidence = 4;
 // The log odds by which the ranges favour the slopes of an ionospheric storm.
 double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s);
 

@@ -28,6 +28,7 @@ class StormMemory {
   void learn(std::span<const Pseudorange> ranges, double time_limit_s, double by_misfit = kNoStorm);
   // At the start of each epoch.
   void tell(const std::optional<MeasuredIonosphere>& measured) { measured_ = measured; }
+  bool is_shown() const { return evidence_ >= kPlainStormEvidence || (measured_ && !measured_->is_clear); }
   // With the evidence of the last epochs, or this epoch's misfit if that says more.
   Earlier added_to(Earlier earlier, double by_misfit = kNoStorm) const;
 

@@ -12,7 +12,8 @@ using integrity::MeasuredIonosphere;
 constexpr double kWindowS = 1;
 
 // A false signal can put the reference anywhere, so the region must hold all that the assistance allows.
-double farthest_m(const gnss::Geodetic& place, const Reference& reference, const hal::Assistance& assistance) {
+double farthest_m(const gnss::Geodetic& place, const Reference& reference,
+                  const hal::Assistance& assistance) {
   const Vec3 ecef = gnss::to_ecef(place);
   return std::max((gnss::to_ecef(assistance.position) - ecef).norm() + assistance.position_limit_m +
                       integrity::kEnvelope.assistance_m,
@@ -35,9 +36,9 @@ std::optional<MeasuredIonosphere> read(const bulletin::Item& item, const Referen
 
 }  // namespace
 
-std::optional<MeasuredIonosphere> ionosphere_by(std::span<const std::shared_ptr<const bulletin::Item>> statements,
-                                                const Reference& reference, const hal::Assistance& assistance,
-                                                const gnss::Klobuchar& model) {
+std::optional<MeasuredIonosphere> ionosphere_by(
+    std::span<const std::shared_ptr<const bulletin::Item>> statements, const Reference& reference,
+    const hal::Assistance& assistance, const gnss::Klobuchar& model) {
   std::vector<MeasuredIonosphere> held;
   for (const auto& item : statements) {
     if (const auto measured = read(*item, reference, assistance, model)) held.push_back(*measured);
@@ -49,15 +50,18 @@ std::optional<MeasuredIonosphere> ionosphere_by(std::span<const std::shared_ptr<
   return !first.is_clear || first.vagueness() <= 1 ? std::optional(first) : std::nullopt;
 }
 
-void claim_ionosphere(const MeasuredIonosphere& measured, const gnss::Klobuchar& model, const Reference& reference, const Sky& sky, hal::Claims& claims) {
+void claim_ionosphere(const MeasuredIonosphere& measured, const gnss::Klobuchar& model,
+                      const Reference& reference, const Sky& sky, hal::Claims& claims) {
   const gnss::Geodetic place = gnss::to_geodetic(reference.ecef);
   const auto height = [](const Satellite& satellite) { return satellite.direction.z(); };
   const auto delay_m = [&](const Satellite& satellite) {
-    return gnss::ionosphere_delay_m(model, place, satellite.direction, reference.middle_time()) + gnss::plane_gradient(satellite.direction).dot(measured.plane);
+    return gnss::ionosphere_delay_m(model, place, satellite.direction, reference.middle_time()) +
+           gnss::plane_gradient(satellite.direction).dot(measured.plane);
   };
   std::array<const Satellite*, 4> lowest{};
   for (const Satellite& satellite : sky) {
-    const Satellite*& low = lowest[(satellite.direction.x() > 0 ? 1 : 0) + (satellite.direction.y() > 0 ? 2 : 0)];
+    const Satellite*& low =
+        lowest[(satellite.direction.x() > 0 ? 1 : 0) + (satellite.direction.y() > 0 ? 2 : 0)];
     if (low == nullptr || height(satellite) < height(*low)) low = &satellite;
   }
   for (const Satellite* low : lowest) {

@@ -30,6 +30,7 @@ constexpr auto kTexts = std::to_array<BoundCauseText>({
     {"vehicle", "a vehicle may have started or stopped unseen"},
     {"ranging", "the ranges place this device only loosely among its peers"},
     {"anchors", "the bound rests on anchors, and those that answer are few, late, or all to one side"},
+    {"ionosphere", "the ionosphere has a storm, or no all-clear rules one out"},
     {"weak_signal", "the signal is weak or full of echoes, or there are few satellites"},
 });
 static_assert(kTexts.size() == static_cast<std::size_t>(kWeakSignal) + 1);
@@ -57,6 +58,9 @@ BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions) {
   if (is_set_by(Threat::kAnchors)) return kAnchors;
   if (is_set_by(Threat::kRide)) return kVehicle;
   if (is_set_by(Threat::kGeometry)) return kRanging;
+  // A storm that nothing shows adds at most a half to a bound.
+  if (is_set_by(Threat::kIonosphere) && (suspicions.is_storm_shown || fix.bound_h_m <= 1.5 * kNarrowBoundM))
+    return kIonosphere;
   // In a crowd the own signal's hypothesis sets nearly every bound, even where it adds little to a wide one.
   if (fix.sound_bound_h_m > std::max(kNarrowBoundM, fix.bound_h_m / 2)) return kWeakSignal;
   if (is_set_by(Threat::kOwnSignal)) return cause_of_doubt(suspicions);

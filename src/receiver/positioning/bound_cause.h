@@ -19,6 +19,7 @@ enum class BoundCause : std::uint8_t {
   kVehicle,
   kRanging,
   kAnchors,
+  kIonosphere,
   kWeakSignal,
 };
 
@@ -38,6 +39,7 @@ struct Suspicions {
   bool is_repeater_possible = false;
   bool hears_crowd = false;
   bool is_open_without_repeater = false;  // the hypothesis of the own signal is
+  bool is_storm_shown = false;            // by its own ranges, or by a surveyed receiver
 };
 
 BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions);

@@ -335,7 +335,8 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
                            .is_finding_out = is_clear && age_s_ < integrity::kEnvelope.first_inquiry_s,
                            .is_repeater_possible = repeater_.is_possible(),
                            .hears_crowd = witnesses_.is_crowd && witnesses_.heard() >= witnesses_.needed,
-                           .is_open_without_repeater = moved.is_open});
+                           .is_open_without_repeater = moved.is_open,
+                           .is_storm_shown = storm_.is_shown()});
 }
 
 void Monitor::learn(const Findings& findings) {

@@ -19,15 +19,16 @@ constexpr double kLeastCn0Dbhz = 30;
 // The deviations of a range: by a roof's echoes, and by a second's noise at a C/N0 of 1 Hz.
 constexpr double kEchoesM = 1.2;
 constexpr double kNoiseM = 150;
-// The ranges fit if their chi-square is within so many deviations. A sound sky fails that in one epoch of 1,000.
+// The ranges fit if their chi-square is within so many deviations. A sound sky fails that in one epoch of
+// 1,000.
 constexpr double kFitSigmas = 3.1;
 // A subset is excluded, as having a wrong satellite, at the deviations for a risk of 1e-9.
 constexpr double kExcludedSigmas = 6;
 // An ionosphere is calm while its level and slopes are within so many deviations of a storm from its model's.
 constexpr double kCalmSigmas = 1;
 
-// The fits of the integrity module solve for a place and a clock. With the plane's gradient in the place of the
-// direction, they solve for the two slopes, the level and the clock.
+// The fits of the integrity module solve for a place and a clock. With the plane's gradient in the place of
+// the direction, they solve for the two slopes, the level and the clock.
 Vec3 as_direction(const Vec3& plane) { return {plane[1], plane[2], plane[0]}; }
 Vec3 plane_of(const Subset& subset) {
   return {subset.position_m.z(), subset.position_m.x(), subset.position_m.y()};
@@ -71,10 +72,12 @@ bool fits(const Subset& subset, double sigmas) {
 
 bool is_calm(const Subset& subset) {
   const Vec3 sigmas = plane_of(subset).cwiseQuotient(gnss::storm_sigmas());
-  return fits(subset, kFitSigmas) && std::abs(sigmas[0]) <= kCalmSigmas && sigmas.tail<2>().norm() <= kCalmSigmas;
+  return fits(subset, kFitSigmas) && std::abs(sigmas[0]) <= kCalmSigmas &&
+         sigmas.tail<2>().norm() <= kCalmSigmas;
 }
 
-// If no more than `wrong` satellites keep the sky from being calm, this leaves them out and returns their number.
+// If no more than `wrong` satellites keep the sky from being calm, this leaves them out and returns their
+// number.
 int drop_outliers(std::vector<Pseudorange>& delays, int wrong) {
   std::vector<Pseudorange> kept = delays;
   for (int dropped = 0; dropped <= wrong; ++dropped) {
@@ -92,8 +95,8 @@ int drop_outliers(std::vector<Pseudorange>& delays, int wrong) {
   return 0;
 }
 
-// No delay is negative, so a storm bends where it meets the calm part of the sky. This widens the delays by the
-// least bend that leaves them no misfit, and returns it.
+// No delay is negative, so a storm bends where it meets the calm part of the sky. This widens the delays by
+// the least bend that leaves them no misfit, and returns it.
 double allow_for_bend(std::vector<Pseudorange>& delays) {
   constexpr double kFirstMDeg = 0.05;
   constexpr double kStep = 1.3;
@@ -102,7 +105,8 @@ double allow_for_bend(std::vector<Pseudorange>& delays) {
   double bend_m_deg = kFirstMDeg;
   for (int step = 0; step < kMostSteps; ++step) {
     bend_m_deg *= kStep;
-    for (Pseudorange& delay : delays) delay.ambiguity_m2 = square(bend_m_deg) * delay.direction.head<2>().squaredNorm();
+    for (Pseudorange& delay : delays)
+      delay.ambiguity_m2 = square(bend_m_deg) * delay.direction.head<2>().squaredNorm();
     if (const Subset all = fit_of(delays).all(); all.chi2 <= all.freedom) break;
   }
   return bend_m_deg;
@@ -131,7 +135,8 @@ std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, 
   const int wrong = integrity::wrong_among(delays);
   if (std::ssize(delays) < integrity::kTime + wrong) return std::nullopt;
 
-  // The edge of a storm may have reached only the satellites that were left out, so they too forbid an all-clear.
+  // The edge of a storm may have reached only the satellites that were left out, so they too forbid an
+  // all-clear.
   const bool has_all = drop_outliers(delays, wrong) == 0 && output.fix.excluded.empty();
   bulletin::AllClear statement{place, kRegionM, has_all && is_calm(fit_of(delays).all())};
   statement.bend_m_deg = allow_for_bend(delays);

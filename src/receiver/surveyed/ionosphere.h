@@ -8,8 +8,8 @@
 
 namespace canopy::surveyed {
 
-// Nothing unless the output is a fix from the receiver's own signal, with enough strong satellites to fit a plane
-// without any that may be wrong.
+// Nothing unless the output is a fix from the receiver's own signal, with enough strong satellites to fit a
+// plane without any that may be wrong.
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
                                                      const gnss::NavigationData& navigation);
 

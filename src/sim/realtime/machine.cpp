@@ -16,6 +16,7 @@
 #include "realtime/site_cost.h"
 #include "run/bulletins.h"
 #include "run/keys.h"
+#include "simulation/roof_receiver.h"
 
 namespace canopy::realtime {
 namespace {
@@ -290,7 +291,7 @@ class Machine::State {
   Router router_;
   std::optional<Mesh> mesh_;
   DaemonSetup setup_;
-  const run::Bulletins bulletins_{stage_.world};
+  const run::Bulletins bulletins_{stage_.world, simulation::roof_statements(stage_.world)};
   std::optional<std::int64_t> edition_;  // of the bulletin in the daemons' file
   std::map<int, Shift> shifts_;
   Mailbox<std::shared_ptr<run::FileRecords>> new_records_;

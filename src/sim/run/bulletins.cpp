@@ -35,7 +35,9 @@ Statement Bulletins::statement(double time_s) const {
   return statements_(world_.first_epoch() + second - kEpochsBack);
 }
 
-std::int64_t Bulletins::edition(double time_s) const { return world_.scenario().bulletin.issued_s(time_s) + statement(time_s).epoch; }
+std::int64_t Bulletins::edition(double time_s) const {
+  return world_.scenario().bulletin.issued_s(time_s) + statement(time_s).epoch;
+}
 
 Bytes Bulletins::at(double time_s) const {
   const world::BulletinSettings& settings = world_.scenario().bulletin;

@@ -23,7 +23,8 @@ using Statements = std::function<Statement(Epoch)>;
 // Any thread may call any method.
 class Bulletins {
  public:
-  explicit Bulletins(const world::World& world, Statements statements = {}) : world_(world), statements_(std::move(statements)) {}
+  explicit Bulletins(const world::World& world, Statements statements = {})
+      : world_(world), statements_(std::move(statements)) {}
 
   // Whether the device gets them from the operator, and not only from peers.
   bool reach(DeviceId id) const;

@@ -68,9 +68,10 @@ class RoofReceiver {
   }
 
   void take(const hal::Output& output) {
-    const auto statement = surveyed::is_due(output.epoch)
-                               ? surveyed::measure_ionosphere(output, surveyed_, *roof_.broadcast_navigation())
-                               : std::nullopt;
+    const auto statement =
+        surveyed::is_due(output.epoch)
+            ? surveyed::measure_ionosphere(output, surveyed_, *roof_.broadcast_navigation())
+            : std::nullopt;
     std::unique_lock lock(mutex_);
     if (statement) items_[output.epoch] = surveyed::sign_statement(*statement, output.epoch, key_);
     answered_ = output.epoch;

@@ -124,7 +124,8 @@ double assistance_off_m(const World& world, const Device& device, double time_s)
   return wrong_m + (device.motion(time_s).position - device.motion(device.member().enter_s).position).norm();
 }
 
-// An all-clear allows for a storm's usual rise, and one that was signed before a faster storm outlives its start.
+// An all-clear allows for a storm's usual rise, and one that was signed before a faster storm outlives its
+// start.
 bool outruns_all_clear(const World& world, double time_s) {
   const BulletinSettings& bulletin = world.scenario().bulletin;
   return bulletin.has_all_clear() && time_s - kAllClearLifeS < bulletin.until_s &&

@@ -19,7 +19,7 @@ EnvelopeLimits envelope_limits(gnss::SystemSet systems);
 inline constexpr double kMaxBadAssistM = 10000;
 inline constexpr double kMaxCarryMS = 100;
 inline constexpr double kLeastStormRiseS = 600;  // beside an all-clear
-inline constexpr double kAllClearLifeS = 31;  // from the start of the window that it was measured in
+inline constexpr double kAllClearLifeS = 31;     // from the start of the window that it was measured in
 
 // How many of so many neighbours may be wrong: a fifth, rounded down.
 constexpr std::ptrdiff_t most_wrong(std::ptrdiff_t neighbours) { return neighbours / 5; }

@@ -46,6 +46,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"storm", &Faults::storm, false},
     {"anchors", &Faults::anchors, false},
     {"guests", &Faults::guests, true},
+    {"all_clear", &Faults::all_clear, false},
 });
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {

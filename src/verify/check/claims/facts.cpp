@@ -225,7 +225,8 @@ double Facts::hidden_neighbours(const hal::Limit& limit, double time_s) const {
   return static_cast<double>(hidden.size());
 }
 
-// A device also looks for satellites under the world's mask. No fix rests on those, since they have no signal.
+// A device also looks for satellites under the world's mask. No fix rests on those, since they have no
+// signal.
 double Facts::ionosphere_error_m(const hal::Limit& limit, double time_s) const {
   std::array<double, 2> delays_m{};
   for (std::size_t k = 0; k < delays_m.size(); ++k) {

@@ -1,0 +1,88 @@
+#include "daemon/all_clear_writer.h"
+
+#include <fmt/format.h>
+
+#include "bulletin/item.h"
+#include "daemon/keys/key_file.h"
+#include "daemon/note.h"
+#include "os/file.h"
+
+namespace canopy::daemon {
+namespace {
+
+// A new member list may bring a roll of the keys.
+constexpr Epoch kKeyEveryS = 30;
+
+// A slip of the hand must not cost a key or a bulletin.
+void require_statement_or_nothing(const std::filesystem::path& file) {
+  if (!os::has_content(file)) return;
+  try {
+    const std::string text = os::read_file(file, bulletin::kMaxFileBytes);
+    const std::vector<bulletin::Item> items = bulletin::split_items(Bytes(text.begin(), text.end()));
+    if (items.size() == 1 && items.front().label.kind == bulletin::Kind::kAllClear) return;
+    throw InputError("it is a bulletin");
+  } catch (const InputError& error) {
+    throw InputError(
+        fmt::format("--all-clear would replace {}, which is no all-clear: {}", file.string(), error.what()));
+  }
+}
+
+std::string in_words(const bulletin::AllClear& statement, const hal::Fix& fix) {
+  return fmt::format(
+      ": {:.1f} m overhead, sloping by {:.2f} m a degree. The fix is {:.1f} m from the surveyed place",
+      statement.plane[0], statement.plane.tail<2>().norm(),
+      (gnss::to_ecef(fix.position) - gnss::to_ecef(statement.place)).norm());
+}
+
+}  // namespace
+
+AllClearWriter::AllClearWriter(const Options& options, std::function<Navigation()> navigation,
+                               hal::OutputSink& sink)
+    : options_(options), navigation_(std::move(navigation)), sink_(sink) {
+  if (!options.surveyed) return;
+  key_ = read_key();
+  require_statement_or_nothing(options.all_clear);
+}
+
+link::SigningKey AllClearWriter::read_key() const {
+  link::SigningKey key = read_signing_key(options_.signing_key, options_.members);
+  if (key.role != link::Role::kAllClear) {
+    throw InputError(
+        fmt::format("{} has the role {}. --all-clear needs a key from `canopy keys certify --role all-clear`",
+                    options_.signing_key.string(), link::role_name(key.role)));
+  }
+  return key;
+}
+
+void AllClearWriter::emit(const hal::Output& output, LocalNs due) {
+  sink_.emit(output, due);
+  if (!options_.surveyed || !surveyed::is_due(output.epoch)) return;
+  if (writing_.valid() && writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+  if (const Navigation navigation = navigation_())
+    writing_ = std::async(std::launch::async, [this, output, navigation] { write(output, *navigation); });
+}
+
+void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData& navigation) try {
+  const std::optional<bulletin::AllClear> statement =
+      surveyed::measure_ionosphere(output, *options_.surveyed, navigation);
+  if (!statement)
+    return report("signing no all-clear: that takes a fix from enough satellites under the open sky");
+  if (std::abs(output.epoch - key_read_in_) >= kKeyEveryS) {
+    key_ = read_key();
+    key_read_in_ = output.epoch;
+  }
+  const Bytes item = surveyed::sign_statement(*statement, output.epoch, key_);
+  os::replace_file(options_.all_clear, std::string(item.begin(), item.end()));
+  report(statement->is_clear ? "signing all-clears"
+                             : "signing warnings, for a storm, a wrong satellite or a wrong --surveyed",
+         in_words(*statement, output.fix));
+} catch (const InputError& error) {
+  report(std::string("signing no all-clear: ") + error.what());
+}
+
+void AllClearWriter::report(const std::string& state, const std::string& detail) {
+  if (state != reported_) note(state + detail);
+  reported_ = state;
+}
+
+}  // namespace canopy::daemon

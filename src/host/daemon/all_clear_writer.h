@@ -1,0 +1,37 @@
+// What `canopyd --surveyed` adds to a solo device: it signs statements of the ionosphere into a file.
+#pragma once
+
+#include <future>
+
+#include "daemon/options.h"
+#include "surveyed/signer.h"
+
+namespace canopy::daemon {
+
+// Outputs pass straight through, and without --surveyed it does nothing else. A disk may stall, so another
+// thread reads the key and writes the file.
+class AllClearWriter final : public hal::OutputSink {
+ public:
+  using Navigation = std::shared_ptr<const gnss::NavigationData>;
+
+  // Throws InputError if the key may not sign all-clears, or the file is of another kind.
+  AllClearWriter(const Options& options, std::function<Navigation()> navigation, hal::OutputSink& sink);
+
+  void emit(const hal::Output& output, LocalNs due) override;
+  void keep_alignment(Epoch epoch, ByteView alignment) override { sink_.keep_alignment(epoch, alignment); }
+
+ private:
+  link::SigningKey read_key() const;
+  void write(const hal::Output& output, const gnss::NavigationData& navigation);
+  void report(const std::string& state, const std::string& detail = {});
+
+  const Options& options_;
+  std::function<Navigation()> navigation_;
+  hal::OutputSink& sink_;
+  link::SigningKey key_;
+  Epoch key_read_in_ = 0;
+  std::string reported_;
+  std::future<void> writing_;  // last, since its thread uses the members above
+};
+
+}  // namespace canopy::daemon
