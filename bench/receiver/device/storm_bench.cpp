@@ -1,5 +1,6 @@
 // Holds the bounds against the steepest storms that a scenario can have, on ranges that are drawn directly,
-// and gives what the allowance for storms costs under a calm sky.
+// and gives what the allowance for storms costs under a calm sky. A second table has storms at any phase of
+// their fastest rise, and a surveyed receiver's statement of any age.
 #include <fmt/format.h>
 
 #include <random>
@@ -7,6 +8,7 @@
 #include "fusion/position.h"
 #include "gnss/atmosphere.h"
 #include "integrity/separation.h"
+#include "surveyed/ionosphere.h"
 
 namespace canopy::device {
 namespace {
@@ -39,6 +41,42 @@ class Trial {
       const double delay_m = std::max(gnss::storm_errors_m(satellite.direction).dot(storm), 0.0);
       images.push_back(draw_image(has_storm ? delay_m : 0));
     }
+    return bound(sky, std::move(images), has_reflections, std::nullopt);
+  }
+
+  // The storm is on its way from one extreme to the opposite one. Half of the trials are near its calm
+  // middle. Nothing unless the device has a statement to use, or if it has no solution.
+  std::optional<Outcome> run_watched(bool has_reflections, bool uses_statement) {
+    const Sky sky = draw_sky();
+    const auto either_way = [&] { return std::clamp(4 * uniform_(random_) - 2, -1.0, 1.0); };
+    const Vec3 peak{50 * either_way(), 5 * either_way(), 5 * either_way()};
+    const double share = uniform_(random_) * (random_() % 2 == 0 ? 1 : 0.3);
+    const double age_s = bulletin::kAllClearLifeS * uniform_(random_);
+    const double modelled_m = std::lerp(1.5, 9.0, uniform_(random_));
+    const auto delay_m = [&](const Satellite& satellite, double ago_s) {
+      const Vec3 gradient = gnss::plane_gradient(satellite.direction);
+      return std::max((share - 2 * ago_s / 600) * gradient.dot(peak), -modelled_m * gradient[0]);
+    };
+    std::vector<surveyed::Excess> roof;
+    std::vector<JointImage> images;
+    for (const Satellite& satellite : sky) {
+      const double sigma_m = satellite.id.system == gnss::System::kGps ? 3 : 1.35;
+      roof.push_back(
+          {satellite.id.system, satellite.direction, delay_m(satellite, age_s) + sigma_m * normal_(random_)});
+      images.push_back(draw_image(delay_m(satellite, 0)));
+    }
+    if (has_reflections && random_() % 2 == 0) roof[random_() % roof.size()].metres += 40 * uniform_(random_);
+    const std::optional<bulletin::AllClear> stated = surveyed::fit_ionosphere(roof, true);
+    if (!stated) return std::nullopt;
+    const integrity::MeasuredIonosphere then{stated->plane, stated->sigma, stated->bias, stated->bend_m_deg,
+                                             stated->is_clear};
+    return bound(sky, std::move(images), has_reflections,
+                 uses_statement ? std::optional(then.after(age_s, 0)) : std::nullopt);
+  }
+
+ private:
+  std::optional<Outcome> bound(const Sky& sky, std::vector<JointImage> images, bool has_reflections,
+                               const std::optional<integrity::MeasuredIonosphere>& measured) {
     for (int i = 0; has_reflections && i < venue_limits(sky).wrong_satellites; ++i)
       images[random_() % images.size()].advance_m -= 120 * uniform_(random_);
 
@@ -47,13 +85,13 @@ class Trial {
     const Vec3& error_m = solution->position_m;
     integrity::SeparationInput question{error_m, 0, solution->wrong_satellites, {}};
     question.earlier.storm = solution->storm;
+    question.earlier.ionosphere = measured;
     const integrity::ProtectionLevels levels = integrity::separate(solution->ranges, question).levels;
     const double ratio = std::max(error_m.head<2>().norm() / levels.horizontal.metres,
                                   std::abs(error_m.z()) / levels.vertical.metres);
     return Outcome{levels.horizontal.metres, ratio, ratio > 1 && looks_calm(sky, images)};
   }
 
- private:
   // Whether a calm sky in the envelope's harshest venue gives such a misfit in one epoch of 100 or more.
   static bool looks_calm(const Sky& sky, std::span<const JointImage> images) {
     std::vector<integrity::Pseudorange> ranges;
@@ -104,9 +142,13 @@ class Trial {
   std::exponential_distribution<> exponential_;
 };
 
-void report(const Case& conditions, int trials) {
+void print_case(const Case& conditions) {
   fmt::print("{:>10}{:>8}{:>5}{:>7}{:>6}", conditions.satellites, conditions.systems, conditions.mask_deg,
              conditions.excess_m, conditions.noise_m);
+}
+
+void report(const Case& conditions, int trials) {
+  print_case(conditions);
   for (const bool has_reflections : {false, true}) {
     Trial calm(conditions);
     Trial stormy(conditions);
@@ -127,6 +169,22 @@ void report(const Case& conditions, int trials) {
   fmt::print("\n");
 }
 
+void report_watched(const Case& conditions, int trials) {
+  print_case(conditions);
+  for (const bool uses_statement : {false, true}) {
+    Trial trial(conditions);
+    int wrong = 0;
+    double worst = 0;
+    for (int i = 0; i < trials; ++i) {
+      const double ratio = trial.run_watched(i % 2 == 0, uses_statement).value_or(Outcome{}).error_over_bound;
+      wrong += ratio > 1 ? 1 : 0;
+      worst = std::max(worst, ratio);
+    }
+    fmt::print(" |{:>15}{:>7.2f}", wrong, worst);
+  }
+  fmt::print("\n");
+}
+
 }  // namespace
 }  // namespace canopy::device
 
@@ -135,8 +193,10 @@ int main(int argc, char** argv) {
   const int trials = argc > 1 ? std::atoi(argv[1]) : 20'000;
   fmt::print("{} skies each, without reflections and with them\n", trials);
   fmt::print("satellites systems mask excess noise{0}{0}\n", " | calm <= 75 m  wrong  visible  worst");
-  for (const Case& conditions :
-       {Case{11, 1, 7, 3, 2}, Case{9, 1, 15, 1, 3}, Case{7, 1, 25, 1, 3}, Case{10, 1, 10, 3, 10},
-        Case{28, 3, 7, 3, 3}, Case{28, 3, 7, 10, 3}, Case{22, 3, 15, 3, 3}, Case{16, 3, 30, 3, 3}})
-    canopy::device::report(conditions, trials);
+  const std::array cases{Case{11, 1, 7, 3, 2},   Case{9, 1, 15, 1, 3}, Case{7, 1, 25, 1, 3},
+                         Case{10, 1, 10, 3, 10}, Case{28, 3, 7, 3, 3}, Case{28, 3, 7, 10, 3},
+                         Case{22, 3, 15, 3, 3},  Case{16, 3, 30, 3, 3}};
+  for (const Case& conditions : cases) canopy::device::report(conditions, trials);
+  fmt::print("satellites systems mask excess noise | wrong: without  worst | with statement  worst\n");
+  for (const Case& conditions : cases) canopy::device::report_watched(conditions, trials);
 }

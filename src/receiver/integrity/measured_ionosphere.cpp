@@ -31,9 +31,9 @@ MeasuredIonosphere MeasuredIonosphere::after(double age_s, double distance_m) co
   return later;
 }
 
-// The storm's hypothesis holds 3.7 of its deviations, and a device's own ranges take away about half of that.
+// The storm's hypothesis holds 3.7 of its deviations, and a device's own ranges take away two thirds of that.
 double MeasuredIonosphere::vagueness() const {
-  constexpr double kOpenSigmas = 2;
+  constexpr double kOpenSigmas = 1.3;
   return (bias + lasting_sigmas() * sigma).cwiseQuotient(gnss::storm_sigmas()).maxCoeff() / kOpenSigmas;
 }
 

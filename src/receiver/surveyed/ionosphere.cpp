@@ -16,9 +16,11 @@ using integrity::Subset;
 constexpr double kRegionM = 50'000;
 // A weaker signal is not from the open sky.
 constexpr double kLeastCn0Dbhz = 30;
-// The deviations of a range: by a roof's echoes, and by a second's noise at a C/N0 of 1 Hz.
-constexpr double kEchoesM = 1.2;
-constexpr double kNoiseM = 150;
+// The deviations of a range: by a roof's echoes, by a second's noise at a C/N0 of 1 Hz, and by reading the
+// wide peak of GPS from a grid, which costs even a strong signal 2.5 m and has long tails.
+constexpr double kEchoesM = 1.1;
+constexpr double kNoiseM = 100;
+constexpr double kWidePeakM = 3.2;
 // The ranges fit if their chi-square is within so many deviations. A sound sky fails that in one epoch of
 // 1,000.
 constexpr double kFitSigmas = 3.1;
@@ -38,12 +40,11 @@ Downdates fit_of(std::span<const Pseudorange> delays) {
   return {delays, integrity::NormalEquations(delays, 0)};
 }
 
-// Each has the delay beyond the broadcast model as its `advance_m`.
-std::vector<Pseudorange> delays_of(const hal::Fix& fix, gnss::GpsTime time, const gnss::Geodetic& place,
-                                   const gnss::NavigationData& navigation) {
+std::vector<Excess> excesses_of(const hal::Fix& fix, gnss::GpsTime time, const gnss::Geodetic& place,
+                                const gnss::NavigationData& navigation) {
   const Vec3 ecef = gnss::to_ecef(place);
   const Mat3 to_enu = gnss::enu_from_ecef(place);
-  std::vector<Pseudorange> delays;
+  std::vector<Excess> excesses;
   for (const hal::SatelliteReading& reading : fix.satellites) {
     const gnss::Ephemeris* record = gnss::select_ephemeris(navigation, reading.id(), time);
     if (record == nullptr || !(reading.cn0_dbhz >= kLeastCn0Dbhz)) continue;
@@ -51,16 +52,21 @@ std::vector<Pseudorange> delays_of(const hal::Fix& fix, gnss::GpsTime time, cons
     const Vec3 direction = to_enu * sight.direction;
     const double modelled_m = sight.pseudorange_m + gnss::troposphere_delay_m(place, direction) +
                               gnss::ionosphere_delay_m(navigation.ionosphere, place, direction, time);
-    const double noise_m2 = square(kNoiseM) / std::pow(10, reading.cn0_dbhz / 10);
-    delays.push_back(
-        {.system = reading.system,
-         .direction = as_direction(gnss::plane_gradient(direction)),
-         .rate_m_s = sight.rate_m_s,
-         .advance_m = reading.pseudorange_m - modelled_m,
-         .own_m2 = {noise_m2, noise_m2},
-         .shared_m2 = integrity::shared_variance(kEchoesM, gnss::excess_sigma_m(*record), direction.z())});
+    excesses.push_back({reading.system, direction, reading.pseudorange_m - modelled_m, reading.cn0_dbhz,
+                        sight.rate_m_s, gnss::excess_sigma_m(*record)});
   }
-  return delays;
+  return excesses;
+}
+
+Pseudorange as_range(const Excess& excess) {
+  const double noise_m2 = square(kNoiseM) / std::pow(10, excess.cn0_dbhz / 10) +
+                          (gnss::signal_of(excess.system).has_pilot() ? 0 : square(kWidePeakM));
+  return {.system = excess.system,
+          .direction = as_direction(gnss::plane_gradient(excess.direction)),
+          .rate_m_s = excess.rate_m_s,
+          .advance_m = excess.metres,
+          .own_m2 = {noise_m2, noise_m2},
+          .shared_m2 = integrity::shared_variance(kEchoesM, excess.record_sigma_m, excess.direction.z())};
 }
 
 // Wilson and Hilferty's cube root makes a chi-square Gaussian.
@@ -127,22 +133,34 @@ void state_errors(const Downdates& fit, int wrong, bulletin::AllClear& statement
 
 }  // namespace
 
+std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesses, bool has_all) {
+  std::vector<Pseudorange> delays(excesses.size());
+  std::ranges::transform(excesses, delays.begin(), as_range);
+  const int wrong = integrity::wrong_among(delays);
+  if (std::ssize(delays) < integrity::kTime + wrong) return std::nullopt;
+
+  // The edge of a storm may have reached only the satellites that are left out, so they too forbid an
+  // all-clear.
+  bulletin::AllClear statement;
+  statement.is_clear = drop_outliers(delays, wrong) == 0 && has_all && is_calm(fit_of(delays).all());
+  statement.bend_m_deg = allow_for_bend(delays);
+  const Downdates fit = fit_of(delays);
+  if (!fits(fit.all(), kFitSigmas)) return std::nullopt;
+  statement.plane = plane_of(fit.all());
+  state_errors(fit, wrong, statement);
+  return statement;
+}
+
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
                                                      const gnss::NavigationData& navigation) {
   if (output.status != hal::Status::kFix || output.fix.peers > 0) return std::nullopt;
   const gnss::GpsTime time{output.epoch + 1, 0};
-  std::vector<Pseudorange> delays = delays_of(output.fix, time, place, navigation);
-  const int wrong = integrity::wrong_among(delays);
-  if (std::ssize(delays) < integrity::kTime + wrong) return std::nullopt;
-
-  // The edge of a storm may have reached only the satellites that were left out, so they too forbid an
-  // all-clear.
-  const bool has_all = drop_outliers(delays, wrong) == 0 && output.fix.excluded.empty();
-  bulletin::AllClear statement{place, kRegionM, has_all && is_calm(fit_of(delays).all())};
-  statement.bend_m_deg = allow_for_bend(delays);
-  const Downdates fit = fit_of(delays);
-  statement.plane = gnss::model_plane(navigation.ionosphere, place, time) + plane_of(fit.all());
-  state_errors(fit, wrong, statement);
+  std::optional<bulletin::AllClear> statement =
+      fit_ionosphere(excesses_of(output.fix, time, place, navigation), output.fix.excluded.empty());
+  if (!statement) return std::nullopt;
+  statement->place = place;
+  statement->radius_m = kRegionM;
+  statement->plane += gnss::model_plane(navigation.ionosphere, place, time);
   return statement;
 }
 

@@ -8,8 +8,21 @@
 
 namespace canopy::surveyed {
 
-// Nothing unless the output is a fix from the receiver's own signal, with enough strong satellites to fit a
-// plane without any that may be wrong.
+// By how much one satellite's range is longer than the broadcast models say.
+struct Excess {
+  gnss::System system = gnss::System::kGps;
+  Vec3 direction = Vec3::UnitZ();  // east, north, up
+  double metres = 0;
+  double cn0_dbhz = 45;
+  double rate_m_s = 0;
+  double record_sigma_m = 0;  // as gnss::excess_sigma_m() gives it
+};
+
+// A statement without a region, whose plane is the broadcast model's error. Unless it `has_all`, the receiver
+// has left out a satellite. Nothing if too few remain to fit a plane without any that may be wrong.
+std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesses, bool has_all);
+
+// Nothing unless the output is a fix from the receiver's own signal, with enough strong satellites.
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
                                                      const gnss::NavigationData& navigation);
 

@@ -13,6 +13,10 @@ void Faults::bulletins() {
   }
   if (genome_.chance("bulletins end", 0.3))
     bulletin.until_s = genome_.uniform("last bulletin", 0, scenario_.duration_s);
+  wrong_relays();
+}
+
+void Faults::wrong_relays() {
   world::Event forge = for_a_fifth(world::EventKind::kForge, "relay");
   forge.grids = world::Forgery::kHonest;
   forge.bulletins = static_cast<world::Relaying>(genome_.pick("forged bulletins", {1, 2, 2, 2, 2}));

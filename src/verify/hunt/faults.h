@@ -49,6 +49,7 @@ class Faults {
   world::Event for_a_fifth(world::EventKind kind, const std::string& name);
   // Liars, forgers, wrong ranges or a repeater, whose weights add up to 10, or none of them.
   void wrong_fifth(const std::string& name, int weight_of_none);
+  void wrong_relays();
   void storm_from(double share, double most_m_deg);
   void add(world::Event event);
   // All at once, or as a ramp of small steps that add up.

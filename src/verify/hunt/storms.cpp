@@ -46,6 +46,7 @@ void Faults::all_clear() {
   bulletin.until_s =
       std::round(genome_.uniform("last statement", 8, std::max(scenario_.duration_s - 20, 9.0)));
   storm_from(genome_.uniform("young phase", 0, 0.15), kSteepestMDeg);
+  wrong_relays();
 }
 
 }  // namespace canopy::hunt

@@ -107,6 +107,14 @@ event = [
   EXPECT_GT(run["cpu"]["canopyd_s"], 0);
 }
 
+TEST_F(RealRun, HandsItsDaemonsTheStatementsOfASurveyedReceiver) {
+  const Outcome outcome =
+      run_canopy({"run", scenario("duration_s = 16\nbulletin = {reach = 1, all_clear = true}"), "--signal",
+                  "correlator", "--audit", "--out", scratch / "run"});
+  ASSERT_EQ(outcome.status, 0) << outcome.out << outcome.err;
+  EXPECT_THAT(read_text(scratch / "run/audit/1.claims.jsonl"), HasSubstr("ionosphere_error_m"));
+}
+
 TEST_F(RealRun, ErasesEveryFileOfItsOwnAndNoneOfTheUsers) {
   const std::string file = scenario(R"(
 duration_s = 5

@@ -1,0 +1,70 @@
+// A surveyed receiver and a rider's daemon, both started by hand.
+#include "support.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+
+class SurveyedDaemon : public Daemons {
+ protected:
+  // The roof and the rider play the same recording, of an antenna under the open sky.
+  void prepare(int seconds) {
+    const auto scenario = dir_.write("roof.toml", R"(systems = ["G", "C"]
+      clock = {offset_ppm = [-0.03, 0.03], ramp_ppb_s = [-0.3, 0.3]}
+      [[venue]]
+      devices = 1
+      cn0_dbhz = [45, 45]
+      rician_k_db = 30
+      shared_excess_m = 0
+      walking = 0
+      churn_per_min = 0)");
+    for (const Words& words :
+         {Words{"generate", scenario, "--out", file(1, ""), "--seconds", std::to_string(seconds)},
+          Words{"keys", "certify", dir_ / "metro", "1"},
+          Words{"keys", "certify", dir_ / "metro", "2", "--role", "all-clear"}}) {
+      const testing::Outcome outcome = testing::run_canopy(words);
+      ASSERT_EQ(outcome.status, 0) << outcome.err;
+    }
+    dir_.write("canopyd.toml",
+               "navigation = '1.rnx'\nsamples = '1.sigmf-meta'\nposition_limit_m = 300\n"
+               "time_limit_s = 0.021\nfrequency_limit_ppm = 0.05\n");
+  }
+
+  std::string key(int id) const { return dir_ / fmt::format("metro/devices/{}.key", id); }
+  Words roof(const std::string& key_file, const std::string& out) const {
+    const std::string lines = testing::read_text(file(1, ".truth.jsonl"));
+    const auto truth = nlohmann::json::parse(lines.substr(0, lines.find('\n')));
+    const std::string place =
+        truth["lat_deg"].dump() + "," + truth["lon_deg"].dump() + "," + truth["height_m"].dump();
+    return bare(2) + Words{"--key", key_file, "--surveyed", place, "--all-clear", out};
+  }
+};
+
+TEST_F(SurveyedDaemon, SignsStatementsThatARidersBoundsThenRestOn) {
+  prepare(24);
+  const Words start{"--start-at", std::to_string(std::time(nullptr) + 2)};
+  const Running surveyed(roof(key(2), dir_ / "all-clear") + start);
+  const Running rider(
+      bare(1) + start +
+      Words{"--solo", "--key", key(1), "--bulletin", dir_ / "all-clear", "--audit", file(1, ".audit")});
+  watch(1);
+  ASSERT_TRUE(surveyed.prints("signing all-clears")) << surveyed.printed();
+  EXPECT_TRUE(eventually([&] {
+    client_.poll(0);
+    return testing::read_text(file(1, ".claims.jsonl")).find("ionosphere_error_m") != std::string::npos;
+  })) << rider.printed();
+}
+
+TEST_F(SurveyedDaemon, RefusesARidersKeyAndAFileOfAnotherKind) {
+  prepare(1);
+  Running wrong_key(roof(key(1), dir_ / "all-clear"));
+  EXPECT_EQ(wrong_key.ending(), "exit code 2");
+  EXPECT_THAT(wrong_key.printed(), HasSubstr("--role all-clear"));
+  Running wrong_file(roof(key(2), key(1)));
+  EXPECT_EQ(wrong_file.ending(), "exit code 2");
+  EXPECT_THAT(wrong_file.printed(), HasSubstr("which is no all-clear"));
+}
+
+}  // namespace
+}  // namespace canopy::daemon

@@ -1,0 +1,1 @@
+canopy_test(surveyed canopy_device canopy_surveyed canopy_sweep)

@@ -1,0 +1,82 @@
+#include "surveyed/ionosphere.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "gnss/atmosphere.h"
+
+namespace canopy::surveyed {
+namespace {
+
+// The receiver's clock adds 70 m to each. No delay falls more than 3 m below the model's.
+std::vector<Excess> under(const Vec3& plane, int count = 27, unsigned seed = 1) {
+  std::mt19937_64 random(seed);
+  std::vector<Excess> excesses;
+  for (int i = 0; i < count; ++i) {
+    const double elevation = (8 + 75 * square(static_cast<double>(i) / count)) * kRadPerDeg;
+    const Vec3 direction(std::sin(2.4 * i) * std::cos(elevation), std::cos(2.4 * i) * std::cos(elevation),
+                         std::sin(elevation));
+    const Vec3 gradient = gnss::plane_gradient(direction);
+    excesses.push_back(
+        {gnss::kSystems[i % 3], direction,
+         70 + std::max(gradient.dot(plane), -3 * gradient[0]) + std::normal_distribution<>()(random)});
+  }
+  return excesses;
+}
+
+bool holds(const bulletin::AllClear& statement, const Vec3& plane) {
+  return ((statement.plane - plane).array().abs() <= (statement.bias + 4 * statement.sigma).array()).all();
+}
+
+TEST(SurveyedReceiver, GivesASharpAllClearUnderACalmSky) {
+  const Vec3 plane(2, 0.1, -0.2);
+  const bulletin::AllClear statement = fit_ionosphere(under(plane), true).value();
+  EXPECT_TRUE(statement.is_clear);
+  EXPECT_TRUE(holds(statement, plane));
+  EXPECT_LT(statement.sigma[1] + statement.bias[1], 0.15);
+  EXPECT_EQ(statement.bend_m_deg, 0);
+}
+
+TEST(SurveyedReceiver, WarnsOfAHighLevelOrASteepSlopeAndMeasuresIt) {
+  for (const Vec3& plane : {Vec3(30, 0, 0), Vec3(12, 1.1, 0), Vec3(45, -2, 3)}) {
+    const bulletin::AllClear statement = fit_ionosphere(under(plane), true).value();
+    EXPECT_FALSE(statement.is_clear);
+    EXPECT_TRUE(holds(statement, plane));
+  }
+}
+
+TEST(SurveyedReceiver, StatesTheBendOfAStormOverHalfOfTheSky) {
+  const bulletin::AllClear statement = fit_ionosphere(under({0, 5, 0}), true).value();
+  EXPECT_FALSE(statement.is_clear);
+  EXPECT_GT(statement.bend_m_deg, 0.5);
+}
+
+TEST(SurveyedReceiver, TwoReflectionsOfAnySizeCannotHideASlope) {
+  const Vec3 plane(8, 0, -0.6);
+  for (const double excess_m : {2, 4, 7, 12, 25, 100}) {
+    std::vector<Excess> excesses = under(plane);
+    // The two lowest pilots in the north, whose delays show the slope best.
+    excesses[5].metres += excess_m;
+    excesses[8].metres += excess_m;
+    const bulletin::AllClear statement = fit_ionosphere(excesses, true).value();
+    EXPECT_TRUE(holds(statement, plane)) << excess_m;
+    EXPECT_FALSE(excess_m > 10 && statement.is_clear) << excess_m;
+  }
+}
+
+TEST(SurveyedReceiver, GivesNoAllClearWithoutAllSatellitesAndNoStatementFromTooFew) {
+  EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero()), false).value().is_clear);
+  EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero(), 5), true));
+}
+
+TEST(SurveyedReceiver, GivesNoAllClearFromAPlaceThatIsSurveyedWrongly) {
+  for (const Vec3& wrong_m : {Vec3(20, 0, 0), Vec3(0, 0, 30)}) {
+    std::vector<Excess> excesses = under(Vec3::Zero());
+    for (Excess& excess : excesses) excess.metres += excess.direction.dot(wrong_m);
+    EXPECT_FALSE(fit_ionosphere(excesses, true).value().is_clear);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::surveyed
