@@ -28,7 +28,7 @@ class SurveyedDaemon : public Daemons {
     }
     dir_.write("canopyd.toml",
                "navigation = '1.rnx'\nsamples = '1.sigmf-meta'\nposition_limit_m = 300\n"
-               "time_limit_s = 0.021\nfrequency_limit_ppm = 0.05\n");
+               "time_limit_s = 0.021\nfrequency_limit_ppm = 0.05\nmembers = 'metro/members'\n");
   }
 
   std::string key(int id) const { return dir_ / fmt::format("metro/devices/{}.key", id); }

@@ -103,7 +103,8 @@ TEST(MeasuredIonosphere, TheLevelsJustHoldAStormThatHasRisenSinceTheAllClear) {
     for (const Satellite& satellite : some_sky(12)) {
       ranges.push_back({.direction = satellite.direction,
                         .advance_m = -gnss::plane_gradient(satellite.direction).dot(storm),
-                        .own_m2 = {1e-4, 1e-4}, .shared_m2 = {}});
+                        .own_m2 = {1e-4, 1e-4},
+                        .shared_m2 = {}});
     }
     const auto level_about_truth = [&](const integrity::MeasuredIonosphere& measured) {
       integrity::SeparationInput question;
