@@ -16,11 +16,13 @@ dpkg-deb --extract "$root"/build-arm/packages/*.deb package
 canopy=$root/build/bin/canopy
 
 # A Cortex-A53 has NEON and none of the later extensions, like the cheapest handhelds.
-on_arm() { qemu-aarch64 -cpu cortex-a53 -L "$root/build-arm/sysroot" "$@"; }
+on_arm() { qemu-aarch64 -cpu "${cpu:-cortex-a53}" -L "$root/build-arm/sysroot" "$@"; }
 
+# kernels MODULE [PROCESSOR]
 kernels() {
-  on_arm "$root/build-arm/bin/$1_test" --gtest_brief=1 --gtest_filter='*InstructionSet*' | tee "$1.out"
-  grep -q 'PASSED  \] [1-9]' "$1.out"
+  local cpu=${2:-}
+  on_arm "$root/build-arm/bin/$1_test" --gtest_brief=1 --gtest_filter='*InstructionSet*' | tee "$1$cpu.out"
+  grep -q 'PASSED  \] [1-9]' "$1$cpu.out"
 }
 
 pooled_run() {
@@ -34,7 +36,8 @@ pooled_run() {
 }
 
 on_arm package/usr/bin/canopyd --version
-parts=('kernels dsp' 'kernels generator' 'kernels relative_nav' pooled_run)
+# A Cortex-A76 has the dot product.
+parts=('kernels dsp' 'kernels dsp cortex-a76' 'kernels generator' 'kernels relative_nav' pooled_run)
 pids=()
 for k in "${!parts[@]}"; do
   ${parts[k]} >"$k.log" 2>&1 &

@@ -61,7 +61,7 @@ struct PilotCorrelator::Block {
   float sign = 1;  // of its period
 
   // Over the frames that were delivered.
-  std::array<Complex, kLattice> lattice{};
+  ChipSums lattice{};
   float noise = 0;
   int frames = 0;
   int ms_sum = 0;
@@ -178,10 +178,8 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
 void PilotCorrelator::add_frame(Block& block, int ms) const {
   const ChipCode& code = *block.code;
   const bool flipped = code.wraps(block.place.chip) && code.sign(block.place.period + 1) != block.sign;
-  const auto taps = correlate_chips<kLattice>(filtered_, block.first_tap,
-                                              code.from(block.place.chip, flipped), block.carrier->values);
-  const Complex unturn = block.sign * Complex(block.unturn);
-  for (int k = 0; k < kLattice; ++k) block.lattice[k] += product(taps[k], unturn);
+  correlate_chips(filtered_, block.first_tap, kLattice, code.from(block.place.chip, flipped),
+                  block.carrier->values, block.sign * Complex(block.unturn), block.lattice);
   // A long code is as good as random, so the noise in a correlation is the energy of the values in it.
   block.noise += filtered_.energy;
   ++block.frames;
@@ -194,9 +192,10 @@ void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& 
   // A gap moves the middle of the signal, where the code has slipped a little more or less.
   const double moved_ms = static_cast<double>(block.ms_sum) / block.frames - (hal::kMsPerQuarter - 1) / 2.0;
   offset -= kChipPhases * moved_ms * block.slip_chips;
+  std::array<Complex, kLattice> lattice;
   for (int k = 0; k < kLattice; ++k)
-    block.lattice[k] = product(block.lattice[k], unturn_to(first + k, block.carrier_hz));
-  auto taps = interpolator<kLattice, hal::kPilotTaps>(band_)(block.lattice, offset);
+    lattice[k] = product(block.lattice[k], unturn_to(first + k, block.carrier_hz));
+  auto taps = interpolator<kLattice, hal::kPilotTaps>(band_)(lattice, offset);
   std::ranges::reverse(taps);
   fill_quarter(grid, quarter, taps, static_cast<float>(block.frames) / hal::kMsPerQuarter, block.noise,
                peak_share_ / static_cast<float>(block.frames * gnss::kChipsPerMs));

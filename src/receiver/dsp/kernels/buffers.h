@@ -25,4 +25,20 @@ struct Planes {
 
 using FloatFrame = Planes<float>;
 
+// Signed bytes, in each form that an instruction set takes. A load can spread 32 bits over a vector by itself.
+struct FourWeights {
+  constexpr FourWeights() = default;
+  constexpr FourWeights(int a, int b, int c, int d)
+      : all(pack(a, b, c, d)), first_twice(pack(a, b, a, b)), last_twice(pack(c, d, c, d)) {}
+
+  std::int32_t all = 0;
+  std::int32_t first_twice = 0;
+  std::int32_t last_twice = 0;
+
+ private:
+  static constexpr std::int32_t pack(int a, int b, int c, int d) {
+    return (a & 255) | (b & 255) << 8 | (c & 255) << 16 | d << 24;
+  }
+};
+
 }  // namespace canopy::dsp

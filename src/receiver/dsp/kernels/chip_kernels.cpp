@@ -13,20 +13,29 @@ namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 constexpr int kVectorsPerRun = 16;
 static_assert(kVectorsPerRun * 4 * kNegativeChip * ChipFrame::kMostValue < 32768);
 
-template <int Taps>
+template <int Taps, bool Quads>
 HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int8_t* code,
-                               const ChipCarrier& carrier, std::complex<float>* out) {
+                               const ChipCarrier& carrier, std::complex<float> factor, float* out) {
+  const hn::FixedTag<float, 4> four;
   constexpr int kStep = 2 * kShorts;
+  constexpr int kRun = Quads ? kFirLength : kVectorsPerRun * kStep;
   const std::int8_t* values[Taps];
   for (int k = 0; k < Taps; ++k) {
     values[k] = &frame.phases[(first + k) & 3].re[ChipFrame::kMargin + ((first + k) >> 2)];
   }
-  std::int32_t totals[2 * Taps] = {};
-  for (int run = 0; run < kFirLength; run += kVectorsPerRun * kStep) {
-    ByteSum re[Taps];
-    ByteSum im[Taps];
+  // Each holds two taps. The carrier's middle adds the same to each of a phase's values.
+  hn::Vec<decltype(four)> totals[(Taps + 1) / 2];
+#pragma GCC unroll 4
+  for (int k = 0; k < Taps; k += 2) {
+    const auto sums = hn::ConcatLowerLower(four, hn::Set(four, frame.sums[(first + k + 1) & 3]),
+                                           hn::Set(four, frame.sums[(first + k) & 3]));
+    totals[k / 2] = hn::Mul(sums, hn::Set(four, -kCarrierMiddle));
+  }
+  for (int run = 0; run < kFirLength; run += kRun) {
+    ByteSum<Quads> re[Taps];
+    ByteSum<Quads> im[Taps];
 #pragma GCC unroll 1
-    for (int n = run; n < run + kVectorsPerRun * kStep; n += kStep) {
+    for (int n = run; n < run + kRun; n += kStep) {
       const auto chips = pinned(load_bytes(code + n));
       const auto cos = hn::Xor(chips, load_bytes(&carrier.re[n]));
       const auto sin = hn::Xor(chips, load_bytes(&carrier.im[n]));
@@ -44,22 +53,24 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
 #pragma GCC unroll 4
     for (int k = 0; k < Taps; k += 2) {
       const int next = std::min(k + 1, Taps - 1);
-      std::int32_t sums[4];
-      store_totals(re[k].wide(), im[k].wide(), re[next].wide(), im[next].wide(), sums);
-      for (int j = 0; j < 2 * (next - k + 1); ++j) totals[2 * k + j] += sums[j];
+      const auto sums = four_totals(Ints(), re[k].wide(), im[k].wide(), re[next].wide(), im[next].wide());
+      totals[k / 2] = hn::Add(totals[k / 2], hn::ConvertTo(four, sums));
     }
   }
-  // The carrier's middle added the same to each of its values.
-  for (int k = 0; k < Taps; ++k) {
-    const float added = kCarrierMiddle * frame.sums[(first + k) & 3];
-    out[k] = {static_cast<float>(totals[2 * k]) - added, static_cast<float>(totals[2 * k + 1]) - added};
+  const auto crossed = hn::OddEven(hn::Set(four, factor.imag()), hn::Set(four, -factor.imag()));
+#pragma GCC unroll 4
+  for (int k = 0; k < Taps; k += 2) {
+    const auto straight = hn::MulAdd(totals[k / 2], hn::Set(four, factor.real()), hn::LoadU(four, out + 2 * k));
+    hn::StoreU(hn::MulAdd(hn::Reverse2(four, totals[k / 2]), crossed, straight), four, out + 2 * k);
   }
 }
 
-void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code, const ChipCarrier& carrier,
-                     std::span<std::complex<float>> out) {
-  if (out.size() == 2) return correlate_taps<2>(frame, first, code, carrier, out.data());
-  correlate_taps<hal::kPilotTaps>(frame, first, code, carrier, out.data());
+void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
+                     const ChipCarrier& carrier, std::complex<float> factor, float* out) {
+  with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
+    if (taps == 2) return correlate_taps<2, Quads>(frame, first, code, carrier, factor, out);
+    correlate_taps<hal::kPilotTaps, Quads>(frame, first, code, carrier, factor, out);
+  });
 }
 
 }  // namespace canopy::dsp::HWY_NAMESPACE
@@ -70,18 +81,10 @@ namespace canopy::dsp {
 
 HWY_EXPORT(correlate_chips);
 
-template <int Taps>
-std::array<std::complex<float>, Taps> correlate_chips(const ChipFrame& frame, int first,
-                                                      const std::int8_t* code, const ChipCarrier& carrier) {
-  std::array<std::complex<float>, Taps> taps;
-  HWY_DYNAMIC_DISPATCH(correlate_chips)(frame, first, code, carrier, taps);
-  return taps;
+void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
+                     const ChipCarrier& carrier, std::complex<float> factor, ChipSums& sums) {
+  HWY_DYNAMIC_DISPATCH(correlate_chips)(frame, first, taps, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
 }
-
-template std::array<std::complex<float>, 2> correlate_chips<2>(const ChipFrame&, int, const std::int8_t*,
-                                                               const ChipCarrier&);
-template std::array<std::complex<float>, hal::kPilotTaps> correlate_chips<hal::kPilotTaps>(
-    const ChipFrame&, int, const std::int8_t*, const ChipCarrier&);
 
 }  // namespace canopy::dsp
 #endif

@@ -9,12 +9,8 @@
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 
-// Samples are made unsigned by adding 128, and this is then a pair of zeros.
-constexpr auto kZeros = static_cast<std::int16_t>(0x8080);
-
-HWY_INLINE hn::Vec<Shorts> load_unsigned(const hal::Sample* from) {
-  return hn::Xor(load_bytes(reinterpret_cast<const std::int8_t*>(from)), hn::Set(Shorts(), kZeros));
-}
+// A pair of biased samples.
+constexpr auto kZeros = static_cast<std::int16_t>(kSampleBias * 0x101);
 
 // Values with zeros on both sides.
 template <int Size>
@@ -30,8 +26,8 @@ struct PaddedRow {
 
 // Splits two vectors of samples into pairs of successive I's and pairs of successive Q's.
 HWY_INLINE void split(const hal::Sample* from, hn::Vec<Shorts> (&parts)[2]) {
-  const auto low = hn::BitCast(Chars(), load_unsigned(from));
-  const auto high = hn::BitCast(Chars(), load_unsigned(from + kShorts));
+  const auto low = hn::BitCast(Chars(), load_biased(from));
+  const auto high = hn::BitCast(Chars(), load_biased(from + kShorts));
   parts[0] = hn::BitCast(Shorts(), hn::ConcatEven(Chars(), high, low));
   parts[1] = hn::BitCast(Shorts(), hn::ConcatOdd(Chars(), high, low));
 }
@@ -62,52 +58,56 @@ HWY_INLINE void store_chips(hn::Vec<Shorts> re, hn::Vec<Shorts> im, ChipFrame::P
   hn::Store(hn::UpperHalf(half, both), half, &phase.im[ChipFrame::kMargin + n]);
 }
 
-template <hal::Band Band>
+template <hal::Band Band, bool Quads>
 HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, ChipFrame& out) {
   constexpr int kRows = hal::samples_per_ms(Band) / kFrame;
   constexpr int kPairs = tap_pairs(Band);
   PaddedRow<kFirLength> rows[2][kRows];
   deal_pairs(frame, rows);
-  const auto spread = [](std::int32_t twice) { return hn::BitCast(Shorts(), hn::Set(Ints(), twice)); };
   const auto gain = hn::Set(Shorts(), taps.gain);
   for (int n = 0; n < kFirLength; n += kShorts) {
     const FirTaps& chunk = taps.chunks[n / kChunk];
-    hn::Vec<Shorts> re[kChipPhases];
-    hn::Vec<Shorts> im[kChipPhases];
+    LaneSum<Quads> re[kChipPhases];
+    LaneSum<Quads> im[kChipPhases];
 #pragma GCC unroll 4
-    for (int k = 0; k < kChipPhases; ++k) re[k] = im[k] = spread(chunk.start[k]);
-#pragma GCC unroll 8
-    for (int j = 0; j < kPairs; ++j) {
-      const int pair = chunk.first_pair + j % kRows;
-      const int at = n + (pair >> (kRows - 1)) + j / kRows;
-      const auto x = load_once(rows[0][pair & (kRows - 1)].at(at));
-      const auto y = load_once(rows[1][pair & (kRows - 1)].at(at));
+    for (int k = 0; k < kChipPhases; ++k) re[k] = im[k] = LaneSum<Quads>(-kSampleBias * chunk.sums[k]);
+#pragma GCC unroll 4
+    for (int j = 0; j < kPairs / 2; ++j) {
+      hn::Vec<Shorts> x[2];
+      hn::Vec<Shorts> y[2];
+#pragma GCC unroll 2
+      for (int next = 0; next < 2; ++next) {
+        const int pair = chunk.first_pair + next;
+        const int at = n + (pair >> (kRows - 1)) + 2 * j / kRows;
+        x[next] = load_once(rows[0][pair & (kRows - 1)].at(at));
+        y[next] = load_once(rows[1][pair & (kRows - 1)].at(at));
+      }
 #pragma GCC unroll 4
       for (int k = 0; k < kChipPhases; ++k) {
-        const auto weights = spread(chunk.weights[j][k]);
-        re[k] = pinned(hn::Add(re[k], dot_bytes(x, weights)));
-        im[k] = pinned(hn::Add(im[k], dot_bytes(y, weights)));
+        re[k].add(x[0], x[1], chunk.weights[j][k]);
+        im[k].add(y[0], y[1], chunk.weights[j][k]);
       }
     }
 #pragma GCC unroll 4
     for (int k = 0; k < kChipPhases; ++k) {
-      store_chips(hn::MulFixedPoint15(re[k], gain), hn::MulFixedPoint15(im[k], gain), out.phases[k], n);
+      store_chips(hn::MulFixedPoint15(re[k].value(), gain), hn::MulFixedPoint15(im[k].value(), gain), out.phases[k], n);
     }
   }
 }
 
 // Two phases a quarter of a chip apart give the energy: a strong signal's share in it then hardly depends on
 // where its chips lie.
+template <bool Quads>
 HWY_INLINE void add_up(ChipFrame& frame) {
   // As many vectors of squares as a 16-bit lane can hold.
   constexpr int kRun = 4 * 2 * kShorts;
   static_assert(4 * 4 * ChipFrame::kMostValue * ChipFrame::kMostValue < 32768);
-  ByteSum sums[kChipPhases];
+  ByteSum<Quads> sums[kChipPhases];
   auto energy = hn::Zero(Ints());
   for (int run = ChipFrame::kMargin; run < ChipFrame::kMargin + kFirLength; run += kRun) {
 #pragma GCC unroll 4
     for (int k = 0; k < kChipPhases; ++k) {
-      ByteSum squares;
+      ByteSum<Quads> squares;
       for (int n = run; n < run + kRun; n += 2 * kShorts) {
         const auto re = hn::Load(Chars(), &frame.phases[k].re[n]);
         const auto im = hn::Load(Chars(), &frame.phases[k].im[n]);
@@ -126,13 +126,15 @@ HWY_INLINE void add_up(ChipFrame& frame) {
 }
 
 void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out) {
-  if (frame.size() == kWideFrame) {
-    filter_band<hal::Band::kWide>(frame.data(), taps, out);
-  } else {
-    filter_band<hal::Band::kNarrow>(frame.data(), taps, out);
-  }
-  for (ChipFrame::Phase& phase : out.phases) phase.re.back() = phase.im.back() = 0;
-  add_up(out);
+  with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
+    if (frame.size() == kWideFrame) {
+      filter_band<hal::Band::kWide, Quads>(frame.data(), taps, out);
+    } else {
+      filter_band<hal::Band::kNarrow, Quads>(frame.data(), taps, out);
+    }
+    for (ChipFrame::Phase& phase : out.phases) phase.re.back() = phase.im.back() = 0;
+    add_up<Quads>(out);
+  });
 }
 
 // The taps are a sinc under a window, and all at even distances but the middle one are zero. A C/A code has a
@@ -146,11 +148,11 @@ void halve_rate(const hal::Sample* frame, hal::Sample* out) {
   const Shorts d;
   PaddedRow<kFrame> odd;
   for (int n = 0; n < kFrame; n += kShorts) {
-    hn::Store(hn::ConcatOdd(d, load_unsigned(frame + 2 * n + kShorts), load_unsigned(frame + 2 * n)), d,
+    hn::Store(hn::ConcatOdd(d, load_biased(frame + 2 * n + kShorts), load_biased(frame + 2 * n)), d,
               odd.at(n));
   }
   for (int n = 0; n < kFrame; n += kShorts) {
-    auto low = hn::Set(d, -128 * kSum);
+    auto low = hn::Set(d, -kSampleBias * kSum);
     auto high = low;
     const auto add = [&](hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Shorts> weights) {
       const auto x = hn::BitCast(Chars(), a);
@@ -158,7 +160,7 @@ void halve_rate(const hal::Sample* frame, hal::Sample* out) {
       low = hn::Add(low, dot_bytes(hn::BitCast(d, hn::InterleaveLower(Chars(), x, y)), weights));
       high = hn::Add(high, dot_bytes(hn::BitCast(d, hn::InterleaveUpper(Chars(), x, y)), weights));
     };
-    const auto even = hn::ConcatEven(d, load_unsigned(frame + 2 * n + kShorts), load_unsigned(frame + 2 * n));
+    const auto even = hn::ConcatEven(d, load_biased(frame + 2 * n + kShorts), load_biased(frame + 2 * n));
     add(even, even, byte_pairs(kMiddle, 0));
 #pragma GCC unroll 4
     for (int k = 0; k < 6; k += 2)

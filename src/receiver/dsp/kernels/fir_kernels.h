@@ -4,6 +4,8 @@
 // return a filter has no state and no delay.
 #pragma once
 
+#include <numeric>
+
 #include "dsp/kernels/buffers.h"
 #include "hal/samples.h"
 
@@ -25,22 +27,14 @@ struct FirTaps {
   static constexpr int kMostWeight = 255;
 
   void set(int phase, std::span<const int> taps) {
-    int sum = 0;
-    for (std::size_t pair = 0; pair < taps.size() / 2; ++pair) {
-      weights[pair][phase] = twice((taps[2 * pair] & 255) + 256 * taps[2 * pair + 1]);
-      sum += taps[2 * pair] + taps[2 * pair + 1];
-    }
-    // The kernel makes the samples unsigned by adding 128.
-    start[phase] = twice(-128 * sum);
+    for (std::size_t k = 0; k < taps.size(); k += 4)
+      weights[k / 4][phase] = {taps[k], taps[k + 1], taps[k + 2], taps[k + 3]};
+    sums[phase] = std::reduce(taps.begin(), taps.end());
   }
 
   int first_pair = 0;  // from -kChunk / 2 to kChunk / 2 - kMostPairs
-  // Each 16-bit value is stored twice, because a 32-bit one is broadcast by the load alone.
-  std::array<std::int32_t, kChipPhases> start{};
-  std::array<std::array<std::int32_t, kChipPhases>, kMostPairs> weights{};
-
- private:
-  static std::int32_t twice(int value) { return static_cast<std::int32_t>((value & 0xFFFF) * 0x10001U); }
+  std::array<int, kChipPhases> sums{};
+  std::array<std::array<FourWeights, kChipPhases>, kMostPairs / 2> weights{};
 };
 
 // A frame after a chip's matched filter, read once a chip, at each of kChipPhases phases.

@@ -7,21 +7,25 @@
 #endif
 
 #include <hwy/highway.h>
+#include <sys/auxv.h>
 
 #include "dsp/kernels/buffers.h"
+#include "hal/samples.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 namespace hn = hwy::HWY_NAMESPACE;
 
 using Shorts = hn::CappedTag<std::int16_t, kChunk>;
-using Words = hn::RebindToUnsigned<Shorts>;
 using Chars = hn::Repartition<std::int8_t, Shorts>;
 using Ints = hn::Repartition<std::int32_t, Shorts>;
 inline constexpr int kShorts = hn::MaxLanes(Shorts());
 
-// For each pair of bytes, the dot product of the unsigned `a` with the signed `b`, which must fit 16 bits.
-// Highway 1.0 lacks it.
+// x86 multiplies unsigned bytes by signed ones, so there a sample has this added first.
+inline constexpr int kSampleBias = HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3 ? 128 : 0;
+
+// For each pair of bytes, the dot product of `a` with the signed `b`, which must fit 16 bits. `a` has biased
+// samples, or values from 0 to 127. Highway 1.0 lacks it.
 HWY_INLINE hn::Vec<Shorts> dot_bytes(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
   return {_mm512_maddubs_epi16(a.raw, b.raw)};
@@ -29,11 +33,13 @@ HWY_INLINE hn::Vec<Shorts> dot_bytes(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
   return {_mm256_maddubs_epi16(a.raw, b.raw)};
 #elif HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
   return {_mm_maddubs_epi16(a.raw, b.raw)};
+#elif HWY_ARCH_ARM_A64 && HWY_TARGET == HWY_NEON
+  const int8x16_t x = vreinterpretq_s8_s16(a.raw);
+  const int8x16_t y = vreinterpretq_s8_s16(b.raw);
+  return hn::Vec<Shorts>(vpaddq_s16(vmull_s8(vget_low_s8(x), vget_low_s8(y)), vmull_high_s8(x, y)));
 #else
-  const Shorts d;
-  const auto low = hn::And(a, hn::Set(d, 255));
-  const auto high = hn::BitCast(d, hn::ShiftRight<8>(hn::BitCast(Words(), a)));
-  return hn::Add(hn::Mul(low, hn::ShiftRight<8>(hn::ShiftLeft<8>(b))), hn::Mul(high, hn::ShiftRight<8>(b)));
+  const auto low = [](hn::Vec<Shorts> pair) { return hn::ShiftRight<8>(hn::ShiftLeft<8>(pair)); };
+  return hn::Add(hn::Mul(low(a), low(b)), hn::Mul(hn::ShiftRight<8>(a), hn::ShiftRight<8>(b)));
 #endif
 }
 
@@ -73,27 +79,79 @@ HWY_INLINE hn::Vec<Shorts> pinned(hn::Vec<Shorts> value) {
 
 HWY_INLINE hn::Vec<Shorts> load_once(const std::int16_t* from) { return pinned(hn::LoadU(Shorts(), from)); }
 
-// A running sum of products of unsigned bytes with signed ones. Its lanes may have no more than 16 bits.
+// Calls `kernel` with std::true_type if the processor adds up the products of four bytes in one instruction,
+// as VNNI and ARM's dot product do. Highway 1.0 has neither operation, and no target for the second.
+template <typename Kernel>
+HWY_INLINE void with_quads(const Kernel& kernel) {
+#if HWY_ARCH_ARM_A64 && HWY_TARGET == HWY_NEON
+  static const bool has_quads = (::getauxval(AT_HWCAP) & HWCAP_ASIMDDP) != 0;
+  if (has_quads) return kernel(std::true_type());
+#endif
+  kernel(std::bool_constant<HWY_TARGET == HWY_AVX3_DL>());
+}
+
+// A running sum of products of bytes, as dot_bytes() takes them. Its lanes may have no more than 16 bits.
+template <bool Quads>
 struct ByteSum {
   HWY_INLINE ByteSum() : lanes(hn::Zero(Shorts())) {}
 
+  HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
+    if constexpr (Quads) {
+      auto sum = lanes.raw;  // a copy, as in add_products()
 #if HWY_TARGET == HWY_AVX3_DL
-  HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
-    asm("vpdpbusd {%2, %1, %0|%0, %1, %2}" : "+v"(lanes.raw) : "v"(a.raw), "v"(b.raw));
-  }
-  HWY_INLINE hn::Vec<Ints> wide() const { return hn::BitCast(Ints(), lanes); }
-#else
-  HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
-    lanes = pinned(hn::Add(lanes, dot_bytes(a, b)));
-  }
-  HWY_INLINE hn::Vec<Ints> wide() const { return widened(lanes); }
+      asm("vpdpbusd {%2, %1, %0|%0, %1, %2}" : "+v"(sum) : "v"(a.raw), "v"(b.raw));
+#elif HWY_TARGET == HWY_NEON
+      asm(".arch armv8.2-a+dotprod\nsdot %0.4s, %1.16b, %2.16b" : "+w"(sum) : "w"(a.raw), "w"(b.raw));
 #endif
+      lanes.raw = sum;
+    } else {
+      lanes = pinned(hn::Add(lanes, dot_bytes(a, b)));
+    }
+  }
+  HWY_INLINE hn::Vec<Ints> wide() const { return Quads ? hn::BitCast(Ints(), lanes) : widened(lanes); }
 
   hn::Vec<Shorts> lanes;
 };
 
+// A running sum of dot_bytes() that keeps its lanes apart. It must end within 16 bits.
+template <bool Quads>
+struct LaneSum {
+  HWY_INLINE LaneSum() = default;
+  HWY_INLINE explicit LaneSum(int start) {
+    low.lanes = high.lanes = Quads ? hn::BitCast(Shorts(), hn::Set(Ints(), start))
+                                   : hn::Set(Shorts(), static_cast<std::int16_t>(start));
+  }
+
+  // The first two weights are for each pair of `a`, and the others for those of `b`.
+  HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b, const FourWeights& weights) {
+    const auto spread = [](std::int32_t bytes) { return hn::BitCast(Shorts(), hn::Set(Ints(), bytes)); };
+    if constexpr (Quads) {
+      low.add(hn::InterleaveLower(Shorts(), a, b), spread(weights.all));
+      high.add(hn::InterleaveUpper(Shorts(), a, b), spread(weights.all));
+    } else {
+      low.add(a, spread(weights.first_twice));
+      low.add(b, spread(weights.last_twice));
+    }
+  }
+
+  HWY_INLINE hn::Vec<Shorts> value() const {
+#if HWY_TARGET == HWY_AVX3_DL
+    if constexpr (Quads) return {_mm512_packs_epi32(low.lanes.raw, high.lanes.raw)};
+#endif
+    return Quads ? hn::ConcatEven(Shorts(), high.lanes, low.lanes) : low.lanes;
+  }
+
+  ByteSum<Quads> low;
+  ByteSum<Quads> high;
+};
+
 HWY_INLINE hn::Vec<Shorts> load_bytes(const std::int8_t* from) {
   return hn::BitCast(Shorts(), hn::LoadU(Chars(), from));
+}
+
+HWY_INLINE hn::Vec<Shorts> load_biased(const hal::Sample* from) {
+  return hn::Xor(load_bytes(reinterpret_cast<const std::int8_t*>(from)),
+                 byte_pairs(-kSampleBias, -kSampleBias));
 }
 
 // In each block of 16 bytes, that block's lanes of `low` and then of `high`, clipped to bytes.

@@ -18,27 +18,25 @@ HWY_INLINE float total(hn::Vec<Ints> sum) {
 
 void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
   const Shorts d;
-  const hn::Repartition<std::int8_t, Shorts> bytes;
   hn::Vec<Shorts> to_re[hal::kMsPerQuarter];
   hn::Vec<Shorts> to_im[hal::kMsPerQuarter];
-  const std::int8_t* frames[hal::kMsPerQuarter];
-  // The samples are made unsigned by adding 128. The sums start at minus what that adds, and may wrap.
+  const hal::Sample* frames[hal::kMsPerQuarter];
+  // The sums start at minus what the samples' bias adds, and may wrap.
   int re_bias = 0;
   int im_bias = 0;
   for (int m = 0; m < hal::kMsPerQuarter; ++m) {
-    frames[m] = reinterpret_cast<const std::int8_t*>(terms[m].frame);
+    frames[m] = terms[m].frame;
     to_re[m] = byte_pairs(terms[m].cos, terms[m].sin);
     to_im[m] = byte_pairs(-terms[m].sin, terms[m].cos);
-    re_bias -= 128 * (terms[m].cos + terms[m].sin);
-    im_bias -= 128 * (terms[m].cos - terms[m].sin);
+    re_bias -= kSampleBias * (terms[m].cos + terms[m].sin);
+    im_bias -= kSampleBias * (terms[m].cos - terms[m].sin);
   }
-  const auto sign_bits = byte_pairs(-128, -128);
   for (int j = from; j < to; j += hn::Lanes(d)) {
     auto sum_re = hn::Set(d, static_cast<std::int16_t>(re_bias));
     auto sum_im = hn::Set(d, static_cast<std::int16_t>(im_bias));
 #pragma GCC unroll 8
     for (int m = 0; m < hal::kMsPerQuarter; ++m) {
-      const auto samples = hn::Xor(hn::BitCast(d, hn::LoadU(bytes, frames[m] + 2 * j)), sign_bits);
+      const auto samples = load_biased(frames[m] + j);
       sum_re = hn::Add(sum_re, dot_bytes(samples, to_re[m]));
       sum_im = hn::Add(sum_im, dot_bytes(samples, to_im[m]));
     }
