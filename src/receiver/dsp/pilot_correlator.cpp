@@ -109,13 +109,13 @@ PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss
 
 const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
   const gnss::SatelliteId satellite = replica.id();
-  const std::pair key(satellite, replica.channel);
-  if (const auto held = codes_.find(key); held != codes_.end()) return held->second;
   const bool is_data = replica.channel == hal::Channel::kPageSync;
-  return codes_
-      .try_emplace(key, book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot),
-                   is_data ? gnss::page_sync_code() : book_.secondary(satellite))
-      .first->second;
+  std::unique_ptr<ChipCode>& code = codes_[satellite.index()][is_data ? 1 : 0];
+  if (!code) {
+    code = std::make_unique<ChipCode>(book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot),
+                   is_data ? gnss::page_sync_code() : book_.secondary(satellite));
+  }
+  return *code;
 }
 
 std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<const hal::Replica> replicas) {
@@ -152,8 +152,8 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
 }
 
 // Calls visit(block, ms, delivered) for each millisecond of each block, with that frame in `filtered_`.
-template <typename Visit>
-void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
+template <typename Visit, typename AfterFrame>
+void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit, const AfterFrame& after_frame) {
   const ChipTaps& taps = chip_taps(kModulation, band_);
   for (std::int64_t frame = std::numeric_limits<std::int64_t>::min(); !blocks.empty(); ++frame) {
     frame = std::max(frame, blocks.front().first_frame);
@@ -170,6 +170,7 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
       block.begin_frame(ms);
       visit(block, ms, arrived && filtered_.energy > 0);
     }
+    after_frame(frame);
     while (!blocks.empty() && frame - blocks.front().first_frame == hal::kMsPerBlock - 1)
       blocks = blocks.subspan(1);
   }
@@ -204,14 +205,15 @@ void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& 
   block.frames = block.ms_sum = 0;
 }
 
-void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids, const std::function<void(std::int64_t)>& after_frame) {
   std::vector<Block> blocks = begin_blocks(replicas);
   for (const Block& block : blocks) grids[block.index] = {};
-  sweep(blocks, [&](Block& block, int ms, bool delivered) {
+  const auto visit = [&](Block& block, int ms, bool delivered) {
     if (delivered) add_frame(block, ms);
     if ((ms + 1) % hal::kMsPerQuarter == 0)
       finish_quarter(block, ms / hal::kMsPerQuarter, grids[block.index]);
-  });
+  };
+  sweep(blocks, visit, after_frame);
 }
 
 // Shifts that are a primary period apart meet the same chips, and differ only in the secondary code's signs.
@@ -240,7 +242,7 @@ void PilotCorrelator::add_shifts(Block& block) const {
 void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                                        std::span<Complex> prompts, std::span<float> fills) {
   std::vector<Block> blocks = begin_blocks(pilots);
-  sweep(blocks, [&](Block& block, int ms, bool delivered) {
+  const auto visit = [&](Block& block, int ms, bool delivered) {
     if (ms == 0) {
       block.first_period = block.place.period;
       block.by_period.resize(std::min<std::size_t>(block.period_ms(), shifts));
@@ -250,7 +252,8 @@ void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int
     const float fill = fills[block.index] = static_cast<float>(block.frames) / hal::kMsPerBlock;
     const float scale = block.frames > 0 ? std::sqrt(fill / block.noise) : 0;
     block.apply_signs(prompts.subspan(block.index * shifts, shifts), scale);
-  });
+  };
+  sweep(blocks, visit, [](std::int64_t) {});
 }
 
 void PilotCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {

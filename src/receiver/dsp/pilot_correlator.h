@@ -4,7 +4,9 @@
 // covers it is correlated at one value a chip, on a lattice of quarter chips.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 
 #include "dsp/chip_replica.h"
 
@@ -15,8 +17,10 @@ class PilotCorrelator {
   // The source's frames are those of the band.
   PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book);
 
-  // As hal::Correlator's. The first leaves the grids of replicas without a pilot alone.
-  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids);
+  // As hal::Correlator's. The first leaves the grids of replicas without a pilot alone, and gives
+  // `after_frame` the index of each frame that it has read, in order.
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids,
+                 const std::function<void(std::int64_t)>& after_frame);
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills);
   void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums);
@@ -26,8 +30,8 @@ class PilotCorrelator {
 
   const ChipCode& code_of(const hal::Replica& replica);
   std::vector<Block> begin_blocks(std::span<const hal::Replica> replicas);
-  template <typename Visit>
-  void sweep(std::span<Block> blocks, const Visit& visit);
+  template <typename Visit, typename AfterFrame>
+  void sweep(std::span<Block> blocks, const Visit& visit, const AfterFrame& after_frame);
   void add_frame(Block& block, int ms) const;
   void finish_quarter(Block& block, int quarter, hal::BlockGrid& grid) const;
   void add_shifts(Block& block) const;
@@ -37,8 +41,9 @@ class PilotCorrelator {
   hal::Band band_;
   float peak_share_;
   gnss::CodeBook book_;
-  std::map<std::pair<gnss::SatelliteId, hal::Channel>, ChipCode> codes_;  // made when first used
-  std::map<long, TunedCarrier> carriers_;                                 // by their steps of frequency
+  // For each satellite, the pilot's and then the page sync's. They are made when first used.
+  std::array<std::array<std::unique_ptr<ChipCode>, 2>, gnss::kSatelliteIndices> codes_;
+  std::map<long, TunedCarrier> carriers_;        // by their steps of frequency
 };
 
 }  // namespace canopy::dsp

@@ -11,6 +11,9 @@
 namespace canopy::dsp {
 namespace {
 
+// A block touches no more. Blocks come in order of time, so a ring of this size serves them, and stays in the cache.
+constexpr int kBlockFrames = hal::kMsPerBlock + 1;
+
 bool has_pilot(const hal::Replica& replica) { return gnss::signal_of(replica.system).has_pilot(); }
 
 std::unique_ptr<Resampler> resampler_if_needed(hal::SampleSource& source, hal::Band band) {
@@ -26,9 +29,38 @@ struct SampleCorrelator::Stages {
         capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
         resampler(resampler_if_needed(source, capabilities.band)),
         clean(resampler ? *resampler : source),
-        decimator(clean),
-        gps(capabilities.band == hal::Band::kWide ? static_cast<hal::SampleSource&>(decimator) : clean),
+        block_frames(clean, kBlockFrames),
+        scan_frames(clean),
+        gps_blocks(narrow(block_frames)),
+        gps_scans(narrow(scan_frames)),
         pilots(clean, capabilities.band, codes) {}
+
+  hal::SampleSource& narrow(Decimator& decimator) {
+    return capabilities.band == hal::Band::kWide ? static_cast<hal::SampleSource&>(decimator) : clean;
+  }
+
+  // One pass through the frames, so that each comes from far memory only once.
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+    std::vector<const hal::Replica*> gps;
+    gps.reserve(replicas.size());
+    for (const hal::Replica& replica : replicas) {
+      if (!has_pilot(replica)) gps.push_back(&replica);
+    }
+    if (!std::ranges::is_sorted(gps, {}, &hal::Replica::first_sample))
+      std::ranges::sort(gps, {}, &hal::Replica::first_sample);
+    gps_blocks.forget_frames();
+    auto next = gps.begin();
+    const auto correlate_gps_until = [&](std::int64_t last_start) {
+      for (; next != gps.end() && (*next)->first_sample <= last_start; ++next)
+        grids[*next - replicas.data()] = gps_blocks.correlate(**next);
+    };
+    pilots.correlate(replicas, grids, [&](std::int64_t frame) {
+      const std::int64_t end_sample = (frame + 1) * kFrame;
+      correlate_gps_until(end_sample - hal::kSamplesPerBlock);
+      if (next != gps.end() && (*next)->first_sample < end_sample) narrow(block_frames).frame(frame);
+    });
+    correlate_gps_until(std::numeric_limits<std::int64_t>::max());
+  }
 
   void validate(std::span<const hal::Replica> replicas) const {
     for (const hal::Replica& replica : replicas) {
@@ -48,8 +80,10 @@ struct SampleCorrelator::Stages {
   hal::Capabilities capabilities;
   std::unique_ptr<Resampler> resampler;
   JammerFilter clean;
-  Decimator decimator;
-  GpsCorrelator gps;
+  Decimator block_frames;
+  Decimator scan_frames;
+  GpsCorrelator gps_blocks;
+  GpsCorrelator gps_scans;
   PilotCorrelator pilots;
 };
 
@@ -76,11 +110,7 @@ void SampleCorrelator::allow_sleep(const hal::SleepPlan& samples) {
 void SampleCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
   if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");
   stages_->validate(replicas);
-  stages_->pilots.correlate(replicas, grids);
-  stages_->gps.forget_frames();
-  for (std::size_t k = 0; k < replicas.size(); ++k) {
-    if (!has_pilot(replicas[k])) grids[k] = stages_->gps.correlate(replicas[k]);
-  }
+  stages_->correlate(replicas, grids);
 }
 
 void SampleCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
@@ -96,8 +126,8 @@ void SampleCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProf
   stages_->validate(replicas);
   if (std::ranges::any_of(replicas, has_pilot))
     throw std::invalid_argument("a pilot is scanned with scan_shifts");
-  stages_->gps.forget_frames();
-  for (const hal::Replica& replica : replicas) stages_->gps.scan(replica, sum);
+  stages_->gps_scans.forget_frames();
+  for (const hal::Replica& replica : replicas) stages_->gps_scans.scan(replica, sum);
 }
 
 void SampleCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {

@@ -12,8 +12,8 @@ class Decimator final : public hal::SampleSource {
   // long, and a ring that held less would filter them again each time.
   static constexpr int kRingFrames = 320;
 
-  // The source's frames have kWideFrame samples.
-  explicit Decimator(hal::SampleSource& source) : source_(source), ring_(kRingFrames, kFrame) {}
+  // The source's frames have kWideFrame samples. A view lasts for only `frames` more.
+  explicit Decimator(hal::SampleSource& source, int frames = kRingFrames) : source_(source), ring_(frames, kFrame) {}
 
   int samples_per_frame() const override { return kFrame; }
   std::int64_t end_frame() override { return source_.end_frame(); }

@@ -15,7 +15,7 @@ static_assert(kVectorsPerRun * 4 * kNegativeChip * ChipFrame::kMostValue < 32768
 
 template <int Taps, bool Quads>
 HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int8_t* code,
-                               const ChipCarrier& carrier, std::complex<float> factor, float* out) {
+                               const ChipCarrier& carrier, const std::complex<float>& factor, float* out) {
   const hn::FixedTag<float, 4> four;
   constexpr int kStep = 2 * kShorts;
   constexpr int kRun = Quads ? kFirLength : kVectorsPerRun * kStep;
@@ -66,7 +66,7 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
 }
 
 void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
-                     const ChipCarrier& carrier, std::complex<float> factor, float* out) {
+                     const ChipCarrier& carrier, const std::complex<float>& factor, float* out) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
     if (taps == 2) return correlate_taps<2, Quads>(frame, first, code, carrier, factor, out);
     correlate_taps<hal::kPilotTaps, Quads>(frame, first, code, carrier, factor, out);
@@ -82,7 +82,7 @@ namespace canopy::dsp {
 HWY_EXPORT(correlate_chips);
 
 void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
-                     const ChipCarrier& carrier, std::complex<float> factor, ChipSums& sums) {
+                     const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums) {
   HWY_DYNAMIC_DISPATCH(correlate_chips)(frame, first, taps, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
 }
 

@@ -18,7 +18,7 @@ using ChipSums = std::array<std::complex<float>, hal::kPilotTaps + 1>;
 // first + k + 4 n. The first and the last of those quarter chips are from -4 to 3 at n = 0. There are 2 taps,
 // or hal::kPilotTaps.
 void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
-                     const ChipCarrier& carrier, std::complex<float> factor, ChipSums& sums);
+                     const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums);
 
 template <int Taps>
 std::array<std::complex<float>, Taps> correlate_chips(const ChipFrame& frame, int first,
