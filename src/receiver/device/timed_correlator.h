@@ -21,7 +21,11 @@ class TimedCorrelator final : public hal::Correlator {
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
     constexpr std::size_t kBatch = 256;  // more than a usual step has
     while (!replicas.empty() && has_time_()) {
-      const std::size_t count = std::min(replicas.size(), kBatch);
+      std::size_t count = std::min(replicas.size(), kBatch);
+      // Pilots of the same milliseconds share their filter, so they stay in one batch.
+      while (count < std::min(replicas.size(), kBatch + kBatch / 8) &&
+             replicas[count].first_sample == replicas[count - 1].first_sample)
+        ++count;
       inner_.correlate(replicas.first(count), grids.first(count));
       replicas = replicas.subspan(count);
       grids = grids.subspan(count);
