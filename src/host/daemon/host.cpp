@@ -77,7 +77,7 @@ class Host {
   void run();
 
  private:
-  bool is_over() const;
+  bool is_over();
   void sleep_until(LocalNs next);
   void take_signal();
   void reload();
@@ -109,6 +109,7 @@ class Host {
   bool stopping_ = false;
   bool step_now_ = false;
   bool has_locked_ = false;
+  std::int64_t end_frame_ = 0;
   Diagnosis diagnosis_;
   std::int64_t started_ns_ = os::monotonic_ns();
   std::int64_t reviewed_ns_ = started_ns_;
@@ -175,8 +176,10 @@ void Host::run() {
   }
 }
 
-bool Host::is_over() const {
-  if (!standalone_ && front_end_.is_replaced()) {
+bool Host::is_over() {
+  // A driver that still delivers has not been replaced, which saves two system calls at each step.
+  const std::int64_t end_frame = front_end_.end_frame();
+  if (!standalone_ && std::exchange(end_frame_, end_frame) == end_frame && front_end_.is_replaced()) {
     note("the front end's driver has restarted, so this daemon must start again");
     return true;
   }
