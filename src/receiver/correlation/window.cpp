@@ -9,6 +9,9 @@ namespace {
 constexpr float kQuarterScale = 0.5F;
 constexpr std::size_t kLeastBurstSatellites = 5;
 constexpr double kMainLobeHz = 48;
+// Each pass finds the caches cold. With a block and one more step of the device, this stays within the 0.3 s that a
+// correlator holds. Passes near a part's end do not wait, so that little is left when the part is due.
+constexpr std::int64_t kLeastPassSamples = 140 * hal::kSamplesPerMs;
 constexpr std::size_t kLookoutBlocks = 3;
 // Noise passes this at some lag in one lookout of 10,000.
 constexpr float kLookoutNoise = 6.5;
@@ -138,8 +141,11 @@ void Window::look_elsewhere(hal::Correlator& correlator, std::int64_t last_start
   }
 }
 
-void Window::advance(hal::Correlator& correlator) {
+void Window::advance(hal::Correlator& correlator, bool may_wait) {
   const std::int64_t last_start = std::min(correlator.end_sample() - hal::kSamplesPerBlock, last_start_);
+  if (may_wait && done_ < pending_.size() && last_start < last_start_ - kLeastPassSamples &&
+      last_start < pending_[done_].block.replica.first_sample + kLeastPassSamples)
+    return;
   look_elsewhere(correlator, last_start);
   std::size_t end = done_;
   while (end < pending_.size() && pending_[end].block.replica.first_sample <= last_start) ++end;

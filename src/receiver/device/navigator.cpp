@@ -98,8 +98,8 @@ hal::SleepPlan Navigator::sleep_plan() const {
 
 bool Navigator::needs_ranges() const { return tracker().knows_time() && usual_reach_m_ > kBurstAboveReachM; }
 
-void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches) {
-  parts_.advance(for_window);
+void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait) {
+  parts_.advance(for_window, may_wait);
   main_peaks_.advance(for_window);
   pages_.advance(for_window);
   steering_.advance(for_searches);

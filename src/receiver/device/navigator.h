@@ -57,7 +57,7 @@ class Navigator {
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
   void begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
              const hal::Capabilities& capabilities);
-  void advance(hal::Correlator& for_window, hal::Correlator& for_searches);
+  void advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait);
   // For the open epoch, and for the start of the next, which has passed by the time that one opens.
   hal::SleepPlan sleep_plan() const;
 

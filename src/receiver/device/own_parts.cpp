@@ -11,8 +11,8 @@ void OwnParts::begin(std::optional<Window> window) {
   sums_.clear();
 }
 
-void OwnParts::advance(hal::Correlator& correlator) {
-  if (window_) window_->advance(correlator);
+void OwnParts::advance(hal::Correlator& correlator, bool may_wait) {
+  if (window_) window_->advance(correlator, may_wait);
 }
 
 void OwnParts::extend_part(double to_s) {

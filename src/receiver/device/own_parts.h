@@ -16,7 +16,7 @@ class OwnParts {
 
   // Starts an epoch, which has no window if the device has no reference or takes no signal.
   void begin(std::optional<Window> window);
-  void advance(hal::Correlator& correlator);
+  void advance(hal::Correlator& correlator, bool may_wait = false);
   void extend_part(double to_s);
 
   // Gives a part what its signal does not say: the lock state, the vote on the time and the flags.

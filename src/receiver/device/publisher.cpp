@@ -29,14 +29,14 @@ void Publisher::begin(const Reference& clock, const Timetable& table) {
   phase_ = Phase::kCorrelating;
 }
 
-void Publisher::correlate() {
+void Publisher::correlate(bool may_wait) {
   // A search that ran on past the answer's time would cost the next window, in which its find is tried.
   const LocalNs until =
       std::clamp(clock_.local_at(kLatestSearchS), step_began_, step_began_ + kLongestSearchNs);
   TimedCorrelator for_searches(context_.ports.correlator, [&] { return now() <= until; });
   TimedCorrelator for_window(context_.ports.correlator,
                              [&] { return now() <= step_began_ + kLongestWindowStepNs; });
-  context_.navigator.advance(for_window, for_searches);
+  context_.navigator.advance(for_window, for_searches, may_wait);
 }
 
 void Publisher::step() {
@@ -50,7 +50,7 @@ void Publisher::step() {
   // wait.
   if (was_correlating && phase_ == Phase::kLogging && table_.sync_wait_s > 0) return;
   if (phase_ == Phase::kOwnPart && has_reached(table_.own_s)) cut_own_part();
-  correlate();
+  correlate(table_.sync_wait_s == 0);
 }
 
 std::optional<LocalNs> Publisher::next_step(LocalNs present) const {

@@ -48,7 +48,7 @@ class Publisher {
 
   LocalNs now() const { return context_.guard.read(context_.ports.hardware); }
   bool has_reached(double to_s) const;
-  void correlate();
+  void correlate(bool may_wait = false);
   void cut_sent_part();
   void cut_own_part();
   bool submit(const hal::GridRecord& part);
