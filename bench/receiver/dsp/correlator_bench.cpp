@@ -12,16 +12,26 @@ constexpr int kSatellites = 12;
 constexpr int kWide = 2 * hal::kSamplesPerMs;
 constexpr int kBlocks = 43;
 
-// A second of signal that repeats for ever, so that each frame is new to the correlator.
+// A second of signal that repeats for ever, so that each frame is new to the correlator. With many `copies` it
+// comes from far memory, as a front end's does.
 class Loop final : public hal::SampleSource {
  public:
-  Loop(const Wave& wave, int frame_size) : recording_(wave, frame_size) {}
-  int samples_per_frame() const override { return recording_.samples_per_frame(); }
+  Loop(const Wave& wave, int frame_size, int copies = 1) : frame_size_(frame_size) {
+    Recording recording(wave, frame_size);
+    for (int index = 0; index < 1000 * copies; ++index) {
+      const std::span<const hal::Sample> frame = recording.frame(index % 1000);
+      samples_.insert(samples_.end(), frame.begin(), frame.end());
+    }
+  }
+  int samples_per_frame() const override { return frame_size_; }
   std::int64_t end_frame() override { return std::int64_t{1} << 40; }
-  std::span<const hal::Sample> frame(std::int64_t index) override { return recording_.frame(index % 1000); }
+  std::span<const hal::Sample> frame(std::int64_t index) override {
+    return std::span(samples_).subspan(index * frame_size_ % samples_.size(), frame_size_);
+  }
 
  private:
-  Recording recording_;
+  int frame_size_;
+  std::vector<hal::Sample> samples_;
 };
 
 void choose_instructions(benchmark::State& state) {
@@ -46,6 +56,7 @@ struct Load {
   int gps = kSatellites;
   int pilots = 0;
   bool jammed = false;
+  int copies = 1;
 };
 
 // As the device calls it: about four blocks of each satellite in a step.
@@ -53,7 +64,7 @@ void epoch(benchmark::State& state, Load load) {
   choose_instructions(state);
   Wave wave = noise(1000 * load.frame_size, 1);
   if (load.jammed) add_tone(wave, 20, 123456);
-  Loop source(wave, load.frame_size);
+  Loop source(wave, load.frame_size, load.copies);
   dsp::SampleCorrelator correlator(source, random_book());
   std::vector<hal::Replica> replicas;
   std::vector<hal::BlockGrid> grids(4 * (load.gps + load.pilots));
@@ -77,6 +88,8 @@ BENCHMARK_CAPTURE(epoch, gps_jammed, Load{.jammed = true})->Arg(0)->Unit(benchma
 BENCHMARK_CAPTURE(epoch, gps_from_2600_ksps, Load{2600})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, pilots, Load{kWide, 0, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three, Load{kWide, 10, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three_cold, Load{kWide, 10, 18, false, 30})->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, few_cold, Load{kWide, 0, 9, false, 30})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_narrow, Load{hal::kSamplesPerMs, 10, 18})
     ->DenseRange(0, 2)
     ->Unit(benchmark::kMillisecond);
