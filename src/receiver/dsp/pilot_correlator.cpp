@@ -32,15 +32,6 @@ const TapInterpolator<Lattice, Taps>& interpolator(hal::Band band) {
   return both[band == hal::Band::kWide ? 1 : 0];
 }
 
-// A front end's samples come from far memory, so the next frame is fetched while this one is correlated:
-// about as much for each replica as memory can deliver in its time. Returns the rest.
-std::span<const hal::Sample> prefetch_some(std::span<const hal::Sample> samples) {
-  constexpr std::size_t kLine = 64 / sizeof(hal::Sample);
-  const std::size_t count = std::min(14 * kLine, samples.size());
-  for (std::size_t n = 0; n < count; n += kLine) __builtin_prefetch(&samples[n], 0, 2);
-  return samples.subspan(count);
-}
-
 }  // namespace
 
 // One replica's work. Its code runs at the nominal rate within a quarter, and is right at the quarter's
@@ -160,13 +151,12 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit, const A
     const std::span<const hal::Sample> samples = source_.frame(frame);
     const bool arrived = std::ssize(samples) == hal::samples_per_ms(band_);
     const bool goes_on = frame + 1 < blocks.back().first_frame + hal::kMsPerBlock;
-    std::span<const hal::Sample> upcoming =
+    const std::span<const hal::Sample> upcoming =
         goes_on ? source_.frame(frame + 1) : std::span<const hal::Sample>();
-    if (arrived) filter_chips(samples, taps, filtered_);
+    if (arrived) filter_chips(samples, taps, filtered_, upcoming);
     for (Block& block : blocks) {
       if (block.first_frame > frame) break;
       const auto ms = static_cast<int>(frame - block.first_frame);
-      upcoming = prefetch_some(upcoming);
       block.begin_frame(ms);
       visit(block, ms, arrived && filtered_.energy > 0);
     }

@@ -58,8 +58,9 @@ struct ChipTaps {
   std::int16_t gain = 0;  // of 32768
 };
 
-// `frame` has kFrame or kWideFrame samples.
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out);
+// `frame` has kFrame or kWideFrame samples. A front end's come from far memory, so the `upcoming` ones are
+// fetched meanwhile.
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out, std::span<const hal::Sample> upcoming = {});
 
 // A half-band filter that keeps the level of white noise, and has no delay.
 void halve_rate(std::span<const hal::Sample, kWideFrame> frame, std::span<hal::Sample, kFrame> out);
