@@ -12,8 +12,8 @@ constexpr int kSatellites = 12;
 constexpr int kWide = 2 * hal::kSamplesPerMs;
 constexpr int kBlocks = 43;
 
-// A second of signal that repeats for ever, so that each frame is new to the correlator. With many `copies` it
-// comes from far memory, as a front end's does.
+// A second of signal that repeats for ever, so that each frame is new to the correlator. With many `copies`
+// it comes from far memory, as a front end's does.
 class Loop final : public hal::SampleSource {
  public:
   Loop(const Wave& wave, int frame_size, int copies = 1) : frame_size_(frame_size) {

@@ -9,8 +9,8 @@ namespace {
 constexpr float kQuarterScale = 0.5F;
 constexpr std::size_t kLeastBurstSatellites = 5;
 constexpr double kMainLobeHz = 48;
-// Each pass finds the caches cold. With a block and one more step of the device, this stays within the 0.3 s that a
-// correlator holds. Passes near a part's end do not wait, so that little is left when the part is due.
+// Each pass finds the caches cold. With a block and one more step of the device, this stays within the 0.3 s
+// that a correlator holds. Passes near a part's end do not wait, so that little is left when the part is due.
 constexpr std::int64_t kLeastPassSamples = 140 * hal::kSamplesPerMs;
 constexpr std::size_t kLookoutBlocks = 3;
 // Noise passes this at some lag in one lookout of 10,000.

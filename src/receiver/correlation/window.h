@@ -41,7 +41,8 @@ class Window {
   // Takes the signal from `from_s` to `to_s`. The first part ends at `first_part_s`.
   Window(const Reference& reference, const Sky& sky, double from_s, double first_part_s, double to_s);
 
-  // Correlates the blocks of the present part whose samples have arrived. If it `may_wait`, it leaves a few for the next call.
+  // Correlates the blocks of the present part whose samples have arrived. If it `may_wait`, it leaves a few
+  // for the next call.
   void advance(hal::Correlator& correlator, bool may_wait = false);
   // Moves the end of the present part on. Its blocks that have not arrived by now stay empty.
   void extend_part(double to_s);

@@ -1,5 +1,7 @@
 #include "dsp/pilot_correlator.h"
 
+#include <utility>
+
 #include "dsp/chip_filter.h"
 #include "dsp/kernels/float_kernels.h"
 #include "dsp/normalise.h"
@@ -109,8 +111,19 @@ const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
   return *code;
 }
 
+const TunedCarrier& PilotCorrelator::carrier_of(const hal::Replica& replica) {
+  const long steps = std::lround(replica.doppler_hz / TunedCarrier::kStepHz);
+  auto& [last_steps, carrier] = last_carriers_[replica.id().index()];
+  if (std::exchange(last_steps, steps) != steps || carrier == nullptr)
+    carrier = &carriers_.try_emplace(steps, static_cast<double>(steps) * TunedCarrier::kStepHz).first->second;
+  return *carrier;
+}
+
 std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<const hal::Replica> replicas) {
-  if (carriers_.size() > kMostCarriers) carriers_.clear();
+  if (carriers_.size() > kMostCarriers) {
+    carriers_.clear();
+    last_carriers_ = {};
+  }
   std::vector<Block> blocks;
   blocks.reserve(replicas.size());
   for (std::size_t r = 0; r < replicas.size(); ++r) {
@@ -123,9 +136,7 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
     block.first_frame = (replica.first_sample - into_frame) / kFrame;
     block.code = &code_of(replica);
     block.carrier_hz = replica.doppler_hz;
-    const long steps = std::lround(block.carrier_hz / TunedCarrier::kStepHz);
-    block.carrier =
-        &carriers_.try_emplace(steps, static_cast<double>(steps) * TunedCarrier::kStepHz).first->second;
+    block.carrier = &carrier_of(replica);
 
     const double start_s = static_cast<double>(-into_frame) / hal::kSampleRateHz;
     const double period_chips = signal.tiered_period_ms() * gnss::kChipsPerMs;
@@ -195,7 +206,8 @@ void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& 
   block.frames = block.ms_sum = 0;
 }
 
-void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids, const std::function<void(std::int64_t)>& after_frame) {
+void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids,
+                                const std::function<void(std::int64_t)>& after_frame) {
   std::vector<Block> blocks = begin_blocks(replicas);
   for (const Block& block : blocks) grids[block.index] = {};
   const auto visit = [&](Block& block, int ms, bool delivered) {

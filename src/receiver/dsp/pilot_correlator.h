@@ -29,6 +29,7 @@ class PilotCorrelator {
   struct Block;
 
   const ChipCode& code_of(const hal::Replica& replica);
+  const TunedCarrier& carrier_of(const hal::Replica& replica);
   std::vector<Block> begin_blocks(std::span<const hal::Replica> replicas);
   template <typename Visit, typename AfterFrame>
   void sweep(std::span<Block> blocks, const Visit& visit, const AfterFrame& after_frame);
@@ -44,6 +45,7 @@ class PilotCorrelator {
   // For each satellite, the pilot's and then the page sync's. They are made when first used.
   std::array<std::array<std::unique_ptr<ChipCode>, 2>, gnss::kSatelliteIndices> codes_;
   std::map<long, TunedCarrier> carriers_;        // by their steps of frequency
+  std::array<std::pair<long, const TunedCarrier*>, gnss::kSatelliteIndices> last_carriers_{};
 };
 
 }  // namespace canopy::dsp

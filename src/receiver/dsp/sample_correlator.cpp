@@ -11,7 +11,8 @@
 namespace canopy::dsp {
 namespace {
 
-// A block touches no more. Blocks come in order of time, so a ring of this size serves them, and stays in the cache.
+// A block touches no more. Blocks come in order of time, so a ring of this size serves them, and stays in the
+// cache.
 constexpr int kBlockFrames = hal::kMsPerBlock + 1;
 
 bool has_pilot(const hal::Replica& replica) { return gnss::signal_of(replica.system).has_pilot(); }

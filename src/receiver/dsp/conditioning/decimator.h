@@ -13,7 +13,8 @@ class Decimator final : public hal::SampleSource {
   static constexpr int kRingFrames = 320;
 
   // The source's frames have kWideFrame samples. A view lasts for only `frames` more.
-  explicit Decimator(hal::SampleSource& source, int frames = kRingFrames) : source_(source), ring_(frames, kFrame) {}
+  explicit Decimator(hal::SampleSource& source, int frames = kRingFrames)
+      : source_(source), ring_(frames, kFrame) {}
 
   int samples_per_frame() const override { return kFrame; }
   std::int64_t end_frame() override { return source_.end_frame(); }

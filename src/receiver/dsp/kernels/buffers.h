@@ -25,7 +25,8 @@ struct Planes {
 
 using FloatFrame = Planes<float>;
 
-// Signed bytes, in each form that an instruction set takes. A load can spread 32 bits over a vector by itself.
+// Signed bytes, in each form that an instruction set takes. A load can spread 32 bits over a vector by
+// itself.
 struct FourWeights {
   constexpr FourWeights() = default;
   constexpr FourWeights(int a, int b, int c, int d)

@@ -36,6 +36,7 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
     ByteSum<Quads> im[Taps];
 #pragma GCC unroll 1
     for (int n = run; n < run + kRun; n += kStep) {
+      __builtin_prefetch(code + n + gnss::kChipsPerMs, 0, 2);  // for the next frame
       const auto chips = pinned(load_bytes(code + n));
       const auto cos = hn::Xor(chips, load_bytes(&carrier.re[n]));
       const auto sin = hn::Xor(chips, load_bytes(&carrier.im[n]));
@@ -60,7 +61,8 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
   const auto crossed = hn::OddEven(hn::Set(four, factor.imag()), hn::Set(four, -factor.imag()));
 #pragma GCC unroll 4
   for (int k = 0; k < Taps; k += 2) {
-    const auto straight = hn::MulAdd(totals[k / 2], hn::Set(four, factor.real()), hn::LoadU(four, out + 2 * k));
+    const auto straight =
+        hn::MulAdd(totals[k / 2], hn::Set(four, factor.real()), hn::LoadU(four, out + 2 * k));
     hn::StoreU(hn::MulAdd(hn::Reverse2(four, totals[k / 2]), crossed, straight), four, out + 2 * k);
   }
 }
@@ -83,7 +85,8 @@ HWY_EXPORT(correlate_chips);
 
 void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
                      const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums) {
-  HWY_DYNAMIC_DISPATCH(correlate_chips)(frame, first, taps, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
+  HWY_DYNAMIC_DISPATCH(correlate_chips)
+  (frame, first, taps, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
 }
 
 }  // namespace canopy::dsp

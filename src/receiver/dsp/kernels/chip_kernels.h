@@ -14,9 +14,9 @@ using ChipCarrier = Planes<std::int8_t, kFirLength>;
 // Has room for whole vectors of the most taps.
 using ChipSums = std::array<std::complex<float>, hal::kPilotTaps + 1>;
 
-// Adds to element k `factor` times the sum over n of code[n] * conj(carrier[n]) * the frame's value at quarter chip
-// first + k + 4 n. The first and the last of those quarter chips are from -4 to 3 at n = 0. There are 2 taps,
-// or hal::kPilotTaps.
+// Adds to element k `factor` times the sum over n of code[n] * conj(carrier[n]) * the frame's value at
+// quarter chip first + k + 4 n. The first and the last of those quarter chips are from -4 to 3 at n = 0.
+// There are 2 taps, or hal::kPilotTaps.
 void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
                      const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums);
 

@@ -59,16 +59,19 @@ HWY_INLINE void store_chips(hn::Vec<Shorts> re, hn::Vec<Shorts> im, ChipFrame::P
 }
 
 template <hal::Band Band, bool Quads>
-HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, ChipFrame& out, std::span<const hal::Sample> upcoming) {
+HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, ChipFrame& out,
+                            std::span<const hal::Sample> upcoming) {
   constexpr int kRows = hal::samples_per_ms(Band) / kFrame;
   constexpr int kPairs = tap_pairs(Band);
   PaddedRow<kFirLength> rows[2][kRows];
   deal_pairs(frame, rows);
   const auto gain = hn::Set(Shorts(), taps.gain);
-  const hal::Sample* const ahead = std::ssize(upcoming) == hal::samples_per_ms(Band) ? upcoming.data() : frame;
+  const hal::Sample* const ahead =
+      std::ssize(upcoming) == hal::samples_per_ms(Band) ? upcoming.data() : frame;
   for (int n = 0; n < kFirLength; n += kShorts) {
     constexpr int kLine = 64 / sizeof(hal::Sample);
-    for (int at = 0; at < 2 * kRows * kShorts; at += kLine) __builtin_prefetch(ahead + 2 * kRows * n + at, 0, 2);
+    for (int at = 0; at < 2 * kRows * kShorts; at += kLine)
+      __builtin_prefetch(ahead + 2 * kRows * n + at, 0, 2);
     const FirTaps& chunk = taps.chunks[n / kChunk];
     LaneSum<Quads> re[kChipPhases];
     LaneSum<Quads> im[kChipPhases];
@@ -93,7 +96,8 @@ HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, Chip
     }
 #pragma GCC unroll 4
     for (int k = 0; k < kChipPhases; ++k) {
-      store_chips(hn::MulFixedPoint15(re[k].value(), gain), hn::MulFixedPoint15(im[k].value(), gain), out.phases[k], n);
+      store_chips(hn::MulFixedPoint15(re[k].value(), gain), hn::MulFixedPoint15(im[k].value(), gain),
+                  out.phases[k], n);
     }
   }
 }
@@ -128,7 +132,8 @@ HWY_INLINE void add_up(ChipFrame& frame) {
   frame.energy = static_cast<float>(hn::GetLane(hn::SumOfLanes(Ints(), energy))) / 2;
 }
 
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out, std::span<const hal::Sample> upcoming) {
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
+                  std::span<const hal::Sample> upcoming) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
     if (frame.size() == kWideFrame) {
       filter_band<hal::Band::kWide, Quads>(frame.data(), taps, out, upcoming);
@@ -183,7 +188,8 @@ namespace canopy::dsp {
 HWY_EXPORT(filter_chips);
 HWY_EXPORT(halve_rate);
 
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out, std::span<const hal::Sample> upcoming) {
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
+                  std::span<const hal::Sample> upcoming) {
   HWY_DYNAMIC_DISPATCH(filter_chips)
   (frame, taps, out, upcoming);
 }

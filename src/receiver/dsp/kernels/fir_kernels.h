@@ -60,7 +60,8 @@ struct ChipTaps {
 
 // `frame` has kFrame or kWideFrame samples. A front end's come from far memory, so the `upcoming` ones are
 // fetched meanwhile.
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out, std::span<const hal::Sample> upcoming = {});
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
+                  std::span<const hal::Sample> upcoming = {});
 
 // A half-band filter that keeps the level of white noise, and has no delay.
 void halve_rate(std::span<const hal::Sample, kWideFrame> frame, std::span<hal::Sample, kFrame> out);
