@@ -105,8 +105,9 @@ const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
   const bool is_data = replica.channel == hal::Channel::kPageSync;
   std::unique_ptr<ChipCode>& code = codes_[satellite.index()][is_data ? 1 : 0];
   if (!code) {
-    code = std::make_unique<ChipCode>(book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot),
-                   is_data ? gnss::page_sync_code() : book_.secondary(satellite));
+    code = std::make_unique<ChipCode>(
+        book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot),
+        is_data ? gnss::page_sync_code() : book_.secondary(satellite));
   }
   return *code;
 }

@@ -44,7 +44,7 @@ class PilotCorrelator {
   gnss::CodeBook book_;
   // For each satellite, the pilot's and then the page sync's. They are made when first used.
   std::array<std::array<std::unique_ptr<ChipCode>, 2>, gnss::kSatelliteIndices> codes_;
-  std::map<long, TunedCarrier> carriers_;        // by their steps of frequency
+  std::map<long, TunedCarrier> carriers_;  // by their steps of frequency
   std::array<std::pair<long, const TunedCarrier*>, gnss::kSatelliteIndices> last_carriers_{};
 };
 
