@@ -40,6 +40,8 @@ constexpr std::size_t kMostHeardInFull = 96;
 constexpr LocalNs kLastIntakeNs = 50 * kNsPerMs;
 // Anchors are asked this long before it stops, so that their results cross a link of 300 ms in time.
 constexpr LocalNs kAnchorsLeadNs = 303 * kNsPerMs;
+// A replica's Doppler shift may be 1 MHz, which is 635 ppm. Satellites and rides need some of that.
+constexpr double kMostOscillatorPpm = 620;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
@@ -87,7 +89,7 @@ class Device::Core {
     resume();
     if (stage_ == Stage::kTakingIn) {
       take_readings();
-      if (!navigator_.assisted() || lacks_delay_) return wake_at_ = guard_.plan(now() + kIdleStepNs);
+      if (!navigator_.assisted() || lacks_delay_ || is_mistuned_) return wake_at_ = guard_.plan(now() + kIdleStepNs);
       take_in();
     }
     range_anchors();
@@ -108,7 +110,7 @@ class Device::Core {
     const bool locked =
         navigator_.tracker().lock_state() == LockState::kConfirmed && navigator_.tracker().knows_time();
     health.state = !is_open_ ? "waiting" : locked ? "locked" : "searching";
-    if (!is_open_ || lacks_delay_) {
+    if (!is_open_ || lacks_delay_ || is_mistuned_) {
       health.reason_code = lacks_delay_ ? hal::Reason::kSamplesLate : hal::Reason::kNoAssistance;
       health.reason = hal::reason_sentence(health.reason_code);
     }
@@ -157,8 +159,10 @@ class Device::Core {
     hal::Readings readings = ports_.hardware.poll();
     requests_.close(readings.ranging);
     navigator_.anchors().take_from(readings, now());
-    if (readings.assistance)
-      lacks_delay_ = !(readings.assistance->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
+    if (const std::optional<hal::Assistance>& told = readings.assistance) {
+      lacks_delay_ = !(told->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
+      is_mistuned_ = !(std::abs(told->frequency_ppm) + told->frequency_limit_ppm <= kMostOscillatorPpm);
+    }
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     readings.neighbours = link_.take_neighbours();
     readings.foreign_timestamps |= settings_.guest || navigator_.tracker().refutes_timestamps();
@@ -466,6 +470,7 @@ class Device::Core {
   LocalNs wake_at_ = started_;  // as the last step asked
   bool is_too_slow_ = false;    // its processor, at the start of this step
   bool lacks_delay_ = false;    // no delay of the samples is stated, or one that leaves no time for a fix
+  bool is_mistuned_ = false;  // the assistance has the oscillator further off than any correlator follows
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come
