@@ -89,7 +89,8 @@ class Device::Core {
     resume();
     if (stage_ == Stage::kTakingIn) {
       take_readings();
-      if (!navigator_.assisted() || lacks_delay_ || is_mistuned_) return wake_at_ = guard_.plan(now() + kIdleStepNs);
+      if (!navigator_.assisted() || lacks_delay_ || is_mistuned_)
+        return wake_at_ = guard_.plan(now() + kIdleStepNs);
       take_in();
     }
     range_anchors();
@@ -470,7 +471,7 @@ class Device::Core {
   LocalNs wake_at_ = started_;  // as the last step asked
   bool is_too_slow_ = false;    // its processor, at the start of this step
   bool lacks_delay_ = false;    // no delay of the samples is stated, or one that leaves no time for a fix
-  bool is_mistuned_ = false;  // the assistance has the oscillator further off than any correlator follows
+  bool is_mistuned_ = false;    // the assistance has the oscillator further off than any correlator follows
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come

@@ -139,6 +139,16 @@ TEST(Anchors, HoldSpoofedDevicesThroughHopsAndStepsOfTheirOscillators) {
   }
 }
 
+// The fix at 16 s has only the ranges of 14.88 s, and the device has since gone 45 m further from its fix.
+TEST(Anchors, HoldADeviceThatRidesOffUnderALiarWhileResultsComeLate) {
+  const Outcome outcome = run(hall(2, 18, R"(link.delay_ms = [700, 700]
+      event = [{kind = "liar", at_s = 0, for_s = 99, offset_m = 150, heading_deg = 270},
+               {kind = "carry", at_s = 15.55, for_s = 0.45, speed_m_s = 100}])"),
+                              true);
+  EXPECT_EQ(outcome.fixes(15, 16).size(), 2);
+  for (const check::Second& fix : outcome.fixes()) EXPECT_LT(fix.error_h_m, fix.bound_h_m);
+}
+
 TEST(Anchors, AnAccelerometerTakesMostOfARideOutOfTheirLevel) {
   world::Scenario scenario = hall(1, 30, "");
   // A walker's sharp turn saturates the sensor, which then says nothing for some seconds.
