@@ -52,8 +52,12 @@ constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 // where ranging gives no clocks.
 constexpr std::size_t kSoundPeers = 13;
 constexpr std::size_t kSoundPeersWithoutClocks = 18;
-// Two thirds of the results of ranging come back within this on a link of 300 ms.
-constexpr double kGuestRangingLeadS = 0.21;
+// A guest has only its ranges to limit a ride, so it makes all at once, as late as brings every result back
+// on a link of 300 ms.
+constexpr double kGuestRangingLeadS = 0.31;
+// Its doubt in the time already costs it the last grids, so it gives up this much of its margin for waking
+// late.
+constexpr double kGuestHasteS = 0.02;
 // A pass that waits to be read loosens a guest's time by as much.
 constexpr LocalNs kGuestStepNs = 30 * kNsPerMs;
 
@@ -304,8 +308,10 @@ class Device::Core {
     // A guest has no window to limit a ride with, so it needs fresh ranges among its hosts.
     const bool needs_ranges =
         navigator_.needs_ranges() || (tracker.knows_time() && link_.counters().guests > 0);
-    table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), lead_s(), is_alone(epoch), is_tracking,
-                             needs_ranges, link_.counters().multicast, navigator_.has_witnesses(), hurries,
+    table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(),
+                             lead_s() - (settings_.guest ? std::min(kGuestHasteS, tracker.lag_s()) : 0),
+                             is_alone(epoch), is_tracking, needs_ranges, link_.counters().multicast,
+                             navigator_.has_witnesses(), hurries,
                              has_lost_start || (shedding.signal && tracker.knows_time())});
     if (settings_.guest) table_.ranging_s = table_.fuse_s - kGuestRangingLeadS;
     // A device that holds a clear signal needs only an epoch or two of searching for the time.
@@ -459,7 +465,7 @@ class Device::Core {
   LocalNs heard_at_ = started_;
   LocalNs timely_grid_at_ = started_;
   LocalNs late_grid_at_ = started_;
-  RangingPace pace_;
+  RangingPace pace_ = settings_.guest ? RangingPace(hal::kRangingsPerSecond) : RangingPace();
   OpenRequests requests_;
   GuestClock guest_clock_;
   GuestPartners partners_{neighbourhood_};

@@ -9,7 +9,7 @@ namespace {
 
 // The other exchanges go to each host in turn, so that the layout does not rest on a few that may all be
 // wrong.
-constexpr std::size_t kFavourites = hal::kRangingsPerSecond - 1;
+constexpr std::size_t kFavourites = 5;
 constexpr LocalNs kBurstNs = kNsPerSecond / 2;
 constexpr LocalNs kMemoryNs = 120 * kNsPerSecond;
 
@@ -22,18 +22,18 @@ constexpr float kUnheldM = 100;
 constexpr int kDirections = 24;
 using ByDirection = Eigen::Array<float, kDirections, 1>;
 
-// How far the guest can move in each direction before some ranges show it.
+// How far the guest can move in each direction before one, two or three of some ranges show it.
 struct Freedom {
-  ByDirection by_growth_m = ByDirection::Constant(kUnheldM);  // before one grows
-  ByDirection by_one_m = by_growth_m;                         // or shrinks
-  ByDirection by_two_m = by_growth_m;                         // and a second one changes too
+  ByDirection by_one_m = ByDirection::Constant(kUnheldM);
+  ByDirection by_two_m = ByDirection::Constant(kUnheldM);
+  ByDirection by_three_m = ByDirection::Constant(kUnheldM);
 
   Freedom with(const Freedom& one) const {
-    return {by_growth_m.min(one.by_growth_m), by_one_m.min(one.by_one_m),
-            by_two_m.min(by_one_m.max(one.by_one_m))};
+    return {by_one_m.min(one.by_one_m), by_two_m.min(by_one_m.max(one.by_one_m)),
+            by_three_m.min(by_two_m.max(one.by_one_m))};
   }
-  // A range that grows is proof by itself, and one that shrinks may have been blocked.
-  float cost() const { return (4 * by_growth_m.min(by_two_m).square() + by_one_m.square()).sum(); }
+  // Any one range may be blocked, or its host unheard, so the second counts most.
+  float cost() const { return (by_one_m.square() + 4 * by_two_m.square() + 2 * by_three_m.square()).sum(); }
 };
 
 Freedom freedom_by(const Vec2& offset_m) {
@@ -51,7 +51,7 @@ Freedom freedom_by(const Vec2& offset_m) {
   const ByDirection inner_m2 = half_chord_m2(std::max(distance_m - kShrinkageM, 0.0F));
   const ByDirection inner_m = inner_m2.max(0).sqrt();
   // A move right past a near host leaves its range as it was.
-  return {outer_m, (inner_m2 > 0 && towards_m + inner_m > kUnheldM).select(towards_m - inner_m, outer_m)};
+  return {(inner_m2 > 0 && towards_m + inner_m > kUnheldM).select(towards_m - inner_m, outer_m)};
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "device/publisher.h"
 
 #include "device/timed_correlator.h"
+#include "relative_nav/measurements/report.h"
 #include "sharing/remarks.h"
 
 namespace canopy::device {
@@ -164,6 +165,8 @@ void Publisher::publish() {
   if (!durable) message.shortlist = std::move(shortlist_);
   const bool is_witness = context_.navigator.is_witness();
   message.withholds_grid = !durable && is_witness;
+  if (context_.link->counters().guests > 0)
+    message.report_for_guests = relative_nav::without_clocks(message.report);
   context_.link->note_signal(is_witness);
   context_.link->publish(message, context_.link_time());
 }

@@ -12,6 +12,9 @@ namespace canopy::device {
 
 class RangingPace {
  public:
+  // A burst has this many requests at each step of the device.
+  explicit RangingPace(int at_once = 2) : at_once_(at_once) {}
+
   // The time of the next request, no earlier than `now`, at `rate` requests a second. The burst ends at
   // `burst_end`, and again each second before and after. Without one the requests are spread evenly.
   LocalNs next(LocalNs now, int rate, std::optional<LocalNs> burst_end) const;
@@ -26,6 +29,7 @@ class RangingPace {
   void note_anchor_request(LocalNs now);
 
  private:
+  int at_once_;
   std::deque<LocalNs> requests_;  // to peers, the latest first
   std::deque<LocalNs> turns_;     // to peers and anchors, likewise
 };

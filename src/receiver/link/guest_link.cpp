@@ -6,6 +6,7 @@ namespace {
 // Hosts cannot foresee a first request, and those that still search have no room for many. So a guest starts
 // slowly, as TCP does, and its pace follows the passes that bring the time.
 constexpr double kLeastPace = 1;
+constexpr double kLeastMulticastPace = 3;  // it then asks only hosts that it hears to have the time
 constexpr double kMostPace = 8;
 constexpr double kPaceGain = 1;
 constexpr double kPaceLoss = 0.9;
@@ -16,8 +17,9 @@ constexpr LocalNs kRetryNs = 1500 * kNsPerMs;
 constexpr int kMostUnanswered = 3;
 constexpr LocalNs kForgetNs = kLongestPassNs + 30 * kNsPerSecond;
 
-// A narrow bound takes about 18 sound grids, and a guest answers before a quarter of the grids have come.
-constexpr std::size_t kSoundHosts = 24;
+// Besides the fifth that may be wrong. With fewer, their ranges with one another are too sparse to limit a
+// ride.
+constexpr std::size_t kSoundHosts = 36;
 // With predictions.
 constexpr int kLongestMessageBytes = 330;
 
@@ -69,7 +71,8 @@ bool GuestLink::expects_messages(DeviceId from) const {
 double GuestLink::requests_per_second() const {
   const int bytes = end_.wire_bytes(Cast::kUnicast, GuestRequest::kBodyBytes) +
                     end_.wire_bytes(Cast::kUnicast, GuestPass::kBodyBytes);
-  return std::max(pace_, kLeastPace) * std::min(load() / (kMostPace * bytes), 1.0);
+  return std::max(pace_, wants_messages_ ? kLeastPace : kLeastMulticastPace) *
+         std::min(load() / (kMostPace * bytes), 1.0);
 }
 
 int GuestLink::load() const { return static_cast<int>(kRequestsShare * end_.budget.capacity()); }

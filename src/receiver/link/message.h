@@ -38,6 +38,7 @@ struct Message {
   std::optional<SharedGrid> provisional_grid{};  // its epoch is only a guess
   Bytes time_vote{};                             // of either grid
   Requests requests{};
+  Bytes report_for_guests{};  // shorter. It takes the report's place in a unicast to a guest
 };
 
 struct Received {

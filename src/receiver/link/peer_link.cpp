@@ -402,7 +402,9 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
     state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
   state.end.network.flush();
   if (!message.grid || !state.desk.has_guests()) return;
-  state.desk.publish(bodies.front(), now);
+  const Message for_guests{
+      .grid = message.grid, .report = message.report_for_guests, .time_vote = message.time_vote};
+  state.desk.publish(encode_message(for_guests, stamp(now)), now);
   state.end.network.flush();
 }
 

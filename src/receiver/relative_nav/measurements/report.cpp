@@ -154,4 +154,11 @@ std::optional<Report> unpack(ByteView bytes) {
   return report;
 }
 
+Bytes without_clocks(ByteView packed) {
+  std::optional<Report> report = unpack(packed);
+  if (!report) return {};
+  for (Ranging& ranging : report->rangings) ranging.offset_ns.reset();
+  return pack(*report);
+}
+
 }  // namespace canopy::relative_nav

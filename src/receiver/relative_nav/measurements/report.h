@@ -38,5 +38,7 @@ std::optional<Ranging> to_ranging(const hal::RangingResult& result);
 // Keeps the last kMaxReportRangings rangings that are young enough.
 Bytes pack(const Report& report);
 std::optional<Report> unpack(ByteView bytes);
+// A packed report less its clock offsets, which are half of its bytes and of no use to a guest.
+Bytes without_clocks(ByteView packed);
 
 }  // namespace canopy::relative_nav
