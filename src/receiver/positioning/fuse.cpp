@@ -7,6 +7,7 @@
 #include "fusion/own_clock.h"
 #include "positioning/claims.h"
 #include "positioning/rides.h"
+#include "positioning/velocity.h"
 
 namespace canopy::device {
 namespace {
@@ -244,6 +245,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
       setting.sound_geometry = geometries_of(input, setting, *sums.pool, sums.dissenting, false).front();
     fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
+    fusion.findings.is_loose = !is_tied_to_pool(setting);
   }
 
   fusion.findings.time_limit_s = time_limit_s;

@@ -340,6 +340,7 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
 }
 
 void Monitor::learn(const Findings& findings) {
+  if (findings.is_loose) recent_.forget_velocity();
   if (findings.by_peers) own_signal_.compare(*findings.by_peers);
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);

@@ -90,6 +90,7 @@ class Monitor {
     std::vector<integrity::Pseudorange> ranges;
     double time_limit_s = 0;
     double storm = integrity::kNoStorm;  // by the misfit
+    bool is_loose = false;               // ranges do not tie the device to its pool
   };
   // After the fix, if no own part was durable: keeps the signal's track going for later epochs.
   void follow_unlogged(const Own& own);

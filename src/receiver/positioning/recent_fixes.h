@@ -45,15 +45,20 @@ class RecentFixes {
     return places;
   }
 
+  // The last fix's velocity came from a layout that may have missed a ride, so it confirms no later one.
+  void forget_velocity() {
+    if (!fixes_.empty()) fixes_.back().level_m_s = Vec2::Constant(NAN);
+  }
+
   // East and north, of the last three fixes however old. Ranges take three epochs to show who has a new
   // velocity.
   std::vector<Vec2> velocities_m_s() const {
     std::vector<Vec2> velocities;
     for (auto fix = fixes_.rbegin(); fix != fixes_.rend() && velocities.size() < 3; ++fix)
       velocities.push_back(fix->level_m_s);
-    // Before its first fix a device counts as standing, since the pool that it joins may be on a passing
+    // Before the first fix it is unknown, since either the device or the pool that it joins may be on a
     // train.
-    velocities.resize(3, Vec2::Zero());
+    velocities.resize(3, Vec2::Constant(NAN));
     return velocities;
   }
 

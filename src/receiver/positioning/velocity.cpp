@@ -37,7 +37,7 @@ bool measures_level(const Solution& solution) {
 // The pool's carriers are mostly of other devices, and only the ranges tie this one to them. The first sign
 // that it has ridden off is that its own signal goes, or is found at another velocity.
 bool moves_with_pool(const Setting& setting) {
-  return setting.geometry().ride_m <= kMostUnseenRideM && !setting.own_signal_has_gone &&
+  return is_tied_to_pool(setting) && !setting.own_signal_has_gone &&
          setting.own_ride.apart_m <= kApartMS * kMiddleToFixS;
 }
 
@@ -73,6 +73,8 @@ bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
 }
 
 }  // namespace
+
+bool is_tied_to_pool(const Setting& setting) { return setting.geometry().ride_m <= kMostUnseenRideM; }
 
 // The own carriers show a fast climb at once, and the barometer a slow one. The pool's carriers may be of
 // other devices, so they can only confirm the barometer.

@@ -13,6 +13,8 @@ struct Velocity {
   bool knows_climb = false;
 };
 
+bool is_tied_to_pool(const Setting& setting);
+
 double climb_m_s(const Setting& setting, const Sums& sums);
 
 // `sum` is the one of `sums` that has the larger weight in the fix.
