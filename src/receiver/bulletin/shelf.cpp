@@ -81,8 +81,7 @@ Shelf::Verdict Shelf::offer(Item item) {
   const auto kind_of = [](const std::shared_ptr<const Item>& held) { return held->label.kind; };
   items_.insert(std::ranges::upper_bound(items_, label->kind, {}, kind_of),
                 std::make_shared<const Item>(std::move(item)));
-  const auto all_clears = std::ranges::equal_range(items_, Kind::kAllClear, {}, kind_of);
-  held_.all_clears.assign(all_clears.begin(), all_clears.end());
+  held_.all_clears.assign(items_.begin(), std::ranges::upper_bound(items_, Kind::kAllClear, {}, kind_of));
   return Verdict::kTaken;
 }
 
