@@ -1,7 +1,6 @@
 #include "device/navigator.h"
 
 #include "base/work.h"
-#include "bulletin/floor.h"
 #include "fusion/sky_position.h"
 #include "positioning/all_clear.h"
 #include "positioning/rides.h"
@@ -246,8 +245,7 @@ Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
   const auto give = [&](Fusion& fusion) {
     answer.output = {settings_.id, epoch_, hal::Status::kFix, "", *fusion.fix};
     if (const auto venues = held_.venues_in(epoch_))
-      answer.output.fix.floor =
-          bulletin::likely_floor(*venues, fusion.fix->position, fusion.fix->sigma_enu_m);
+      answer.output.fix.floor = floors_.likely_floor(*venues, fusion.fix->position, fusion.fix->sigma_enu_m);
     answer.alignment = std::move(fusion.alignment);
   };
   const hal::Reason reason = objection(answer.view.fusion, *answer.view.tracker);
@@ -267,6 +265,8 @@ Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
 void Navigator::commit(Answer& answer) {
   steering_.adopt(answer.view);
   fusion_ = std::move(answer.view.fusion);
+  if (const auto venues = held_.venues_in(epoch_); venues && answer.output.status == hal::Status::kFix)
+    floors_.learn(*venues, answer.output.fix.position, answer.output.fix.sigma_enu_m);
   grids_gated_ += fusion_.gated;
   duty_cycle_.observe(fusion_, answer.is_of_view, grids_);
   if (answer.is_of_view) {

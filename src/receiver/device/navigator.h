@@ -1,6 +1,7 @@
 // What a device does in one epoch, without the clock that says when: look, slice, fuse, and steer.
 #pragma once
 
+#include "bulletin/floor.h"
 #include "bulletin/orbit_source.h"
 #include "correlation/main_peaks.h"
 #include "device/anchoring.h"
@@ -110,6 +111,7 @@ class Navigator {
   relative_nav::Neighbourhood& neighbourhood_;
   const bulletin::Held& held_;
   bulletin::OrbitSource orbits_;
+  bulletin::FloorFinder floors_;
   hal::Capabilities capabilities_;
   bool assisted_ = false;
   std::optional<hal::BarometerSample> barometer_;

@@ -92,7 +92,7 @@ TEST(Floors, AreNamedOnlyInOrNearTheirVenue) {
               "v.toml")))
           .value();
   const auto floor_at = [&](double lat_deg, double height_m, double sigma_up_m = 1) {
-    return likely_floor(venues, {lat_deg, -122.34, height_m}, {3, 3, sigma_up_m});
+    return FloorFinder().likely_floor(venues, {lat_deg, -122.34, height_m}, {3, 3, sigma_up_m});
   };
   EXPECT_EQ(floor_at(47.6, 3.4), "Quai é");
   EXPECT_EQ(floor_at(47.6, 3.6), "Hall");
@@ -101,6 +101,21 @@ TEST(Floors, AreNamedOnlyInOrNearTheirVenue) {
   EXPECT_EQ(floor_at(47.598, 6), "");
   EXPECT_EQ(floor_at(47.6, 25), "");
   EXPECT_EQ(floor_at(47.6, 25, 10), "Hall");
+}
+
+TEST(Floors, ShowTheBarometersOwnBias) {
+  const Venues venues{{"Central", {47.6, -122.34, 0}, 100, {{"low", -1}, {"high", 4}}}};
+  const Vec3 sigma_m(3, 3, 1.2);
+  FloorFinder finder;
+  const auto stay = [&](double reading_m, int seconds) {
+    for (int k = 0; k < seconds; ++k) finder.learn(venues, {47.6, -122.34, reading_m}, sigma_m);
+    return finder.likely_floor(venues, {47.6, -122.34, reading_m}, sigma_m);
+  };
+  // It reads 2.8 m too high, which only a change of floor can tell from 2.2 m too low.
+  EXPECT_EQ(stay(2.8, 30), "high");
+  EXPECT_EQ(stay(7.8, 10), "high");
+  EXPECT_EQ(stay(4.8, 1), "low");
+  EXPECT_EQ(stay(2.8, 60), "low");
 }
 
 TEST(VenueFile, NamesTheLineAndTheKeyOfASlip) {
