@@ -37,10 +37,9 @@ std::optional<std::pair<LocalNs, LocalNs>> span_of(const hal::RangingResult& res
 }  // namespace
 
 void AnchorRanges::begin(Epoch epoch, LocalNs fix_at) {
-  // The epoch's number leaps when the device finds the time, and then the oscillator alone dates a range.
-  const bool has_leapt = epoch < epoch_ || epoch - epoch_ > kLifeNs / kNsPerSecond + 1;
-  for (Range& range : ranges_)
-    range.counted_fix_at = has_leapt ? fix_at : range.counted_fix_at + (epoch - epoch_) * kNsPerSecond;
+  if (epoch < epoch_) ranges_.clear();
+  const LocalNs passed_ns = std::clamp<Epoch>(epoch - epoch_, 0, 2 * kLifeNs / kNsPerSecond) * kNsPerSecond;
+  for (Range& range : ranges_) range.counted_fix_at += passed_ns;
   epoch_ = epoch;
   fix_at_ = fix_at;
   std::erase_if(ranges_, [&](const Range& range) {

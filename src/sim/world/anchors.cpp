@@ -57,7 +57,8 @@ Anchors::Anchors(const Scenario& scenario, const Population& population) {
 }
 
 std::span<const Anchor> Anchors::at(int site) const {
-  return std::ranges::equal_range(anchors_, site, {}, &Anchor::site);
+  return {std::ranges::lower_bound(anchors_, site, {}, &Anchor::site),
+          std::ranges::upper_bound(anchors_, site, {}, &Anchor::site)};
 }
 
 const Anchor* Anchors::find(DeviceId id) const {

@@ -107,6 +107,12 @@ TEST_F(AnchorRangesTest, AgeThoughTheOscillatorStepsBackAndThenLapse) {
   EXPECT_TRUE(evidence(3.1).discs.empty());
 }
 
+TEST_F(AnchorRangesTest, LapseInASleepThatStopsTheOscillator) {
+  for (const DeviceId anchor : {1, 2}) add(anchor, 0.88, 0.88, 1);
+  ranges_.begin(3600, at(2));
+  EXPECT_TRUE(evidence(2).discs.empty());
+}
+
 TEST(AnchorRounds, MakeUpForALateStepAndKeepTheRadiosLimit) {
   RangingPace pace;
   LocalNs last = 0;

@@ -172,6 +172,12 @@ TEST(AnchoredTwins, BeaconsListOnlyTheLiars) {
   EXPECT_GT(run(with_anchors("open/beacons_list_only_the_liars", 6)).covered_errors_over(80), 0);
 }
 
+TEST(AnchoredTwins, NeighboursOnALateLinkAreTimelyByChance) {
+  world::Scenario scenario = with_anchors("open/timely_by_chance_other_systems", 200);
+  scenario.venues.front().anchor_layout = world::AnchorLayout::kFloor;
+  EXPECT_GT(std::ranges::count(run(scenario).fixes(), "anchors", &check::Second::hypothesis), 0);
+}
+
 // Their ranging reaches 1 m, so that no device can be ranged. At 25 m that is still so, and anchors can be.
 TEST(AnchoredTwins, ARepeatersFifthIsUnlisted) {
   for (const char* file : {"open/unlisted_fifth_breaks_a_bound", "open/unlisted_fifth_under_a_repeater"}) {
