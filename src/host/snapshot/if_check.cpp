@@ -1,9 +1,12 @@
 #include "snapshot/if_check.h"
 
 #include <Eigen/Core>
+#include <cstring>
 #include <map>
 #include <utility>
 
+#include "dsp/frame_ring.h"
+#include "dsp/kernels/float_kernels.h"
 #include "snapshot/twins.h"
 
 namespace canopy::snapshot {
@@ -37,18 +40,17 @@ Powers powers_of(const hal::BlockGrid& grid) {
 // A jammer raises all taps alike.
 float peak_of(const Powers& powers) { return powers.maxCoeff() - powers.minCoeff(); }
 
-std::int8_t to_level(float value) {
-  return static_cast<std::int8_t>(std::clamp(std::rint(value), -127.0F, 127.0F));
-}
-
 // A frame holds whole turns of the shift, so every frame is turned alike.
 class ShiftedSamples final : public hal::SampleSource {
  public:
-  ShiftedSamples(hal::SampleSource& source, int chip_rates) : source_(source) {
-    const int samples = source.samples_per_frame();
-    for (int k = 0; k < samples; ++k)
-      turns_.emplace_back(std::polar(1.0, 2 * kPi * chip_rates * gnss::kChipsPerMs * k / samples));
-    held_.fill(-1);
+  ShiftedSamples(hal::SampleSource& source, int chip_rates)
+      : source_(source),
+        turns_((source.samples_per_frame() + dsp::kFrame - 1) / dsp::kFrame),
+        ring_(hal::kViewedFrames, turns_.size() * dsp::kFrame) {
+    const double step_cycles =
+        static_cast<double>(chip_rates) * gnss::kChipsPerMs / source.samples_per_frame();
+    for (std::size_t k = 0; k < turns_.size(); ++k)
+      dsp::fill_phasors(step_cycles * static_cast<double>(k * dsp::kFrame), step_cycles, turns_[k]);
   }
 
   int samples_per_frame() const override { return source_.samples_per_frame(); }
@@ -56,21 +58,24 @@ class ShiftedSamples final : public hal::SampleSource {
   std::span<const hal::Sample> frame(std::int64_t index) override {
     const std::span<const hal::Sample> in = source_.frame(index);
     if (in.empty()) return {};
-    std::vector<hal::Sample>& out = frames_[index % hal::kViewedFrames];
-    if (std::exchange(held_[index % hal::kViewedFrames], index) == index) return out;
-    out.resize(in.size());
-    for (std::size_t k = 0; k < in.size(); ++k) {
-      const std::complex<float> turned = std::complex<float>(in[k].i, in[k].q) * turns_[k];
-      out[k] = {to_level(turned.real()), to_level(turned.imag())};
+    if (const auto held = ring_.find(index); !held.empty()) return held.first(in.size());
+    const std::span<hal::Sample> out = ring_.claim(index);
+    std::memcpy(out.data(), in.data(), in.size_bytes());
+    std::ranges::fill(out.subspan(in.size()), hal::Sample{});
+    for (std::size_t k = 0; k < turns_.size(); ++k) {
+      const auto piece = out.subspan(k * dsp::kFrame).first<dsp::kFrame>();
+      dsp::to_floats(piece, work_);
+      dsp::multiply(work_, turns_[k]);
+      dsp::to_samples(work_, 1, piece);
     }
-    return out;
+    return out.first(in.size());
   }
 
  private:
+  dsp::FloatFrame work_;
   hal::SampleSource& source_;
-  std::vector<std::complex<float>> turns_;
-  std::array<std::vector<hal::Sample>, hal::kViewedFrames> frames_;
-  std::array<std::int64_t, hal::kViewedFrames> held_{};
+  std::vector<dsp::FloatFrame> turns_;  // for each piece of a frame
+  dsp::FrameRing ring_;
 };
 
 // One satellite's powers over the blocks of a test.
@@ -114,17 +119,23 @@ class IfCheckingCorrelator::Test {
  public:
   explicit Test(hal::SampleSource& source) : shifts_{Shift{source, 1}, Shift{source, -1}} {}
 
+  // The block waits for finish_blocks(), so that all share one pass through the samples.
   void add(const hal::Replica& replica, const hal::BlockGrid& plain) {
     Sums& sums = satellites_[replica.prn];
     sums.plain += powers_of(plain);
-    for (std::size_t s = 0; s < shifts_.size(); ++s) {
-      hal::BlockGrid grid;
-      shifts_[s].correlator.end_sample();
-      shifts_[s].correlator.correlate({&replica, 1}, {&grid, 1});
-      sums.shifted[s] += powers_of(grid);
-    }
+    waiting_.push_back(replica);
     ++sums.blocks;
     ++blocks_;
+  }
+  void finish_blocks() {
+    std::vector<hal::BlockGrid> grids(waiting_.size());
+    for (std::size_t s = 0; s < shifts_.size(); ++s) {
+      shifts_[s].correlator.end_sample();
+      shifts_[s].correlator.correlate(waiting_, grids);
+      for (std::size_t k = 0; k < grids.size(); ++k)
+        satellites_[waiting_[k].prn].shifted[s] += powers_of(grids[k]);
+    }
+    waiting_.clear();
   }
   bool is_done() const { return blocks_ >= kTestBlocks; }
   bool shows(bool (Sums::*sign)() const) const {
@@ -142,6 +153,7 @@ class IfCheckingCorrelator::Test {
   };
 
   std::array<Shift, 2> shifts_;
+  std::vector<hal::Replica> waiting_;
   std::map<int, Sums> satellites_;
   int blocks_ = 0;
 };
@@ -163,6 +175,7 @@ void IfCheckingCorrelator::correlate(std::span<const hal::Replica> replicas,
     }
   }
   if (!test_) return;
+  test_->finish_blocks();
   if (test_->shows(&Sums::gains_by_shift))
     throw InputError("the satellites are far stronger 1.023 MHz from where the format puts L1: check --if");
   if (test_->shows(&Sums::has_twins)) throw InputError(std::string(kTwinsHint));

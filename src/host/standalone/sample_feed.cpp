@@ -33,7 +33,6 @@ std::span<const hal::Sample> unless_silent(const recording::Reader& reader, cons
 void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
   const auto present = [&] { return (os::monotonic_ns() - origin_ns) / kNsPerMs; };
   recording::Reader reader(settings.samples, warn, settings.samples.format.band());
-  Frame frame(reader.samples_per_frame());
   bool any = false;
   while (!stop.stop_requested()) {
     if (reader.next_frame() >= present() + frontend::kMaxFramesAhead) {
@@ -42,8 +41,8 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
     }
     if (reader.next_frame() < present() - kMostFramesBehind) reader.skip_to(present());
     const std::int64_t index = reader.next_frame();
-    if (!reader.read_frame(frame)) break;
-    deliver(feeder, unless_silent(reader, frame), index);
+    if (!reader.read_frame(feeder.begin_frame(index))) break;
+    if (!reader.is_silent()) feeder.commit_frame(index);
     any = true;
   }
   if (!any) {
