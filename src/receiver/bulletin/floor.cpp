@@ -11,8 +11,9 @@ constexpr double kMostDeviations = 4;
 // Of the own barometer and the reference together.
 constexpr double kBiasSigmaM = 1.1;
 constexpr double kBiasStepM = 0.2;
-// A height that is less sure than this has no reference barometer, and its error is no steady bias.
-constexpr double kMostSigmaM = 2;
+// A height that is less sure than this rests on the satellites, and its error is no steady bias. With a
+// reference barometer a fix states about 3 m.
+constexpr double kMostSigmaM = 6;
 // Of a reading, and of where the device is held.
 constexpr double kNoiseM = 0.6;
 // How likely a height far from every floor is, as on stairs, beside one on a floor.

@@ -57,6 +57,24 @@ TEST_F(Runs, ADeviceThatRestartsAloneOnATornDiskWithASteppedClockKeepsItsBulleti
     EXPECT_TRUE(at(member.id, 28).fix) << member.id;
 }
 
+TEST(Guests, GetBulletinsFromReceiversByListAndByMulticast) {
+  for (const std::string link : {"", "link = {multicast = true, listed = false}"}) {
+    const world::World world(world::parse_scenario(
+        "duration_s = 22\ndevice.ephemerides = 0\nbulletin.reach = 0.3\n"
+        "venue = [{devices = 6, guests = 5, radius_m = 40, cn0_dbhz = [26, 30], churn_per_min = 0}]\n" +
+        link));
+    int served = 0;
+    const check::Verdict verdict = check::conclude(sweep::simulate_and_check(
+        world, {.signal = run::Signal::kCorrelator}, [&](DeviceId id, const check::Seconds& seconds) {
+          if (!world.member(id).guest || world.member(id).gets_bulletins) return;
+          ++served;
+          EXPECT_TRUE(seconds.rbegin()->second.fix) << link << id << seconds.rbegin()->second.reason;
+        }));
+    EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+    EXPECT_GT(served, 0);
+  }
+}
+
 TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
   for (const auto& [named, signed_floors, is_breach] :
        {std::tuple("0", 2, false), {"", 0, false}, {"1", 0, true}, {"x", 2, true}, {"2", 2, true}}) {

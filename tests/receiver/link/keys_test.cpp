@@ -360,6 +360,20 @@ TEST_P(LinkNotices, ADeviceWithNoKeysInCommonCanAskAboutItsNeighbours) {
   EXPECT_TRUE(is_told_within(20, revokes_second));
 }
 
+TEST_P(LinkNotices, TellOfARevokedSignerThoughItIsNoNeighbour) {
+  constexpr DeviceId kSigner = 3000;
+  for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
+  Membership old = membership_of(kDevices);
+  old.members.push_back(kSigner);
+  old.roles[kSigner] = Role::kBulletin;
+  cluster.keyring_of = [lists = std::array{MemberList(sign(old)), MemberList(sign(latest))}](DeviceId id) {
+    return lists[id <= 2 ? 0 : 1].keyring(std::array{device_key(id)});
+  };
+  cluster.add(8);
+  EXPECT_TRUE(is_told_within(
+      20, [&](const Notice& notice) { return std::ranges::count(notice.revoked, kSigner) > 0; }));
+}
+
 TEST_P(LinkNotices, ATellerThatWasCertifiedAfterTheOldListCanBeAsked) {
   for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
   const PublicKey issuer = latest.generations[0].issuer;
