@@ -17,10 +17,9 @@ constexpr int kReachMemoryS = 60;
 // While too few answer, each anchor within this is tried once as soon as there is a turn.
 constexpr double kSearchM = 1000;
 constexpr std::size_t kMostCandidates = 12;
-// A round should exclude the points that are this far off. A ride, the fix's error, blocked paths and a
-// lost result then mostly leave the bound within 75 m. No good fix comes of a round that cannot exclude those
-// at the second distance.
-constexpr double kAimM = 35;
+// A round tries to exclude the points that are this far off, so that a blocked path or a lost result still
+// leaves a good fix. None comes of a round that cannot exclude those at the second distance.
+constexpr double kAimM = 25;
 constexpr double kUselessM = 62;
 // More exchanges with one anchor gain less than those with another would if a result were lost.
 constexpr int kMostExchanges = 2;
