@@ -50,6 +50,28 @@ std::optional<MeasuredIonosphere> ionosphere_by(
   return !first.is_clear || first.vagueness() <= 1 ? std::optional(first) : std::nullopt;
 }
 
+IonosphereCorrection correction_of(const Solution& solution,
+                                   const std::optional<MeasuredIonosphere>& measured) {
+  constexpr double kLeastSigmas = 2;
+  if (!measured) return {};
+  const Eigen::Array3d sigmas =
+      measured->plane.cwiseQuotient(measured->sigma).cwiseAbs().cwiseMax(kLeastSigmas);
+  const Vec3 sure = measured->plane.array() * (1 - (kLeastSigmas / sigmas).square());
+  if (sure.isZero(0)) return {};
+  // The stated deviation and the bend cover the tails, and the likely errors are about half of them.
+  const double bend_m_deg = measured->bend_m_deg / 2;
+  const Vec3 errors =
+      (measured->plane - sure).cwiseAbs() + measured->sigma / 2 + Vec3(0, bend_m_deg, bend_m_deg);
+  std::vector<integrity::Pseudorange> delays = solution.ranges;
+  for (integrity::Pseudorange& delay : delays) {
+    const Vec3 gradient = gnss::plane_gradient(delay.direction);
+    delay.advance_m = gradient.dot(sure);
+    delay.ionosphere_errors_m = gradient.cwiseProduct(errors);
+  }
+  const integrity::BestFit fit = integrity::best_fit(delays, solution.time_limit_s, solution.factors);
+  return {fit.state.head<2>(), fit.ionosphere.topLeftCorner<2, 2>()};
+}
+
 void claim_ionosphere(const MeasuredIonosphere& measured, const gnss::Klobuchar& model,
                       const Reference& reference, const Sky& sky, hal::Claims& claims) {
   const gnss::Geodetic place = gnss::to_geodetic(reference.ecef);

@@ -2,6 +2,7 @@
 
 #include "base/work.h"
 #include "correlation/parts.h"
+#include "positioning/all_clear.h"
 #include "positioning/blend.h"
 #include "positioning/rides.h"
 #include "positioning/velocity.h"
@@ -140,6 +141,7 @@ struct Choice {
   Vec3 position_m = Vec3::Zero();  // at the signal's instant
   integrity::Bound bound{};
   bool is_disputed = false;
+  IonosphereCorrection correction{};  // which the position holds
 };
 
 Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, integrity::Evidence evidence) {
@@ -154,8 +156,12 @@ Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, in
       margin.allowance.plane_m += apart_m;
     if (&sum == &*sums.own && evidence.sound_margin) evidence.sound_margin->allowance.plane_m += apart_m;
   }
+  const IonosphereCorrection correction =
+      correction_of(sum.solution, (sums.pool ? setting.earlier : setting.own_earlier).ionosphere);
+  evidence.fix_m.head<2>() += correction.step_m;
   work::count_us(160 + 220 * static_cast<double>(evidence.pool ? evidence.pool->margins.size() : 0));
   Choice choice{&sum, pool_weight, evidence.fix_m, integrity::bound(evidence)};
+  choice.correction = correction;
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
   choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);
   // One outside the last fixes' regions may be of a window in which a repeater began.
@@ -221,11 +227,14 @@ Region within_range(const Setting& setting, const Sum& pool, const ErrorModel& p
 std::vector<Outcome> with_moved_signal(const Setting& setting, const Sums& sums, const Rivals& rivals,
                                        const Choice& choice) {
   std::vector<Outcome> outcomes = blend_outcomes(rivals, choice.pool_weight);
+  for (Outcome& outcome : outcomes) outcome.model.geometry_m2 += choice.correction.error_m2;
   const integrity::Bound& bound = choice.bound;
   std::vector<Region> regions = setting.doubt.regions;
   regions.push_back({bound.by_peers_m, bound.by_peers_level_m, bound.by_peers_vertical_m});
-  if (setting.doubt.is_open && sums.pool && rivals.pool && has_witnesses(*sums.pool))
+  if (setting.doubt.is_open && sums.pool && rivals.pool && has_witnesses(*sums.pool)) {
     regions.push_back(within_range(setting, *sums.pool, *rivals.pool));
+    regions.back().centre_m.head<2>() += choice.correction.step_m;
+  }
   const auto apart_m = [&](const Region& region) {
     return (region.centre_m - choice.position_m).head<2>().norm();
   };
@@ -277,10 +286,11 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
       velocity.is_outrun ? std::vector<double>(solution.used.size()) : credible_hz(solution.residuals_hz);
   for (std::size_t i = 0; i < solution.used.size(); ++i) {
     const Satellite& satellite = setting.sky[solution.used[i]];
-    fix.satellites.push_back(
-        read_satellite(satellite, sum.joint.images[solution.used[i]],
-                       satellite.direction.dot(offset_m) + solution.residuals_m[i],
-                       satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + residuals_hz[i]));
+    fix.satellites.push_back(read_satellite(
+        satellite, sum.joint.images[solution.used[i]],
+        satellite.direction.dot(offset_m) - satellite.direction.head<2>().dot(choice.correction.step_m) +
+            solution.residuals_m[i],
+        satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + residuals_hz[i]));
   }
   return fix;
 }

@@ -45,13 +45,15 @@ TEST(AllClear, NarrowsTheBoundsWhichArePlainAgainHalfAMinuteAfterItsReceiverDies
     EXPECT_NEAR(with.median_of(figure, 46, 50) / plain.median_of(figure, 46, 50), 1, 0.05);
 }
 
-TEST(AllClear, AStormThatItsReceiverMeasuresNamesTheBounds) {
-  const Checked run(kGroup + R"(duration_s = 14
-    bulletin = {reach = 1, all_clear = true}
+TEST(AllClear, AMeasuredStormIsTakenOutOfTheFixesAndNamesTheirBounds) {
+  const std::string stormy = kGroup + R"(duration_s = 14
     ionosphere = {extra_m = 30, east_m_deg = 2}
-    event = [{kind = "storm", at_s = 0, for_s = 600, extra_m = 50, east_m_deg = 5}])");
+    event = [{kind = "storm", at_s = 0, for_s = 600, extra_m = 50, east_m_deg = 5}]
+  )";
+  const Checked run(stormy + "bulletin = {reach = 1, all_clear = true}");
   EXPECT_EQ(run.tally.breaches(), 0U);
-  EXPECT_GT(run.median_of(&check::Second::error_h_m, 10, 14), 20);
+  EXPECT_GT(Checked(stormy).median_of(&check::Second::error_h_m, 10, 14), 20);
+  EXPECT_LT(run.median_of(&check::Second::error_h_m, 10, 14), 7);
   for (const auto& [id, seconds] : run.devices)
     EXPECT_EQ(seconds.at(run.world.first_epoch() + 12).hypothesis, "ionosphere");
 }
