@@ -96,17 +96,19 @@ struct ByteSum {
   HWY_INLINE ByteSum() : lanes(hn::Zero(Shorts())) {}
 
   HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
+#if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_NEON
     if constexpr (Quads) {
       auto sum = lanes.raw;  // a copy, as in add_products()
 #if HWY_TARGET == HWY_AVX3_DL
       asm("vpdpbusd {%2, %1, %0|%0, %1, %2}" : "+v"(sum) : "v"(a.raw), "v"(b.raw));
-#elif HWY_TARGET == HWY_NEON
+#else
       asm(".arch armv8.2-a+dotprod\nsdot %0.4s, %1.16b, %2.16b" : "+w"(sum) : "w"(a.raw), "w"(b.raw));
 #endif
       lanes.raw = sum;
-    } else {
-      lanes = pinned(hn::Add(lanes, dot_bytes(a, b)));
+      return;
     }
+#endif
+    lanes = pinned(hn::Add(lanes, dot_bytes(a, b)));
   }
   HWY_INLINE hn::Vec<Ints> wide() const { return Quads ? hn::BitCast(Ints(), lanes) : widened(lanes); }
 
