@@ -90,12 +90,13 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   out.put(static_cast<unsigned>(grid.lock_state), kLockStateBits);
   const bool marks_peaks = std::ranges::any_of(grid.slices, &Slice::holds_main_peak);
   out.put_flag(marks_peaks);
-  out.put_flag(grid.has_gap);
+  out.put_flag(grid.gap_s > 0);
   out.put(kFormat, kFormatBits);
   write_reference(out, grid.reference);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   out.put(looks_code, kLooksBits);
   out.put(saturate<std::uint8_t>(grid.to_s / gnss::kBitS), kBlocksBits);
+  if (grid.gap_s > 0) out.put(saturate<std::uint8_t>(grid.gap_s / gnss::kBitS), kBlocksBits);
   for (const double sigmas : grid.trend)
     out.put(saturate<std::uint8_t>(std::min(sigmas, kMostTrend) + kMostTrend), kTrendBits);
   write_ids(out, grid.slices);
@@ -133,7 +134,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   Grid grid;
   grid.lock_state = static_cast<LockState>(in.get(kLockStateBits));
   const bool marks_peaks = in.get_flag();
-  grid.has_gap = in.get_flag();
+  const bool has_gap = in.get_flag();
   const std::uint64_t format = in.get(kFormatBits);
   const bool has_remarks = format == kFormatWithRemarks;
   if ((format != kFormat && format != kFormatOfShortSums && !has_remarks) ||
@@ -144,6 +145,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   if (has_remarks) read_time_vote(in);
   grid.looks = static_cast<double>(in.get(kLooksBits)) * kLooksStep;
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
+  if (has_gap) grid.gap_s = format == kFormat ? static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS : kGapS;
   for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
   if (marks_peaks && !has_remarks) {

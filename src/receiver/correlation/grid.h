@@ -50,7 +50,7 @@ struct Slice {
   }
 };
 
-// What a device that has signal to spare leaves out at the start of its window.
+// What a device that is short of CPU leaves out at the start of its window. Earlier formats have no other gap.
 inline constexpr double kGapS = 0.46;
 
 // How far the sender trusts its reference.
@@ -82,7 +82,7 @@ struct Grid {
   double looks = 0;                     // the number of 20 ms blocks in each cell
   std::vector<Slice> slices;            // in order of id
   hal::Band band = hal::Band::kNarrow;  // of the pilots
-  bool has_gap = false;                 // of kGapS
+  double gap_s = 0;  // what it leaves out at the start of the window, in whole blocks
   bool needs_signal = false;            // its sender asks its peers to take their whole windows
   double to_s = 2 * kMiddleS;           // the end of its signal within the window, in whole blocks
   // Its sender's links are slow, and it asks for its peers' grids this much earlier than usual, in whole
@@ -100,7 +100,7 @@ struct Grid {
     return record_offsets_m.empty() ? 0 : record_offsets_m[static_cast<std::size_t>(&slice - slices.data())];
   }
   // The start of the signal of an epoch's first part, and so of every sum.
-  double from_s() const { return has_gap ? kGapS : 0; }
+  double from_s() const { return gap_s; }
 };
 
 // The sum of a device's parts from hal::kFirstPart to the one in `id`.

@@ -123,7 +123,7 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
           tracker().stamps(ranging != RangingState::kAlone && ranging != RangingState::kDistances);
     }
     grid.band = capabilities_.band;
-    grid.has_gap = sleeps_;
+    grid.gap_s = sleeps_ ? kGapS : 0;
     grid.head_start_s = head_start_s_;
     grid.needs_signal = duty_cycle_.needs_signal();
   });

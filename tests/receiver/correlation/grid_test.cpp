@@ -35,7 +35,7 @@ TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   Grid grid{some_reference(), LockState::kConfirmed, {TimeStatus::kDoubted, {3, -4}, {}, {-2, 12}}, 42, {}};
   for (int prn = 1; prn <= 12; ++prn)
     grid.slices.push_back({{gnss::System::kGps, prn}, peak_at(9.0 * prn, 0.05 * (1 << prn)), {}, 1, 0});
-  grid.has_gap = true;
+  grid.gap_s = 0.28;
   const Bytes payload = encode_grid(grid);
   EXPECT_LE(payload.size(), 125U);
 
@@ -45,7 +45,8 @@ TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   EXPECT_EQ(read.reference.middle, grid.reference.middle);
   EXPECT_EQ(read.reference.ecef, grid.reference.ecef);
   EXPECT_EQ(read.lock_state, LockState::kConfirmed);
-  EXPECT_TRUE(read.has_gap && !read.needs_signal);
+  EXPECT_DOUBLE_EQ(read.gap_s, 0.28);
+  EXPECT_FALSE(read.needs_signal);
   EXPECT_EQ(read.time.proposal.error_ms, -2);
   for (std::size_t s = 0; s < 12; ++s) {
     EXPECT_LE((read.slices[s].taps - grid.slices[s].taps).cwiseAbs().maxCoeff(), 0.501 * read.slices[s].step);
