@@ -145,7 +145,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   if (has_remarks) read_time_vote(in);
   grid.looks = static_cast<double>(in.get(kLooksBits)) * kLooksStep;
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
-  if (has_gap) grid.gap_s = format == kFormat ? static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS : kGapS;
+  if (has_gap)
+    grid.gap_s = format == kFormat ? static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS : kGapS;
   for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
   if (marks_peaks && !has_remarks) {

@@ -50,7 +50,8 @@ struct Slice {
   }
 };
 
-// What a device that is short of CPU leaves out at the start of its window. Earlier formats have no other gap.
+// What a device that is short of CPU leaves out at the start of its window. Earlier formats have no other
+// gap.
 inline constexpr double kGapS = 0.46;
 
 // How far the sender trusts its reference.
@@ -73,7 +74,7 @@ struct Basis {
 
 using Trend = std::array<double, 2>;
 
-// The vote on the time and the two requests are not in its payload. They travel beside it, and are not
+// The vote on the time and the head start are not in its payload. They travel beside it, and are not
 // logged.
 struct Grid {
   Reference reference;
@@ -82,8 +83,7 @@ struct Grid {
   double looks = 0;                     // the number of 20 ms blocks in each cell
   std::vector<Slice> slices;            // in order of id
   hal::Band band = hal::Band::kNarrow;  // of the pilots
-  double gap_s = 0;  // what it leaves out at the start of the window, in whole blocks
-  bool needs_signal = false;            // its sender asks its peers to take their whole windows
+  double gap_s = 0;                     // what it leaves out at the start of the window, in whole blocks
   double to_s = 2 * kMiddleS;           // the end of its signal within the window, in whole blocks
   // Its sender's links are slow, and it asks for its peers' grids this much earlier than usual, in whole
   // blocks.

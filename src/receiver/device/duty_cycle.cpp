@@ -1,38 +1,130 @@
+// journal/signal/signal-by-need.md has the runs behind these numbers.
 #include "device/duty_cycle.h"
+
+#include <utility>
 
 #include "base/statistics.h"
 
 namespace canopy::device {
 namespace {
 
-// As it would be if every device took a full window.
-double pooled_sigmas(const Fusion& fusion, std::span<const NamedGrid* const> grids) {
-  std::vector<double> sigmas;
-  for (const integrity::Power& power : fusion.findings.powers)
-    sigmas.push_back(power.sigma > 0 ? power.found / power.sigma : 0);
-  double taken_s = 0;
-  for (const NamedGrid* named : grids) taken_s += named->grid.looks * gnss::kBitS;
-  if (sigmas.empty() || taken_s == 0) return 0;
-  return median(sigmas) * std::sqrt(2 * kMiddleS * static_cast<double>(grids.size()) / taken_s);
+// A shorter grid gives its sender too vague a place for the test of repeaters.
+constexpr double kLeastSentBlocks = 10;
+constexpr double kLeastFirstPartS = 0.1;
+// A good fix has 75 m, and about one bound in a hundred is 13 m over the usual.
+constexpr double kWidestUsualBoundM = 62;
+// A bound grows as about this root of the signal's shortness.
+constexpr double kBoundRoot = 5;
+// Of the median satellite's pooled peak. This follows a fade at once, where the bound takes two epochs.
+constexpr double kLeastDeflection = 16;
+// A window that leaves an older ride open widens its bound by some 40 m. Its evidence varies from one epoch
+// to the next, so it should usually have this many times what it takes.
+constexpr double kLeastRideEvidence = 4;
+// Unless the peers have this much of the fix's weight, a shorter window could err more than a lone device's.
+constexpr double kLeastPeersWeight = 0.5;
+
+constexpr double kGoodBoundM = 75;
+constexpr double kMostLostShare = 0.003;
+constexpr double kRiseAfterLoss = 1.5;
+
+// A need moves these shares of the way to an epoch's own, by their logarithms. One that has doubled is no
+// noise, and is taken whole.
+constexpr double kRiseGain = 0.4;
+constexpr double kFallGain = 0.25;
+constexpr double kOwnFallGain = 0.15;  // a walker's signal fades and returns within seconds
+constexpr double kSuddenRise = 2;
+
+double follow(double need, double now, double most, double fall_gain) {
+  now = std::clamp(now, kLeastSentBlocks / 2, kSuddenRise * most);
+  const double gain = now >= kSuddenRise * need ? 1 : now > need ? kRiseGain : fall_gain;
+  return std::clamp(need * std::pow(now / need, gain), kLeastSentBlocks, most);
+}
+
+double usual_blocks(std::span<const NamedGrid* const> grids) {
+  std::vector<double> blocks;
+  blocks.reserve(grids.size());
+  for (const NamedGrid* named : grids) blocks.push_back(named->grid.looks);
+  return median(blocks);
+}
+
+double usual_deflection(std::span<const integrity::Pseudorange> ranges) {
+  std::vector<double> deflections;
+  deflections.reserve(ranges.size());
+  for (const integrity::Pseudorange& range : ranges) deflections.push_back(range.deflection);
+  return median(deflections);
+}
+
+// A ride's reach hardly depends on the peers' signal, so that could not bring a far wider bound under the
+// limit.
+double bound_to_mend_m(const hal::Fix& fix) {
+  constexpr double kHopelessM = 90;
+  const bool is_rides = fix.bound_h_hypothesis == integrity::row_of(integrity::Threat::kRide).name;
+  return is_rides && fix.bound_h_m > kHopelessM ? 0 : fix.bound_h_m;
+}
+
+double need_of_own(const DutyCycle::Outcome& outcome) {
+  if (!outcome.has_fix || outcome.own == nullptr || !(outcome.ride_evidence > 0) ||
+      outcome.fusion.peers_weight < kLeastPeersWeight)
+    return INFINITY;
+  return outcome.own->looks * kLeastRideEvidence / outcome.ride_evidence;
 }
 
 }  // namespace
 
-void DutyCycle::observe(const Fusion& fusion, bool has_fix, std::span<const NamedGrid* const> grids) {
-  ++epochs_;
-  had_fix_ = has_fix;
-  // Without timestamps each device must read its clock from its own signal, of which it never has enough.
-  const bool reads_own_clock = fusion.solution && fusion.solution->own_signal_sigmas;
-  const double least_sigmas = has_margin_ ? kParameters.wake_below_sigmas : kParameters.sleep_above_sigmas;
-  has_margin_ = !reads_own_clock && pooled_sigmas(fusion, grids) > least_sigmas;
-  const bool is_calm =
-      has_margin_ && has_fix && fusion.fix->bound_h_m <= kParameters.widest_bound_m &&
-      std::ranges::none_of(grids, [](const NamedGrid* named) { return named->grid.needs_signal; });
-  calm_epochs_ = is_calm ? calm_epochs_ + 1 : 0;
+// Single wide bounds come from the ranges, so the median of three counts.
+double DutyCycle::need_of_pool(const Outcome& outcome) {
+  const Fusion& fusion = outcome.fusion;
+  std::shift_right(bounds_m_.begin(), bounds_m_.end(), 1);
+  bounds_m_.front() = outcome.has_fix ? bound_to_mend_m(*fusion.fix) : INFINITY;
+  if (joining_epochs_ > 0) bounds_m_.fill(bounds_m_.front());
+  if (fusion.findings.ranges.empty() || outcome.grids.empty()) return INFINITY;
+  std::array bounds_m = bounds_m_;
+  return usual_blocks(outcome.grids) *
+         std::max(std::pow(ranked(bounds_m, 1) / kWidestUsualBoundM, kBoundRoot),
+                  kLeastDeflection / usual_deflection(fusion.findings.ranges));
 }
 
-bool DutyCycle::sleeps(double to_s) const {
-  return calm_epochs_ >= kParameters.settling_epochs && to_s >= kParameters.least_window_s;
+// The margins cannot foresee every wide bound. Each good fix that is lost therefore raises the crowd's
+// signal, and that wears off in the time in which the crowd may lose one more.
+void DutyCycle::note_losses(const Outcome& outcome) {
+  const bool is_good = outcome.has_fix && outcome.fusion.fix->bound_h_m <= kGoodBoundM;
+  after_loss_ /= std::pow(kRiseAfterLoss, kMostLostShare * static_cast<double>(outcome.grids.size()));
+  if (std::exchange(was_good_, is_good) && !is_good && joining_epochs_ == 0 && !outcome.grids.empty())
+    after_loss_ = std::min(kRiseAfterLoss * usual_blocks(outcome.grids), kWhole);
+}
+
+void DutyCycle::observe(const Outcome& outcome) {
+  had_fix_ = outcome.has_fix;
+  const double of_pool = need_of_pool(outcome);
+  needs_.own = follow(needs_.own, need_of_own(outcome), kWhole, kOwnFallGain);
+  note_losses(outcome);
+  if (joining_epochs_ > 0) {
+    needs_.sent = std::clamp(of_pool, kLeastSentBlocks, kWhole);
+    const bool has_joined = had_fix_ && outcome.fusion.fix->bound_h_m <= kWidestUsualBoundM;
+    joining_epochs_ = has_joined ? 0 : joining_epochs_ - 1;
+  } else {
+    needs_.sent = follow(needs_.sent, of_pool, kWhole, kFallGain);
+    needs_.sent = std::clamp(after_loss_, needs_.sent, kWhole);
+  }
+  asked_ = {0, asked_[0], asked_[1]};
+  if (had_fix_) last_enough_ = {needs_.own, std::max<double>(needs_.sent, std::ranges::max(asked_))};
+}
+
+void DutyCycle::hear(const link::Requests& requests) {
+  asked_[0] = std::max(asked_[0], requests.signal_blocks);
+}
+
+unsigned DutyCycle::request() const {
+  const bool asks = joining_epochs_ == 0 && needs_.sent >= kLeastSentBlocks + 1;
+  return asks ? static_cast<unsigned>(needs_.sent) : 0;
+}
+
+double DutyCycle::gap_s(std::span<const double> sent_s, bool waits_for_signal) const {
+  if (!had_fix_ && !waits_for_signal) return 0;
+  const double most_s =
+      std::min({1 - last_enough_.own * gnss::kBitS, sent_s.back() - last_enough_.sent * gnss::kBitS,
+                sent_s.front() - kLeastFirstPartS});
+  return std::max(std::round(most_s / gnss::kBitS), 0.0) * gnss::kBitS;
 }
 
 }  // namespace canopy::device

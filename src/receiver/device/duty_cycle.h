@@ -1,45 +1,59 @@
-// Lets the receiver sleep through the start of its window while its whole neighbourhood has signal to spare.
-// What is left runs unbroken from the geometry's instant to the fix's, so no ride can hide in a gap.
+// Decides how much of the start of its window a device sleeps through.
+//
+// A window is as long as the neediest device that uses it asks. Each device works out what it needs of its
+// own signal and of its peers', and tells them the second. A request can only lengthen a window, so a wrong
+// peer can waste CPU but cannot take signal from anyone. Every device keeps every satellite, so the pool's
+// contributors are the same draw as without sleep. No bound rests on any of this: each follows from the
+// signal that was taken.
 #pragma once
 
+#include "link/message.h"
 #include "positioning/fuse.h"
 
 namespace canopy::device {
 
-// journal/signal/duty-cycle.md has the races behind these.
-struct DutyCycleParameters {
-  // A window that a slow log or link has cut shorter than this has too little left beside a gap.
-  double least_window_s = 0.81;
-  // The median satellite's pooled peak over its noise, for a full window. Forty devices at 15 to 20 dB-Hz
-  // reach 48, and sleep would take their median bound from 29 to 32 m. Sixty reach 59.
-  double sleep_above_sigmas = 53;
-  double wake_below_sigmas = 50;
-  // With GPS alone a bound is about 50 m, and sleep takes some past the 75 m of a good fix.
-  double widest_bound_m = 46;
-  // The levels, the time and the layout have this long to settle after any change.
-  int settling_epochs = 3;
-  // A newcomer needs this long to range to its peers, and more of their signal would not hasten that.
-  int joining_epochs = 4;
-};
-
 class DutyCycle {
  public:
-  // Judges an epoch by its fusion, whether that gave a fix, and the grids at hand.
-  void observe(const Fusion& fusion, bool has_fix, std::span<const NamedGrid* const> grids);
+  // What an epoch has shown.
+  struct Outcome {
+    const Fusion& fusion;
+    bool has_fix = false;
+    std::span<const NamedGrid* const> grids{};  // at hand, the own one too
+    const Grid* own = nullptr;
+    double ride_evidence = 0;  // as in integrity::OlderRide
+  };
+  void observe(const Outcome& outcome);
+  void hear(const link::Requests& requests);
 
-  // For the own grid to say. No peer who hears it sleeps.
-  bool needs_signal() const { return !has_margin_ && epochs_ > kParameters.joining_epochs; }
+  // The blocks that this device asks to have in each peer's grid, or 0 if any number will do.
+  unsigned request() const;
   bool had_fix() const { return had_fix_; }
-  // Whether to leave out the first kGapS of a window whose first part ends at `to_s`.
-  bool sleeps(double to_s) const;
+  // For a window whose parts are sent at these times. One that `waits_for_signal` has lost it together with
+  // its peers, and keeps the length that was enough before.
+  double gap_s(std::span<const double> sent_s, bool waits_for_signal) const;
 
  private:
-  static constexpr DutyCycleParameters kParameters{};
+  static constexpr double kWhole = gnss::kBitsPerSecond;
 
-  std::int64_t epochs_ = 0;
-  std::int64_t calm_epochs_ = 0;
+  // In blocks.
+  struct Needs {
+    double own = kWhole;   // in the whole window
+    double sent = kWhole;  // in the parts that are sent
+  };
+  double need_of_pool(const Outcome& outcome);
+  void note_losses(const Outcome& outcome);
+
+  Needs needs_;
+  Needs last_enough_;  // at the last fix, with the peers' requests
+  // The largest request of the open epoch, and of the last two, since a message can be lost.
+  std::array<unsigned, 3> asked_{};
+  std::array<double, 3> bounds_m_{INFINITY, INFINITY, INFINITY};  // of the last epochs
+  // A newcomer may take this long to range to its peers and find its signal. Theirs would not hasten that, so
+  // it asks for nothing meanwhile.
+  int joining_epochs_ = 12;
+  double after_loss_ = 0;  // the blocks that it asks for because it has lost a good fix
+  bool was_good_ = false;
   bool had_fix_ = false;
-  bool has_margin_ = false;
 };
 
 }  // namespace canopy::device

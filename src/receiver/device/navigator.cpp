@@ -13,6 +13,8 @@ constexpr double kBarometerBiasM = 40;
 // A burst of ranging limits a ride to about 45 m. A window that usually leaves more than this sometimes
 // leaves more than that. Even ranging gives the better layout, so it is kept where the window is stronger.
 constexpr double kBurstAboveReachM = 20;
+// A short window sometimes fails to date a ride, and only ranges show one that ends in its gap.
+constexpr double kBurstAboveGapS = 0.3;
 constexpr double kReachMemoryEpochs = 8;
 // With fewer witnesses than this, a device owes the fixes that it would have alone.
 constexpr int kLeastWitnesses = 3;
@@ -69,7 +71,9 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
                    capabilities.systems & settings_.systems, timetable.may_search},
                   velocity_m_s);
   const double first_part_s = timetable.sent_s.front();
-  sleeps_ = !steering_.is_searching() && (timetable.skips_start || duty_cycle_.sleeps(first_part_s));
+  gap_s_ = std::max(timetable.skips_start ? kGapS : 0,
+                    duty_cycle_.gap_s(timetable.sent_s, steering_.is_waiting()));
+  if (steering_.is_searching() && !steering_.is_waiting()) gap_s_ = 0;
   std::optional<Window> window;
   main_peaks_ = {};
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
@@ -78,9 +82,9 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
       if (tracker().knows_time() && satellite.id.system == gnss::System::kGps)
         satellite.bits = gnss::known_bits(records().navigation(), satellite.id.prn, reference->epoch);
     }
-    window.emplace(*reference, sky, sleeps_ ? kGapS : 0, first_part_s, end_s_);
-    main_peaks_ = {*reference, sky, sleeps_ ? kGapS : 0, end_s_};
-    if (!sleeps_ && tracker().quiet_epochs() == 0)
+    window.emplace(*reference, sky, gap_s_, first_part_s, end_s_);
+    main_peaks_ = {*reference, sky, gap_s_, end_s_};
+    if (gap_s_ == 0 && tracker().quiet_epochs() == 0)
       pages_.request(*reference, sky, tracker().time().page_periods());
   }
   parts_.begin(std::move(window));
@@ -88,14 +92,18 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
 
 // Only a device that has fixes knows where its next window lies.
 hal::SleepPlan Navigator::sleep_plan() const {
-  if (parts_.window() == nullptr || !duty_cycle_.had_fix() || steering_.is_searching()) return {};
+  if (steering_.is_searching()) return {};
+  if (steering_.is_waiting())
+    return {{samples_in(tracker().clock(epoch_), 0, parts_.window() != nullptr ? gap_s_ : 1)}};
+  if (parts_.window() == nullptr || !duty_cycle_.had_fix()) return {};
   const Reference& reference = parts_.window()->reference();
-  const double gap_s = sleeps_ ? kGapS : 0;
-  return {{samples_in(reference, 0, gap_s), samples_in(reference, end_s_, 1),
-           samples_in(reference, 1, 1 + gap_s)}};
+  return {{samples_in(reference, 0, gap_s_), samples_in(reference, end_s_, 1),
+           samples_in(reference, 1, 1 + gap_s_)}};
 }
 
-bool Navigator::needs_ranges() const { return tracker().knows_time() && usual_reach_m_ > kBurstAboveReachM; }
+bool Navigator::needs_ranges() const {
+  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || gap_s_ > kBurstAboveGapS);
+}
 
 void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait) {
   parts_.advance(for_window, may_wait);
@@ -123,9 +131,8 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
           tracker().stamps(ranging != RangingState::kAlone && ranging != RangingState::kDistances);
     }
     grid.band = capabilities_.band;
-    grid.gap_s = sleeps_ ? kGapS : 0;
+    grid.gap_s = gap_s_;
     grid.head_start_s = head_start_s_;
-    grid.needs_signal = duty_cycle_.needs_signal();
   });
 }
 
@@ -268,7 +275,8 @@ void Navigator::commit(Answer& answer) {
   if (const auto venues = held_.venues_in(epoch_); venues && answer.output.status == hal::Status::kFix)
     floors_.learn(*venues, answer.output.fix.position, answer.output.fix.sigma_enu_m);
   grids_gated_ += fusion_.gated;
-  duty_cycle_.observe(fusion_, answer.is_of_view, grids_);
+  duty_cycle_.observe({fusion_, answer.is_of_view, grids_, own_ != nullptr ? &own_->grid : nullptr,
+                       own_ride_.older.evidence});
   if (answer.is_of_view) {
     const Solution& solution = *fusion_.solution;
     neighbourhood_.observe_height(

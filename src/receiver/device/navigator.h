@@ -25,7 +25,13 @@ class Navigator {
   const bulletin::OrbitSource& orbits() const { return orbits_; }
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
-  void hear(const link::Received& received) { monitor_.hear(received); }
+  void hear(const link::Received& received) {
+    monitor_.hear(received);
+    duty_cycle_.hear(received.message.requests);
+  }
+  // What this device asks of its peers.
+  unsigned wanted_blocks() const { return steering_.is_waiting() ? 0 : duty_cycle_.request(); }
+  bool has_new_find() const { return steering_.has_new_find(); }
   // What the monitor and the searches must remember across a restart.
   Bytes state() const {
     Bytes state = monitor_.state();
@@ -133,7 +139,7 @@ class Navigator {
   Epoch epoch_ = 0;
   double end_s_ = 0;
   double head_start_s_ = 0;
-  bool sleeps_ = false;
+  double gap_s_ = 0;
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;

@@ -139,6 +139,8 @@ link::Message Publisher::durable_message() {
   if (message.provisional_grid) message.provisional_grid->part = hal::kFirstPart;
   message.report = context_.neighbourhood.make_report(now());
   message.requests.predictions = context_.navigator.records().needs_predictions();
+  message.requests.searches = context_.navigator.has_new_find();
+  message.requests.signal_blocks = context_.navigator.wanted_blocks();
   return message;
 }
 

@@ -50,7 +50,9 @@ double closing(const Vec2& direction, int edge) {
 OlderRide older_ride(std::span<const Presence> satellites) {
   std::size_t open = kSpeedsMS.size() - 2;
   std::size_t open_if_tuned = open;
+  double least = INFINITY;
   for (int sector = 0; sector < kSectors; ++sector) {
+    least = std::min(least, ratios_against(satellites, kDatingSpeedMS, sector).minCoeff());
     for (std::size_t speed = open_if_tuned; speed > 0; --speed) {
       const ByCommonSpeed ratios = ratios_against(satellites, kSpeedsMS[speed], sector);
       if ((ratios > kOlderLimit).all()) break;
@@ -58,7 +60,7 @@ OlderRide older_ride(std::span<const Presence> satellites) {
       if (speed == open_if_tuned && !(ratios[kCommonSpeeds / 2] > kOlderLimit)) --open_if_tuned;
     }
   }
-  return {kSpeedsMS[open], kSpeedsMS[open_if_tuned]};
+  return {kSpeedsMS[open], kSpeedsMS[open_if_tuned], least / kOlderLimit};
 }
 
 }  // namespace canopy::integrity

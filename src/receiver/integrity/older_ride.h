@@ -16,6 +16,9 @@ inline constexpr double kSlowestSeenMS = 11;
 // Each test is for the speeds from one of these up to the one before it, and for one sector of directions. A
 // direction and its opposite lose the same satellites.
 inline constexpr std::array kSpeedsMS = {kEnvelope.ride_m_s, 70.0, 40.0, 22.0, kSlowestSeenMS};
+// A window dates a ride if it excludes every older one from this speed on. A slower vehicle leaves enough
+// satellites in their cells for the solution to read its speed.
+inline constexpr double kDatingSpeedMS = kSpeedsMS[2];
 inline constexpr int kSectors = 12;
 // A walker's echoes and the reference's own error can hide this much of a ride's Doppler shift.
 inline constexpr double kHiddenHz = 8;
@@ -41,6 +44,9 @@ struct Presence {
 struct OlderRide {
   double speed_m_s = kEnvelope.ride_m_s;
   double if_tuned_m_s = kEnvelope.ride_m_s;  // if the reference's clock rate is known to be right
+  // The least evidence against any ride from kDatingSpeedMS on, as a multiple of what excludes one. No bound
+  // rests on it.
+  double evidence = 0;
 };
 OlderRide older_ride(std::span<const Presence> satellites);
 

@@ -20,10 +20,12 @@ struct SharedGrid {
 // What a sender asks of its peers.
 struct Requests {
   static constexpr unsigned kHeadStartBits = 6;
+  static constexpr unsigned kSignalBits = 6;
 
-  bool whole_windows = false;
+  bool searches = false;  // it has just found a signal that they may be waiting for
   bool predictions = false;
   unsigned head_start_blocks = 0;  // their grids should leave this much earlier than usual
+  unsigned signal_blocks = 0;      // and hold at least so many blocks
 
   friend bool operator==(const Requests&, const Requests&) = default;
 };

@@ -85,16 +85,19 @@ void put_requests(Bytes& body, const Requests& requests) {
   if (requests == Requests{}) return;
   Bytes content;
   BitWriter out(content);
-  out.put_flag(requests.whole_windows);
+  out.put_flag(requests.searches);
   out.put_flag(requests.predictions);
   out.put(std::min(requests.head_start_blocks, (1U << Requests::kHeadStartBits) - 1),
           Requests::kHeadStartBits);
+  if (requests.signal_blocks > 0)
+    out.put(std::min(requests.signal_blocks, (1U << Requests::kSignalBits) - 1), Requests::kSignalBits);
   put_section(body, SectionType::kRequests, content);
 }
 
 Requests get_requests(ByteView content) {
   BitReader in(content);
-  return {in.get_flag(), in.get_flag(), static_cast<unsigned>(in.get(Requests::kHeadStartBits))};
+  return {in.get_flag(), in.get_flag(), static_cast<unsigned>(in.get(Requests::kHeadStartBits)),
+          content.size() > 1 ? static_cast<unsigned>(in.get(Requests::kSignalBits)) : 0};
 }
 
 // False if the section is no part of a message that this release knows.

@@ -73,6 +73,13 @@ double polar_swing_m(const Reference& reference, const Vec2& lever_m) {
   return lever_m.norm() * std::min(2.0, integrity::kEnvelope.assistance_m / reference.ecef.head<2>().norm());
 }
 
+double peers_share(const Sum& pool, DeviceId self) {
+  double share = 0;
+  for (std::size_t i = 0; i < pool.grids.size(); ++i)
+    share += pool.grids[i]->id.device != self ? pool.joint.shares[i] : 0;
+  return share;
+}
+
 bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
@@ -95,6 +102,8 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
     ride_m_s = std::clamp(integrity::most_change_m_s(named->grid.reference.velocity_m_s), ride_m_s,
                           std::max(ride_m_s, 2 * integrity::kEnvelope.ride_m_s));
   }
+  double unwatched_s = std::max(own.from_s - kMiddleS, 0.0);
+  for (const Contribution* grid : sum.grids) unwatched_s = std::max(unwatched_s, grid->from_s - kMiddleS);
   std::vector<relative_nav::Faults> ladder;
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
@@ -103,7 +112,7 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
                       input.monitor.witnesses().is_crowd, doubts_own_signal, ride_m_s,
                       own.is_dated ? own.reach_m : own.within_m,
                       own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m,
-                      own.felt_m});
+                      own.felt_m, unwatched_s});
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   // A guest's own ranges and steps are older by its clock than they are, and it has moved on since.
@@ -279,6 +288,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     double& lasting_m = fusion.solution->lasting_up_sigma_m;
     lasting_m = std::sqrt(square(lasting_m) + setting.geometry().expected_up_m2);
   }
+  if (sums.pool) fusion.peers_weight = verdict.pool_weight * peers_share(*sums.pool, input.self);
   fusion.proves_lock = proves_lock(sum);
 
   fusion.supported = is_supported;

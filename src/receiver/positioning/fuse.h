@@ -37,6 +37,7 @@ struct Fusion {
   bool proves_lock = false;
   bool is_disputed = false;                 // the own grid puts the device elsewhere
   double parted_m = integrity::kUnbounded;  // how far a ride can have taken the device from its pool, unseen
+  double peers_weight = 0;                  // of their grids in the fix, from 0 to 1
   std::size_t gated = 0;
 
   Monitor::Findings findings{};

@@ -6,9 +6,6 @@ namespace {
 // A block with fewer of its samples than this says nothing of a ride.
 constexpr float kLeastFill = 0.75F;
 constexpr double kCarrierSigmas = 3;
-// A window dates a ride if it excludes every older one from this speed on. A slower vehicle leaves enough
-// satellites in their cells for the solution to read its speed.
-constexpr double kDatingSpeedMS = 40;
 
 // The least power that a carrier would give a block if it were on the reference's frequency, as the quarters
 // of the blocks show it over a band four times as wide. A long ride lets a level sink to the power of a
@@ -55,7 +52,7 @@ bool confirms_clock_rate(const Sum& pool, const Setting& setting, const integrit
   const double apart_hz = apart_rate * gnss::kCarrierHz + std::abs(window.carrier_offset_hz);
   return std::ranges::all_of(pool.grids,
                              [](const Contribution* grid) { return grid->alignment.clock_known; }) &&
-         apart_hz < integrity::kHiddenHz && older_ride_m_s(pool, setting.sky) <= kDatingSpeedMS;
+         apart_hz < integrity::kHiddenHz && older_ride_m_s(pool, setting.sky) <= integrity::kDatingSpeedMS;
 }
 
 }  // namespace
@@ -96,6 +93,8 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
     }
   }
   integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s(), grid.reference.velocity_m_s);
+  // A ride that is too slow to see has been going on since the geometry's instant.
+  ride.reach_m = std::max(ride.reach_m, integrity::kSlowestSeenMS * kMiddleToFixS);
   ride.clock_rate = grid.reference.clock_rate;
   ride.carrier_offset_hz = grid.reference.carrier_offset_hz;
   return ride;
@@ -110,7 +109,7 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   const double felt_m = window.felt.reach_m(setting.velocity_m_s);
   return {any_ride_m(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
-          older_m_s <= kDatingSpeedMS,
+          older_m_s <= integrity::kDatingSpeedMS,
           window.reach_m + apart_m,
           window.from_s,
           apart_m,

@@ -101,6 +101,8 @@ struct Faults {
   double last_parted_m = std::numeric_limits<double>::infinity();
   // By its accelerometer, this device has kept within this of a steady way since the window's start.
   double felt_m = std::numeric_limits<double>::infinity();
+  // Some signal begins only this long after the instant, so no window shows a ride that has ended by then.
+  double unwatched_s = 0;
 };
 
 // The largest term of a bound.

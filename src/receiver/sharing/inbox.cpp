@@ -29,6 +29,8 @@ void Inbox::add(const link::Received& received) {
   const link::Message& message = received.message;
   if (message.grid) add_grid(received, *message.grid, false);
   if (message.provisional_grid) add_grid(received, *message.provisional_grid, true);
+  if (senders_.size() < kMostSenders && !has_heard(received.from)) senders_.push_back(received.from);
+  has_finder_ = has_finder_ || message.requests.searches;
   has_request_ = has_request_ || message.requests.predictions;
   if (!message.shortlist.empty() &&
       (shortlists_.size() < kMostSenders || shortlists_.contains(received.from))) {
@@ -62,7 +64,8 @@ std::vector<const NamedGrid*> Inbox::all_grids() const {
 void Inbox::clear() {
   grids_.clear();
   shortlists_.clear();
-  has_request_ = false;
+  senders_.clear();
+  has_request_ = has_finder_ = false;
 }
 
 }  // namespace canopy::device

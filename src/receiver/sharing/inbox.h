@@ -29,6 +29,9 @@ class Inbox {
   // Whatever their epoch. These may only say where to look.
   std::vector<const NamedGrid*> all_grids() const;
   const std::map<DeviceId, Shortlist>& shortlists() const { return shortlists_; }
+  bool has_heard(DeviceId sender) const { return std::ranges::find(senders_, sender) != senders_.end(); }
+  // Whether a peer's search has just found a signal.
+  bool has_finder() const { return has_finder_; }
   void clear();
 
  private:
@@ -37,6 +40,8 @@ class Inbox {
   DeviceId self_;
   std::map<DeviceId, NamedGrid> grids_;
   std::map<DeviceId, Shortlist> shortlists_;
+  std::vector<DeviceId> senders_;
+  bool has_finder_ = false;
   bool has_request_ = false;
 };
 

@@ -6,7 +6,6 @@ link::Message remarks_of(const Grid& grid) {
   link::Message message;
   BitWriter out(message.time_vote);
   write_time_vote(out, grid.time);
-  message.requests.whole_windows = grid.needs_signal;
   message.requests.head_start_blocks = saturate<std::uint8_t>(grid.head_start_s / gnss::kBitS);
   return message;
 }
@@ -16,7 +15,6 @@ void take_remarks(Grid& grid, const link::Message& message) {
   grid.time = read_time_vote(in);
   // A sender that gives no vote has said nothing of its timestamps either.
   if (!in.ok()) grid.time = {.stamps = kAnyTime};
-  grid.needs_signal = message.requests.whole_windows;
   grid.head_start_s = message.requests.head_start_blocks * gnss::kBitS;
 }
 

@@ -27,7 +27,8 @@ constexpr double kTrackingGain = 0.2;
 constexpr double kNewOffsetHz = 7;
 constexpr double kVagueSigmas = 2;
 
-// Of the grid's first system, which is GPS if it has any.
+}  // namespace
+
 double mean_power(const Grid& grid) {
   double sum = 0;
   double count = 0;
@@ -38,8 +39,6 @@ double mean_power(const Grid& grid) {
   }
   return count > 0 ? sum / count : 0;
 }
-
-}  // namespace
 
 bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> grids) {
   std::vector<double> powers;

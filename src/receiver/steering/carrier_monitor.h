@@ -6,6 +6,9 @@
 
 namespace canopy::device {
 
+// Of the prompts of the grid's first system, which is GPS if it has any.
+double mean_power(const Grid& grid);
+
 class CarrierMonitor {
  public:
   // `own` is null if it had no slices. `steered` is the reference after the epoch's solution, and `grids` are

@@ -120,6 +120,7 @@ void CodeSearch::finish() {
   for (Round& round : rounds_) {
     if (!round.search) continue;
     SearchResult result = round.search->finish();
+    std::erase_if(result.hits, [&](const Hit& hit) { return hit.margin < round.plan.least_margin; });
     std::ranges::stable_sort(result.hits, is_better);
     for (Hit& hit : std::span(result.hits).first(std::min(result.hits.size(), round.plan.most_hits)))
       add_doubts(round.plan.knows_tuner, hits.emplace_back(std::move(hit)));

@@ -19,6 +19,7 @@ struct RoundPlan {
   bool knows_tuner = false;   // the centre has its offset
   std::size_t most_hits = 1;  // that are pulled in
   bool has_assisted_height = false;
+  double least_margin = -INFINITY;  // of a hit that is pulled in
 };
 
 struct LastFix {

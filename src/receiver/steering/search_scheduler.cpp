@@ -80,10 +80,10 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   pilot_search_.reset();
   searches_velocity_ = false;
   may_search_ = context.may_search;
-  if (may_search_) choose_warm_search(tracker);
+  if (may_search_ && turns_.turn(context.epoch) >= SearchTurns::Turn::kDeep) choose_warm_search(tracker);
   need_ = may_search_ ? choose_need(tracker) : Need::kNone;
-  finder_.begin(
-      {context, tracker, navigation, need_, lost_epochs_, hold_ >= Hold::kMisled && tracker.proven()});
+  finder_.begin({context, tracker, navigation, need_, lost_epochs_,
+                 hold_ >= Hold::kMisled && tracker.proven(), turns_});
 }
 
 Need SearchScheduler::choose_need(const Tracker& tracker) const {
@@ -154,6 +154,7 @@ Bytes SearchScheduler::finish() {
 
 std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch,
                                                    const FusionInput& input, const Inbox& inbox) {
+  turns_.note_loss(input.self, inbox, is_unconfirmed_ || finder_.has_new_find());
   hold_ = std::exchange(is_unconfirmed_, false) ? Hold::kUnconfirmed : Hold::kLost;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
   using relative_nav::RangingState;

@@ -30,6 +30,10 @@ class SearchScheduler {
   }
   // Whether the last solution had the usual satellites, so that there is nothing to search for.
   bool is_resting() const { return hold_ == Hold::kWhole; }
+  // As in SearchTurns.
+  bool is_waiting() const { return turns_.is_waiting(); }
+  void note_signal(const Grid* own, const Inbox& inbox) { turns_.note_signal(own, inbox); }
+  bool has_new_find() const { return !is_resting() && finder_.has_new_find(); }
   void advance(const Tracker& tracker, hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
@@ -68,6 +72,7 @@ class SearchScheduler {
   static bool follow_run(Tracker& tracker, const Reference& steered, const Find& find);
 
   SignalFinder finder_;
+  SearchTurns turns_;
   std::mt19937_64 random_;
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
   CarrierMonitor carrier_;

@@ -27,6 +27,13 @@ bool is_turn_of(const Reference& peers, const Reference& assisted, int rounds) {
   return apart_m <= kApartM || (apart_m <= kMostAssistanceErrorM && rounds / kRoundsInTurn % kTurns == 2);
 }
 
+// A pull-in costs a quarter of such a round, so only a hit that noise seldom gives is worth one.
+void shorten(RoundPlan& plan, int blocks) {
+  constexpr double kLeastMargin = 0.5;
+  plan.guesses.blocks = blocks;
+  if (blocks < kWholeWindow / 2) plan.least_margin = kLeastMargin;
+}
+
 }  // namespace
 
 // A search costs twice what a fix does, so a device that has long had no signal searches in one epoch of so
@@ -37,7 +44,7 @@ unsigned SignalFinder::rest_period(int lost_epochs) const {
 }
 
 void SignalFinder::begin(const Situation& now) {
-  const auto& [context, tracker, navigation, need, lost_epochs, has_solution] = now;
+  const auto& [context, tracker, navigation, need, lost_epochs, has_solution, turns] = now;
   has_neighbours_ = context.neighbours > 0;
   hints_.had_deep_find = code_.may_be_sidelobe();
   hints_.has_find = code_.has_new_find();
@@ -50,7 +57,9 @@ void SignalFinder::begin(const Situation& now) {
   const bool has_gps = context.systems.contains(gnss::System::kGps);
   if (has_gps) {
     code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
-    if (lacks_clocks_ && has_neighbours_ && lost_epochs >= kEpochsBeforeLongSearch) begin_long_search(now);
+    const bool may_be_faint = !turns.is_waiting() || turns.brief_blocks() > kWholeWindow / 2;
+    if (lacks_clocks_ && has_neighbours_ && may_be_faint && lost_epochs >= kEpochsBeforeLongSearch)
+      begin_long_search(now);
     if (const auto found = code_.partial_find(); found && !tracker.proven())
       code_.begin_round(planner_.other_places(*found, context.epoch, tracker, hints_), tracker, navigation,
                         context.epoch, context.to_s);
@@ -61,7 +70,9 @@ void SignalFinder::begin(const Situation& now) {
   if (need == Need::kNone || need == Need::kOtherClock || need == Need::kAwaitsPeers) return;
   // Peers that have just found the signal end the rest.
   const bool is_news = hints_.place && planner_.is_place_new();
-  if (!is_news && random_() % rest_period(lost_epochs) != 0) return;
+  if (turns.is_waiting() ? turns.turn(context.epoch) == SearchTurns::Turn::kRest
+                         : !is_news && random_() % rest_period(lost_epochs) != 0)
+    return;
   if (has_gps) {
     begin_rounds(now);
   } else {
@@ -78,8 +89,15 @@ void SignalFinder::begin_rounds(const Situation& now) {
   const auto is_among = [&](double searchers) {
     return std::uniform_real_distribution<>(0, static_cast<double>(hints_.helpers))(random_) <= searchers;
   };
-  const std::optional<RoundPlan> resume =
-      now.has_solution ? std::nullopt : planner_.resume(epoch, tracker, hints_);
+  std::optional<RoundPlan> resume = now.has_solution ? std::nullopt : planner_.resume(epoch, tracker, hints_);
+  if (resume && now.turns.is_waiting()) {
+    const SearchTurns::Turn turn = now.turns.turn(epoch);
+    if (turn == SearchTurns::Turn::kBrief) shorten(*resume, now.turns.brief_blocks());
+    run(*resume);
+    if (turn == SearchTurns::Turn::kAll)
+      std::ranges::for_each(planner_.next(epoch, tracker, hints_, runs_long_), run);
+    return;
+  }
   // More finders than may be wrong give their followers a fix at once.
   if (resume && is_among(kFirstSearchers + static_cast<double>(hints_.helpers) / 4)) run(*resume);
 

@@ -8,6 +8,7 @@
 #include "sharing/inbox.h"
 #include "steering/code_search.h"
 #include "steering/round_planner.h"
+#include "steering/search_turns.h"
 
 namespace canopy::device {
 
@@ -41,6 +42,7 @@ class SignalFinder {
     Need need;
     int lost_epochs;
     bool has_solution;  // a reference that has given fixes still gives one, if only of a few satellites
+    const SearchTurns& turns;
   };
   void begin(const Situation& now);
   bool is_running() const { return code_.is_running() || runs_long_ || runs_pilots_; }
@@ -58,6 +60,7 @@ class SignalFinder {
   // What the rounds have found. A Doppler sidelobe may pass for that.
   std::optional<Find> find(const Tracker& tracker) const { return code_.find(tracker, has_neighbours_); }
   bool rules_out(const Vec2& velocity_m_s) const { return code_.rules_out(velocity_m_s); }
+  bool has_new_find() const { return code_.has_new_find() || long_find_ || pilot_find_; }
   bool may_be_sidelobe() const { return code_.may_be_sidelobe(); }
   const std::optional<Reference>& pilot_find() const { return pilot_find_; }
   // Failing those, what the long search or everyone's shortlists suggest.

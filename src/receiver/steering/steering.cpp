@@ -249,6 +249,7 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
                    fusion.fix && fusion.proves_lock);
     tracker_.check_timestamps(centred_grid, sky(clock));
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
+    searches_.note_signal(centred_grid, inbox);
     searches_.note_peers(tracker_, context_.epoch, input, inbox);
     tracker_.compare_with_assistance(searches_.is_resting());
     return centred_grid != nullptr;

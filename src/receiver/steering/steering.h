@@ -44,6 +44,8 @@ class Steering {
   // Moves the reference on to an epoch, and starts the searches that it needs.
   void begin(const SearchContext& context, const Vec2& walking_m_s);
   bool is_searching() const { return searches_.is_searching(); }
+  bool is_waiting() const { return searches_.is_waiting(); }
+  bool has_new_find() const { return searches_.has_new_find(); }
   void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches();

@@ -35,7 +35,8 @@ Bytes Forger::alter_guest_terms(DeviceId to, link::Opened opened, const world::E
   link::GuestRequest request = opened.guest_request.value_or(link::GuestRequest{});
   request.rangings = hal::kRangingsPerSecond * link::kRangingPeriodS;
   request.wants_predictions = header.terms.has_signal = header.terms.warns = header.terms.wanted = true;
-  Bytes body = link::encode_message({.withholds_grid = true, .requests = {true, true, ~0U}}, header.second);
+  Bytes body =
+      link::encode_message({.withholds_grid = true, .requests = {true, true, ~0U, ~0U}}, header.second);
   excess_bytes_ = body.size();
   ByteWriter(body).put_bytes(link::encode_request(request));
   return sealer_->seal(to, header, body);

@@ -46,7 +46,6 @@ TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   EXPECT_EQ(read.reference.ecef, grid.reference.ecef);
   EXPECT_EQ(read.lock_state, LockState::kConfirmed);
   EXPECT_DOUBLE_EQ(read.gap_s, 0.28);
-  EXPECT_FALSE(read.needs_signal);
   EXPECT_EQ(read.time.proposal.error_ms, -2);
   for (std::size_t s = 0; s < 12; ++s) {
     EXPECT_LE((read.slices[s].taps - grid.slices[s].taps).cwiseAbs().maxCoeff(), 0.501 * read.slices[s].step);
@@ -144,13 +143,11 @@ TEST(Grid, HoldsNoVoteAndNoRequest) {
   Grid grid = decode_grid(cluster.payloads[0], kEpoch).value_or(Grid{});
   const Bytes plain = encode_grid(grid);
   grid.time.proposal = {-2, 12};
-  grid.needs_signal = true;
   grid.head_start_s = 0.1;
   EXPECT_EQ(encode_grid(grid), plain);
 
   Grid read;
   take_remarks(read, remarks_of(grid));
-  EXPECT_TRUE(read.needs_signal);
   EXPECT_DOUBLE_EQ(read.head_start_s, 0.1);
   take_remarks(read, {});
   EXPECT_EQ(read.time.status, TimeStatus::kUnknown);

@@ -8,60 +8,110 @@
 namespace canopy::device {
 namespace {
 
+// One of forty devices whose peers all take as much signal as it asks for.
 class Sleep : public ::testing::Test {
  protected:
   Sleep() {
-    peer_.grid.looks = 43;
     fusion_.fix.emplace().bound_h_m = 35;
-    set_sigmas(55);
+    fusion_.peers_weight = 0.9;
+    fusion_.findings.ranges.resize(20);
   }
 
-  void set_sigmas(double sigmas) { fusion_.findings.powers.assign(20, {1, 1, 1 / sigmas}); }
-  // Whether it sleeps after so many more epochs.
-  bool sleeps_after(int epochs, double window_s = 0.86) {
-    const NamedGrid* const grids = &peer_;
-    for (int k = 0; k < epochs; ++k) cycle_.observe(fusion_, fusion_.fix.has_value(), {&grids, 1});
-    return cycle_.sleeps(window_s);
+  double gap_after(int epochs) {
+    const std::vector<const NamedGrid*> grids(40, &peer_);
+    for (int k = 0; k < epochs; ++k) {
+      own_.looks = (1 - gap_s()) / gnss::kBitS;
+      peer_.grid.looks = std::clamp(cycle_.request(), 10U, 43U);
+      for (auto& range : fusion_.findings.ranges) range.deflection = deflection_ * peer_.grid.looks / 43;
+      for (const unsigned blocks : requests_) cycle_.hear({.signal_blocks = blocks});
+      cycle_.observe({fusion_, fusion_.fix.has_value(), grids, &own_, ride_evidence_ * own_.looks / 50});
+    }
+    return gap_s();
   }
+  double gap_s(bool waits_for_signal = false) const { return cycle_.gap_s(sent_s_, waits_for_signal); }
 
+  static constexpr double kLongestGapS = 0.66;
   DutyCycle cycle_;
   Fusion fusion_;
   NamedGrid peer_;
+  Grid own_;
+  std::vector<double> sent_s_{0.86};
+  std::vector<unsigned> requests_;
+  // With whole windows.
+  double deflection_ = 90;
+  double ride_evidence_ = 20;
 };
 
-TEST_F(Sleep, WaitsForCalmEpochsAndALongWindow) {
-  EXPECT_FALSE(sleeps_after(2));
-  ASSERT_TRUE(sleeps_after(1));
-  EXPECT_FALSE(sleeps_after(1, 0.7));
+TEST_F(Sleep, DeepensByStepsAndIsNotEndedByTheNoiseThatItAdds) {
+  EXPECT_LT(gap_after(1), 0.3);
+  EXPECT_DOUBLE_EQ(gap_after(10), kLongestGapS);
+  EXPECT_DOUBLE_EQ(gap_after(30), kLongestGapS);
+  EXPECT_EQ(cycle_.request(), 0U);
 }
 
-TEST_F(Sleep, IsNotEndedByTheNoiseThatItAdds) {
-  ASSERT_TRUE(sleeps_after(10));
-  peer_.grid.looks = 18;
-  set_sigmas(35);
-  EXPECT_TRUE(sleeps_after(10));
-  EXPECT_FALSE(cycle_.needs_signal());
+TEST_F(Sleep, LeavesEarlyPartsTheirSignal) {
+  gap_after(10);
+  sent_s_ = {0.5};
+  EXPECT_DOUBLE_EQ(gap_s(), 0.3);
+  sent_s_ = {0.3, 0.86};
+  EXPECT_DOUBLE_EQ(gap_s(), 0.2);
 }
 
 TEST_F(Sleep, EndsAtOnceWhenTheSignalWeakensAndThePeersAreTold) {
-  ASSERT_TRUE(sleeps_after(10));
-  set_sigmas(30);
-  EXPECT_FALSE(sleeps_after(1));
-  EXPECT_TRUE(cycle_.needs_signal());
+  gap_after(10);
+  deflection_ = 14;
+  EXPECT_EQ(gap_after(1), 0);
+  EXPECT_GE(cycle_.request(), 43U);
 }
 
-TEST_F(Sleep, EndsAtOnceForAPeerWhoNeedsTheSignal) {
-  ASSERT_TRUE(sleeps_after(10));
-  peer_.grid.needs_signal = true;
-  EXPECT_FALSE(sleeps_after(1));
-  EXPECT_FALSE(cycle_.needs_signal());
+TEST_F(Sleep, FollowsTheNeediestPeerWhateverTheOthersSayAndDoesNotEchoIt) {
+  gap_after(10);
+  requests_ = {0, 30, 1, 1};
+  EXPECT_DOUBLE_EQ(gap_after(1), 0.26);
+  EXPECT_EQ(cycle_.request(), 0U);
+  requests_.clear();
+  EXPECT_DOUBLE_EQ(gap_after(1), 0.26) << "its message may have been lost";
+  EXPECT_DOUBLE_EQ(gap_after(1), kLongestGapS);
+}
+
+TEST_F(Sleep, OfAFaintDeviceEndsWithoutWakingItsPeers) {
+  ride_evidence_ = 2;
+  EXPECT_EQ(gap_after(10), 0);
+  EXPECT_EQ(cycle_.request(), 0U);
+}
+
+TEST_F(Sleep, NeedsPeersThatCarryTheFix) {
+  fusion_.peers_weight = 0.3;
+  EXPECT_EQ(gap_after(20), 0);
 }
 
 TEST_F(Sleep, NeedsAFixWithANarrowBound) {
-  fusion_.fix->bound_h_m = 60;
-  EXPECT_FALSE(sleeps_after(10));
+  gap_after(10);
+  fusion_.fix->bound_h_m = 72;
+  EXPECT_EQ(gap_after(4), 0);
+  fusion_.fix->bound_h_m = 35;
+  ASSERT_DOUBLE_EQ(gap_after(15), kLongestGapS);
   fusion_.fix.reset();
-  EXPECT_FALSE(sleeps_after(10));
+  EXPECT_EQ(gap_after(1), 0);
+  EXPECT_DOUBLE_EQ(gap_s(true), kLongestGapS);
+}
+
+TEST_F(Sleep, EndsIfSingleGoodFixesKeepGettingLost) {
+  for (int loss = 0; loss < 12; ++loss) {
+    fusion_.fix->bound_h_m = 35;
+    gap_after(3);
+    fusion_.fix->bound_h_m = 80;
+    gap_after(1);
+  }
+  EXPECT_EQ(gap_s(), 0);
+}
+
+TEST_F(Sleep, IsNotEndedByANewcomerUntilItHasHadTimeToJoin) {
+  fusion_.fix.reset();
+  gap_after(8);
+  EXPECT_EQ(cycle_.request(), 0U);
+  gap_after(4);
+  EXPECT_EQ(cycle_.request(), 50U);
 }
 
 // A fade wakes the devices, and their front ends must then deliver the whole window again.

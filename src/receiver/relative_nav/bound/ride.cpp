@@ -105,7 +105,7 @@ double search_m(const Problem& problem, Ties ties, double first_m, double longes
 // ranges that are much older than the error that it leaves, since that is only its share of the parting.
 double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step,
                    const Allowance& allowance) {
-  Ties ties(problem, doubts, {}, untied_m, step);
+  Ties ties(problem, doubts, {problem.faults.unwatched_s}, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow(allowance);
   const double error_m = worst_error_m(problem, ties.with_sky_m());
