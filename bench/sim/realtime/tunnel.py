@@ -2,8 +2,8 @@
 """Takes a train of real daemons through a tunnel of one minute, on a new seed, and checks every answer.
 
 It prints the CPU of a device-second in the tunnel, and the waits for a good fix after it. Given several
-builds, each as the path of its `canopy`, it runs them in turn on the same seeds and prints their ratios to the
-first. It reads the CPU from /proc and the waits from the outputs, so that it can judge earlier releases too.
+builds, each as the path of its `canopy`, it runs them in turn on the same seeds and prints their ratios to
+the first. It reads the CPU from /proc and the waits from the outputs, so it can judge earlier releases too.
 """
 
 import argparse
