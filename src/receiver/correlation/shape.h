@@ -46,7 +46,8 @@ class Shape {
   // Dot products of an image with these give the power, or its slope for each metre, at any advance.
   const Taps& value_weights(double advance_m) const { return at(image_weights_, step_of(advance_m)); }
   Taps slope_weights(double advance_m) const { return slope_of(image_weights_, advance_m); }
-  // The same slope from a slice.
+  // The same from a slice.
+  const Taps& slice_value_weights(double advance_m) const { return at(slice_weights_, step_of(advance_m)); }
   Taps slice_slope_weights(double advance_m) const { return slope_of(slice_weights_, advance_m); }
   // The advance of an image's greatest power within `reach_m` of its middle.
   double find_peak_m(const Taps& image, double reach_m) const;

@@ -73,8 +73,15 @@ struct Solution {
   Mat2 horizontal_m2() const { return covariance.topLeftCorner<2, 2>(); }
   double by_height() const { return covariance.block<2, 1>(0, 2).norm() / covariance(2, 2); }
   // The deviation whose level around the judged position holds this solution's own level.
-  double overbound_m() const {
-    return std::sqrt(relative_nav::major_variance(horizontal_m2())) + state.head<2>().norm() / kSigmas;
+  static double overbound_m(const Vec2& apart_m, const Mat2& covariance_m2) {
+    return std::sqrt(relative_nav::major_variance(covariance_m2)) + apart_m.norm() / kSigmas;
+  }
+  double overbound_m() const { return overbound_m(state.head<2>(), horizontal_m2()); }
+  // That of without(row), from its horizontal part alone.
+  double overbound_without_m(const Row& row) const {
+    const Vec2 response = covariance.topRows<2>() * row.gradient;
+    const Vec2 scaled = row.weight(scatter_m2) / redundancy(row) * response;
+    return overbound_m(state.head<2>() - residual_m(row) * scaled, horizontal_m2() + scaled * response.transpose());
   }
   Solution without(const Row& row) const {
     const Vec4 response = covariance * row.gradient;
@@ -145,7 +152,7 @@ Solution solve(std::span<const Row> rows, double scatter_m2) {
   Vec4 right = Vec4::Zero();
   for (const Row& row : rows) {
     const Vec4 weighted = row.weight(scatter_m2) * row.gradient;
-    normal += weighted * row.gradient.transpose();
+    normal.noalias() += weighted * row.gradient.transpose();
     right += weighted * row.residual_m;
   }
   const Mat4 covariance = normal.inverse();
@@ -154,6 +161,8 @@ Solution solve(std::span<const Row> rows, double scatter_m2) {
 
 // A rider keeps only the satellites across its way, and along the way its grid confirms wherever it is aimed.
 bool has_lost_signal(std::span<const SkyRange> ranges, std::span<const Row> with_power) {
+  const auto is_present = [](const Row& row) { return kLostVariance * row.presence > 1; };
+  if (with_power.size() == ranges.size() && std::ranges::all_of(with_power, is_present)) return false;
   std::vector<Row> all;
   all.reserve(ranges.size());
   for (const SkyRange& range : ranges) all.push_back(row_of(range, 1));
@@ -249,7 +258,7 @@ std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, dou
   // Solution separation: the satellites whose absence gives the widest level are left out, one by one.
   Solution rest = whole;
   for (int wrong = 0; wrong < limits.wrong_satellites; ++wrong) {
-    if (!leave_out_worst(rows, rest, 0, [&](const Row& row) { return rest.without(row).overbound_m(); }))
+    if (!leave_out_worst(rows, rest, 0, [&](const Row& row) { return rest.overbound_without_m(row); }))
       return std::nullopt;
   }
   const Vec2 by_height_m = rest.covariance.block<2, 1>(0, 2) / kHeightSigmaM;
@@ -272,6 +281,8 @@ std::vector<std::optional<SkyError>> sky_errors(std::span<const std::vector<SkyR
   const bool is_crowd = has_faint_crowd(grids);
   std::vector<std::vector<Row>> rows;
   std::vector<Scatter> scatters;
+  rows.reserve(grids.size());
+  scatters.reserve(grids.size());
   for (const std::vector<SkyRange>& ranges : grids) {
     rows.push_back(rows_with_power(ranges, is_crowd && std::ranges::none_of(ranges, is_clear)));
     scatters.push_back(measure_scatter(rows.back(), limits.wrong_satellites));

@@ -62,6 +62,7 @@ struct Fit {
   std::vector<Reading> readings;
   Vec3 state = Vec3::Zero();  // east, north and clock, from the grid's reference
   Mat3 covariance = Mat3::Identity();
+  PowerShare at_reference{};
 
   // In the direction that is worst known.
   double sigma_m() const { return std::sqrt(relative_nav::major_variance(covariance.topLeftCorner<2, 2>())); }
@@ -72,16 +73,18 @@ bool is_wide(const Reading& reading) { return !reading.shape->has_side_peaks(); 
 double power_at(const Reading& reading, const Vec3& state) {
   const Taps& taps = reading.slice->taps;
   const double advance_m = reading.advance_m(state);
-  return (advance_m == 0 ? taps : reading.shape->shifted(taps, advance_m))[hal::kPromptTap];
+  return advance_m == 0 ? taps[hal::kPromptTap] : reading.shape->slice_value_weights(advance_m).dot(taps);
 }
 
 Fit read(const NamedGrid& named, const Sky& sky) {
   Fit fit{&named, {}};
   fit.readings.reserve(named.grid.slices.size());
-  for (const Slice& slice : named.grid.slices) {
-    const auto satellite = std::ranges::find(sky, slice.id, &Satellite::id);
+  // Both are in the order of their ids.
+  for (auto satellite = sky.begin(); const Slice& slice : named.grid.slices) {
+    while (satellite != sky.end() && satellite->id < slice.id) ++satellite;
+    if (satellite == sky.end()) break;
     const double level = present_level(slice, named.grid);
-    if (satellite == sky.end() || !(level > 0 && slice.looks > 0)) continue;
+    if (satellite->id != slice.id || !(level > 0 && slice.looks > 0)) continue;
     const Shape& shape = shape_of(slice.id.system, named.grid.band);
     const double record_offset_m = named.grid.record_offset_m(slice);
     if (std::abs(record_offset_m) > shape.readable_reach_m()) continue;
@@ -99,7 +102,7 @@ Fit read(const NamedGrid& named, const Sky& sky) {
 Mat3 covariance_of(std::span<const Reading> readings) {
   Mat3 normal = 1e-9 * Mat3::Identity();
   for (const Reading& reading : readings)
-    normal += reading.weight * reading.gradient * reading.gradient.transpose();
+    normal.noalias() += reading.weight * reading.gradient * reading.gradient.transpose();
   return normal.inverse();
 }
 
@@ -132,7 +135,7 @@ double solve(Fit& fit, std::span<Reading> readings, bool robust) {
   for (const Reading& reading : readings) {
     const double sigmas2 = robust ? reading.weight * square(reading.residual_m / kOutlierSigmas) : 0;
     const double weight = reading.weight / (1 + square(sigmas2));
-    normal += weight * reading.gradient * reading.gradient.transpose();
+    normal.noalias() += weight * reading.gradient * reading.gradient.transpose();
     right += weight * reading.residual_m * reading.gradient;
   }
   fit.covariance = normal.inverse();
@@ -166,7 +169,7 @@ bool locate(Fit& fit, double scale) {
         fit.state.norm() > std::max(kLinearWithinM, kElsewhereSigmas * std::sqrt(fit.covariance.trace()));
     return power_share(readings, moved ? fit.state : Vec3::Zero()).is_there();
   };
-  if (!has_power(fit.readings)) {
+  if (!fit.at_reference.is_there()) {
     climb(fit, wide, scale);
     if (!has_power(fit.readings)) fit.readings.resize(wide.size());
     if (!has_power(fit.readings)) return false;
@@ -248,11 +251,13 @@ std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
 std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
                                                      const Reference& origin, const Sky& sky) {
   std::vector<Fit> fits;
+  fits.reserve(grids.size());
   double scale = 0;
   double weights = 1e-6;
   for (const NamedGrid* named : grids) {
     if (named->grid.lock_state == LockState::kFollowing) continue;
-    const PowerShare share = power_share(fits.emplace_back(read(*named, sky)).readings, Vec3::Zero());
+    Fit& fit = fits.emplace_back(read(*named, sky));
+    const PowerShare share = fit.at_reference = power_share(fit.readings, Vec3::Zero());
     if (share.sigma < kLeastPowerShare / 2 && !share.is_there()) continue;
     const double weight = 1 / square(share.sigma);
     scale += weight * std::min(share.value, 1 + kElsewhereSigmas * share.sigma);
@@ -261,6 +266,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   scale /= weights;
   if (scale < kLeastPowerShare) return {};
   std::vector<Fit> located;
+  located.reserve(fits.size());
   for (Fit& fit : fits) {
     if (locate(fit, scale)) located.push_back(std::move(fit));
   }
@@ -273,6 +279,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   const std::vector<std::optional<relative_nav::SkyError>> errors = sky_errors(ranges, venue_limits(sky));
 
   std::vector<relative_nav::SkyPosition> positions;
+  positions.reserve(located.size());
   for (std::size_t i = 0; i < located.size(); ++i) {
     const Fit& fit = located[i];
     Reference reference = fit.named->grid.reference;

@@ -9,7 +9,9 @@ namespace {
 
 bool search(std::span<const Observed* const> devices, std::size_t count, Relation relation, int& steps) {
   if (count <= 1) return devices.size() >= count;
+  if (devices.size() < count) return false;
   Group related;
+  related.reserve(devices.size());
   for (; devices.size() >= count; devices = devices.subspan(1)) {
     if (--steps < 0) return true;
     related.clear();
@@ -31,7 +33,7 @@ double tolerance_m(double sigma_m) {
 }
 
 bool agree(const SignalPlace& a, const SignalPlace& b) {
-  return (a.position_m - b.position_m).norm() < tolerance_m(std::hypot(a.sigma_m, b.sigma_m));
+  return (a.position_m - b.position_m).norm() < tolerance_m(Vec2(a.sigma_m, b.sigma_m).norm());
 }
 
 // The place by all satellites includes GPS, so the variance of the difference is the difference of the

@@ -43,6 +43,7 @@ using Group = std::vector<const Observed*>;
 
 Group those_of(const Group& devices, const auto& is_wanted) {
   Group group;
+  group.reserve(devices.size());
   std::ranges::copy_if(devices, std::back_inserter(group),
                        [&](const Observed* device) { return is_wanted(*device); });
   return group;

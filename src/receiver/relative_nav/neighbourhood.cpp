@@ -27,6 +27,8 @@ constexpr double kLinkDelayS = 0.3;
 constexpr double kCrystalRate = 1e-4;
 // Four seconds of requests.
 constexpr std::uint64_t kMostUnanswered = 32;
+// A proven shape serves for a walk of 60 m, so one that is a few steps old is as good as new.
+constexpr int kEpochsPerProof = 4;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ struct Neighbourhood::State {
   OwnMotion motion;
   double travel_s = 0;
   bool is_bounded = false;
+  int epochs_to_proof = 0;
 };
 
 Vec2 Neighbourhood::State::velocity_m_s(int slot, LocalNs instant) const {
@@ -193,6 +196,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const Node& self = state.survey.node(kSelf);
   const Vec2 drift_m_s = state.orientation.rotation().mean * state.tracker.plain_drift_m_s(kSelf);
   state.is_bounded = false;
+  state.epochs_to_proof = std::max(state.epochs_to_proof - 1, 0);
   state.travel_s = seconds(fix_instant - instant);
   state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
   state.motion.travel_m.head<2>() =
@@ -260,14 +264,16 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
   }
   weights.travel_s = state_->travel_s;
   weights.walked_m = state_->motion.travel_m.head<2>().norm();
+  const bool wants_proof = !std::exchange(state_->is_bounded, true) && state_->epochs_to_proof == 0;
   std::vector<GeometryError> errors =
       bound_geometry(weights, ladder,
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
-                      state_->link_range_m},
+                      state_->link_range_m, wants_proof},
                      effort);
-  if (const std::optional<AngleError> angle = errors.back().proven_angle;
-      !std::exchange(state_->is_bounded, true) && angle)
+  if (const std::optional<AngleError> angle = errors.back().proven_angle) {
     state_->orientation.note_proof(*angle);
+    state_->epochs_to_proof = kEpochsPerProof;
+  }
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,
                                   ladder[rung], [this](DeviceId peer) { return relative(peer); });

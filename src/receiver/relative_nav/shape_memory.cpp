@@ -8,7 +8,7 @@ namespace {
 // After a longer walk, a remembered place is vaguer than a sky position.
 constexpr double kLongestPathM = 60;
 // A ride may have changed the shape, so an old one gives way to a vaguer new one in time.
-constexpr double kKeptEachProof = 0.98;
+constexpr double kKeptEachProof = 0.92;
 
 double level_rad(const AngleError& angle) {
   return angle.offset_rad + kSigmas * std::sqrt(angle.variance_rad2);

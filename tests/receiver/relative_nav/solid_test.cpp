@@ -78,9 +78,9 @@ TEST(VarianceFactor, ShowsAnExcessThatRepeatedRangesHide) {
   std::vector<Vec3> places_m;
   add_room(places_m, 8, 60, Vec3::Zero());
   const Flattened direct(places_m, 0.3, 8);
-  EXPECT_EQ(variance_factor(direct.graph, direct.layout), 1);
+  EXPECT_EQ(residuals_of(direct.graph, direct.layout).variance_factor, 1);
   const Flattened blocked(places_m, 15, 8);
-  EXPECT_GT(variance_factor(blocked.graph, blocked.layout), 10);
+  EXPECT_GT(residuals_of(blocked.graph, blocked.layout).variance_factor, 10);
 }
 
 TEST(NewMisfit, IsNotOnePairThatIsRangedOften) {

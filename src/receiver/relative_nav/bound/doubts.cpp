@@ -1,31 +1,15 @@
 #include "relative_nav/bound/doubts.h"
 
-#include "base/statistics.h"
 #include "relative_nav/layout/sky_disputes.h"
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
 namespace {
 
-// One range in this many has a larger excess than Doubts::excess_m.
-constexpr std::size_t kRangesPerExcess = 20;
 // Half a chip. A grid that is aimed this far from its signal has pilots that seem to confirm its aim.
 constexpr double kSidePeakM = 146;
 // Their main peak ends at a third of a chip.
 constexpr double kMainPeakM = 98;
-
-void read_ranges(const Problem& problem, Doubts& doubts) {
-  if (!problem.tracker.fits()) doubts.too_near.set();
-  std::vector<double> residuals_m{0};
-  residuals_m.reserve(problem.graph().ranges().size() + 1);
-  for (const Range& range : problem.graph().ranges()) {
-    if (!problem.layout().holds(range)) continue;
-    const RangeResidual misfit = problem.layout().misfit(range);
-    if (misfit.is_too_short()) doubts.too_near.set(range.from).set(range.to);
-    residuals_m.push_back(misfit.residual_m);
-  }
-  doubts.excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
-}
 
 // Every sky tie rests on the own position. The own window must therefore hold the signal, and either the last
 // epoch's reach or the position's whole overbound must exclude the pilots' side peak.
@@ -64,7 +48,8 @@ void read_sky(const Problem& problem, Doubts& doubts) {
 
 Doubts doubts_of(const Problem& problem) {
   Doubts doubts;
-  read_ranges(problem, doubts);
+  doubts.too_near = problem.tracker.fits() ? problem.tracker.residuals().too_short : SlotSet().set();
+  doubts.excess_m = problem.tracker.residuals().rare_excess_m;
   read_sky(problem, doubts);
   for (int slot = 1; slot < kSlots; ++slot) {
     doubts.unsettled[slot] =

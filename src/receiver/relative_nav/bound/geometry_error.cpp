@@ -54,7 +54,7 @@ BySlot<Vec2> offsets_of(const Problem& problem) {
 Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
   const Rotation& rotation = problem.rotation;
   const Mat2 frame_m2 =
-      variance_factor(problem.graph(), problem.layout()) * adjustment.respond(problem.lever).covariance_m2;
+      problem.tracker.residuals().variance_factor * adjustment.respond(problem.lever).covariance_m2;
   return (1 - rotation.mirror_probability) * rotation.best * frame_m2 * rotation.best.transpose() +
          rotation.mirror_probability * rotation.mirror * frame_m2 * rotation.mirror.transpose() +
          rotation.covariance_m2(problem.lever_m);
@@ -128,7 +128,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .peers_ride_m = ride.by_signal_m,
         .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause,
         .proven_angle =
-            by_layout && rung + 1 == ladder.size() ? by_layout->proven_angle(longest) : std::nullopt};
+            estimates.wants_proof && by_layout && rung + 1 == ladder.size() ? by_layout->proven_angle(longest) : std::nullopt};
   }
   return errors;
 }

@@ -7,16 +7,6 @@
 namespace canopy::relative_nav {
 namespace {
 
-// The devices that have a range which is too short for the layout.
-SlotSet disputed_of(const Problem& problem) {
-  SlotSet disputed;
-  for (const Range& range : problem.graph().ranges()) {
-    if (problem.layout().holds(range) && problem.layout().misfit(range).is_too_short())
-      disputed.set(range.from).set(range.to);
-  }
-  return disputed;
-}
-
 // The sky positions that chose between two layouts may be the wrong ones.
 double loss_of(const Alternative& alternative, const Faults& faults) {
   BySlot<double> leads = alternative.sky_leads;
@@ -30,7 +20,7 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   Ambiguity result;
   Vec2 moved_m = Vec2::Zero();
   const std::optional<Alternative>& alternative = problem.tracker.alternative();
-  const SlotSet disputed = problem.faults.peers > 0 ? disputed_of(problem) : SlotSet();
+  const SlotSet disputed = problem.faults.peers > 0 ? problem.tracker.residuals().too_short : SlotSet();
   for (int slot = 0; slot < kSlots; ++slot) {
     const Minima& minima = problem.tracker.findings().minima[slot];
     const double coefficient = problem.lever.coefficients[slot];

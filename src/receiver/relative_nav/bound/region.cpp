@@ -29,12 +29,12 @@ Region::ByDirection Region::variances_of(const Mat2& covariance_m2) const {
 
 // An excess moves the solution along its range's gain, and leaves the truth on the other side. Only that side
 // needs the heavy tail that the adjustment has given every range.
-void Region::shorten_light_tails(const RangeGraph& graph, const Adjustment& adjustment,
+void Region::shorten_light_tails(const Adjustment& adjustment, std::span<const Vec2> gains,
                                  const Adjustment::Response& response) {
   ByDirection light_m2 = ByDirection::Zero();
-  for (std::size_t i = 0; i < graph.ranges().size(); ++i) {
+  for (std::size_t i = 0; i < gains.size(); ++i) {
     if (adjustment.uses(i))
-      light_m2 += adjustment.variance_m2(i) * along(adjustment.gain(response, graph, i)).max(0).square();
+      light_m2 += adjustment.variance_m2(i) * along(gains[i]).max(0).square();
   }
   const ByDirection light_share = (light_m2 / variances_of(response.covariance_m2)).min(1);
   variances_m2_ *= 1 - (1 - kLightOverbound / kRangeOverbound) * light_share;

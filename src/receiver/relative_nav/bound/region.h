@@ -17,7 +17,7 @@ class Region {
   Region(const Vec2& centre_m, const Mat2& covariance_m2, const Mat2& least_m2);
 
   // `response` is that of the solution at the region's centre.
-  void shorten_light_tails(const RangeGraph& graph, const Adjustment& adjustment,
+  void shorten_light_tails(const Adjustment& adjustment, std::span<const Vec2> gains,
                            const Adjustment::Response& response);
   // That solution has given this device's ranges a bias with this estimate and variance. `covariance_m2` is
   // that of the bias with the lever.

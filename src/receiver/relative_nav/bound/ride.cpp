@@ -3,6 +3,7 @@
 #include <functional>
 #include <numeric>
 
+#include "base/statistics.h"
 #include "base/work.h"
 #include "relative_nav/bound/ties.h"
 
@@ -36,11 +37,13 @@ struct Weighted {
 // The least weight that the fix can rest on, without the riders or without the heaviest that can be wrong.
 double least_weight_of(const Problem& problem) {
   std::vector<double> weights;
+  weights.reserve(kSlots);
   for (int slot = 1; slot < kSlots; ++slot) {
     if (problem.lever.coefficients[slot] < 0) weights.push_back(-problem.lever.coefficients[slot]);
   }
-  std::ranges::sort(weights);
-  weights.resize(std::max<std::ptrdiff_t>(std::ssize(weights) - problem.faults.peers, 1));
+  const std::size_t sound = std::max<std::ptrdiff_t>(std::ssize(weights) - problem.faults.peers, 1);
+  select_rank(std::span(weights), sound);
+  weights.resize(sound);
   const double own = problem.faults.own_signal ? 0 : 1 - problem.lever.coefficients[kSelf];
   return std::min(std::reduce(weights.begin(), weights.end(), own), kLeastSoundWeight);
 }
@@ -61,19 +64,27 @@ double lever_error_m(std::span<Weighted> partings, double least_weight) {
 // In any direction, and whichever group is false, for rides of up to `longest_m`.
 double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
                      double longest_m = kUnknownReachM) {
-  work::count_us(15);
+  work::count_us(8);
   const double least_weight = least_weight_of(problem);
+  std::vector<int> slots;
+  slots.reserve(kSlots);
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.lever.coefficients[slot] < 0) slots.push_back(slot);
+  }
   double most_m = 0;
-  std::vector<Weighted> longer;
-  for (int column = 0; column < Ties::kDirections * Ties::kGroups; ++column) {
+  BySlot<Weighted> longer;
+  for (int column = 0; column < kTieDirections * kTieGroups; ++column) {
     // Only partings beyond the largest error so far can give a larger one.
-    longer.clear();
-    for (int slot = 1; slot < kSlots; ++slot) {
-      const double weight = -problem.lever.coefficients[slot];
-      const double parting_m = std::min<double>(partings_m[slot](column), longest_m);
-      if (weight > 0 && parting_m > most_m) longer.push_back({parting_m, weight});
+    std::size_t count = 0;
+    for (const int slot : slots) {
+      const double parting_m = std::min<double>(partings_m[slot](column % kTieDirections, column / kTieDirections), longest_m);
+      longer[count] = {parting_m, -problem.lever.coefficients[slot]};
+      count += parting_m > most_m ? 1 : 0;
     }
-    most_m = std::max(most_m, lever_error_m(longer, least_weight));
+    const std::span some = std::span(longer).first(count);
+    double moment_m = 0;
+    for (const auto [metres, weight] : some) moment_m += metres * weight;
+    if (moment_m > most_m * least_weight) most_m = std::max(most_m, lever_error_m(some, least_weight));
   }
   return most_m;
 }

@@ -101,15 +101,16 @@ class Rest {
     const double fitted_m2 = major_variance(response.covariance_m2);
     const Mat2 widened_m2 = fitted_m2 / (major_variance(first.covariance_m2) + 1e-12) * first.covariance_m2;
     Region region(centre_m + response.step_m, response.covariance_m2, widened_m2);
+    const std::vector<Vec2> gains = adjustment_.gains(response, problem.graph());
     if (Term{0, fitted_m2}.level_m() > kSmallLevelM / 2)
-      region.shorten_light_tails(problem.graph(), adjustment_, response);
+      region.shorten_light_tails(adjustment_, gains, response);
     if (layout_.places[kSelf].biased) {
       const Adjustment::Unknown bias = adjustment_.bias(response, kSelf);
       region.exclude_negative_bias(layout_.places[kSelf].bias_m + bias.step, bias.variance, bias.with_lever,
                                    response);
     }
     const double shared_m2 = venue_variance_m2(problem, adjustment_, response, hypothesis_.sky) +
-                             step_variance_m2(problem.graph(), layout_, adjustment_, response);
+                             step_variance_m2(problem.graph(), layout_, adjustment_, gains);
     region.widen(shared_m2);
     if (turned == Separation::Turned::kNo) return {region, fitted_m2 + shared_m2};
     return {region, major_variance(respond(problem, adjustment_, Separation::Turned::kNo).covariance_m2)};

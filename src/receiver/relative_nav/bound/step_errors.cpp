@@ -11,7 +11,7 @@ constexpr double kLeastStepM = 3;
 }  // namespace
 
 double step_variance_m2(const RangeGraph& graph, const Layout& layout, const Adjustment& adjustment,
-                        const Adjustment::Response& response) {
+                        std::span<const Vec2> gains) {
   // For each device, the lever's move by one deviation of its heading, and by one of its scale.
   BySlot<Mat2> moves_m;
   moves_m.fill(Mat2::Zero());
@@ -21,7 +21,7 @@ double step_variance_m2(const RangeGraph& graph, const Layout& layout, const Adj
     if (!adjustment.uses(i) ||
         to_step_m.squaredNorm() + range.from_step_m.squaredNorm() < square(kLeastStepM))
       continue;
-    const Vec2 gain = adjustment.gain(response, graph, i);
+    const Vec2& gain = gains[i];
     const Vec2 along = layout.offset_m(range).normalized();
     const auto by_errors_m = [&](const Vec2& step_m) {
       return Eigen::RowVector2d(kHeadingSigmaRad * along.dot(perpendicular(step_m)),

@@ -9,8 +9,8 @@
 
 namespace canopy::relative_nav {
 
-// In the worst direction.
+// In the worst direction. `gains` are the lever's, by Adjustment::gains().
 double step_variance_m2(const RangeGraph& graph, const Layout& layout, const Adjustment& adjustment,
-                        const Adjustment::Response& response);
+                        std::span<const Vec2> gains);
 
 }  // namespace canopy::relative_nav

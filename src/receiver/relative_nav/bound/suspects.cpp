@@ -1,5 +1,7 @@
 #include "relative_nav/bound/suspects.h"
 
+#include "base/statistics.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -42,27 +44,33 @@ struct Influences {
 Influences influences_of(const Problem& problem, const Adjustment& adjustment,
                          const Adjustment::Response& response, const SkyPlaces& sky) {
   const std::span<const Range> ranges = problem.graph().ranges();
-  Influences result{{}, {}, std::vector<Influence>(problem.graph().pairs())};
+  const std::vector<Vec2> gains = adjustment.gains(response, problem.graph());
+  Influences result;
+  result.peers.reserve(problem.layout().count());
+  result.forgers.reserve(problem.layout().count());
   BySlot<Vec2> bias_gains;
   bias_gains.fill(Vec2::Zero());
   BySlot<Influence> reports;
+  const auto add_range = [&](Influence& influence, std::size_t i) {
+    influence.add(gains[i] * adjustment.residual_m(i), adjustment.variance_m2(i) * gains[i] * gains[i].transpose());
+  };
+  std::vector<double> carried_m2(problem.graph().pairs());  // the trace of each pair's variance
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     if (!adjustment.uses(i)) continue;
-    const Vec2 gain = adjustment.gain(response, problem.graph(), i);
-    Influence& pair = result.pairs[ranges[i].pair];
-    pair.index = ranges[i].pair;
-    pair.gain += gain;
-    const Vec2 pull_m = gain * adjustment.residual_m(i);
-    const Mat2 variance_m2 = adjustment.variance_m2(i) * gain * gain.transpose();
-    pair.add(pull_m, variance_m2);
-    reports[ranges[i].from].add(pull_m, variance_m2);
-    bias_gains[ranges[i].from] += gain;
-    bias_gains[ranges[i].to] += gain;
+    carried_m2[ranges[i].pair] += adjustment.variance_m2(i) * gains[i].squaredNorm();
+    add_range(reports[ranges[i].from], i);
+    bias_gains[ranges[i].from] += gains[i];
+    bias_gains[ranges[i].to] += gains[i];
   }
-  if (result.pairs.size() > kRankedPairs) {
-    std::ranges::nth_element(result.pairs, result.pairs.begin() + kRankedPairs, std::greater(),
-                             [](const Influence& pair) { return pair.variance_m2.trace(); });
-    result.pairs.resize(kRankedPairs);
+  const double least_m2 =
+      carried_m2.size() > kRankedPairs ? ranked(std::vector(carried_m2), carried_m2.size() - kRankedPairs) : 0;
+  result.pairs.reserve(kRankedPairs);
+  for (std::size_t i = 0; i < ranges.size(); ++i) {
+    if (carried_m2[ranges[i].pair] < least_m2 || !adjustment.uses(i)) continue;
+    const auto found = std::ranges::find(result.pairs, ranges[i].pair, &Influence::index);
+    Influence& pair = found != result.pairs.end() ? *found : result.pairs.emplace_back(Influence{ranges[i].pair});
+    pair.gain += gains[i];
+    add_range(pair, i);
   }
   for (int slot = 1; slot < kSlots; ++slot) {
     const Place& place = problem.layout().places[slot];

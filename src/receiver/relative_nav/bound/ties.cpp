@@ -11,23 +11,40 @@ namespace {
 // A ride that starts at the worst moment is rare, so the noise beside it need not be at its worst too.
 constexpr double kNoiseSigmas = 2;
 
+using ByDirection = Ties::ByDirection;
+
+TieLanes in_lanes(const ByDirection& values) {
+  TieLanes lanes = TieLanes::Zero();
+  lanes.head<kTieDirections>() = values;
+  return lanes;
+}
+
 // The same values for the opposite directions.
-Ties::ByDirection reversed(const Ties::ByDirection& values) {
-  Ties::ByDirection result;
-  result << values.tail<Ties::kDirections / 2>(), values.head<Ties::kDirections / 2>();
-  return result;
+TieLanes reversed(const ByDirection& values) {
+  constexpr int kHalf = kTieDirections / 2;
+  TieLanes lanes = TieLanes::Zero();
+  lanes.head<kHalf>() = values.tail<kHalf>();
+  lanes.segment<kHalf>(kHalf) = values.head<kHalf>();
+  return lanes;
+}
+
+Parting in_all_groups(const ByDirection& values) {
+  const TieLanes lanes = in_lanes(values);
+  Parting parting;
+  for (int group = 0; group < kTieGroups; ++group) parting.col(group) = lanes;
+  return parting;
 }
 
 // `below` where `values` are under `limits`, and `otherwise` elsewhere. Eigen's select() takes a branch for
 // each direction, which the processor cannot predict. This takes none.
-Ties::ByDirection where_below(const Ties::ByDirection& values, const Ties::ByDirection& limits,
-                              const Ties::ByDirection& below, const Ties::ByDirection& otherwise) {
+ByDirection where_below(const ByDirection& values, const ByDirection& limits,
+                              const ByDirection& below, const ByDirection& otherwise) {
   using Lanes = float __attribute__((vector_size(16)));
   constexpr int kLanes = sizeof(Lanes) / sizeof(float);
-  static_assert(Ties::kDirections % kLanes == 0);
-  Ties::ByDirection result;
-  for (int first = 0; first < Ties::kDirections; first += kLanes) {
-    const auto lanes_of = [&](const Ties::ByDirection& all) {
+  static_assert(kTieDirections % kLanes == 0);
+  ByDirection result;
+  for (int first = 0; first < kTieDirections; first += kLanes) {
+    const auto lanes_of = [&](const ByDirection& all) {
       Lanes lanes;
       std::memcpy(&lanes, &all[first], sizeof lanes);
       return lanes;
@@ -45,14 +62,15 @@ Ties::Ties(const Problem& problem, const Doubts& doubts, const Times& times, dou
   // Ranges between two distant groups show least of a ride across the lever, so that direction is among
   // these.
   const ByDirection angles =
-      ByDirection::LinSpaced(0, static_cast<float>(2 * kPi * (kDirections - 1) / kDirections)) +
-      static_cast<float>(std::atan2(problem.lever_m.y(), problem.lever_m.x()) + step * 2 * kPi / kDirections);
+      ByDirection::LinSpaced(0, static_cast<float>(2 * kPi * (kTieDirections - 1) / kTieDirections)) +
+      static_cast<float>(std::atan2(problem.lever_m.y(), problem.lever_m.x()) + step * 2 * kPi / kTieDirections);
   cosines_ = angles.cos();
   sines_ = angles.sin();
-  partings_m_.fill(Parting::Constant(untied_m_));
+  partings_m_.fill(in_all_groups(ByDirection::Constant(untied_m_)));
   widest_m_.fill(untied_m_);
   partings_m_[kSelf].setZero();
   widest_m_[kSelf] = 0;
+  ties_.reserve(problem.graph().ranges().size());
 }
 
 Ties::ByDirection Ties::along(const Vec2& way_m) const {
@@ -112,46 +130,33 @@ void Ties::add(const Range& range) {
       std::abs(layout.misfit(range).residual_m) < tolerance_m) {
     const ByDirection inner_m2 = root_m2(hole_m);
     const ByDirection half_chord_m = inner_m2.max(0).sqrt();
-    near_m = (along_m < 0 && inner_m2 > 0).select(tie_m(range, -along_m - half_chord_m), outer_m);
+    near_m = where_below(along_m.max(-inner_m2), ByDirection::Zero(), tie_m(range, -along_m - half_chord_m), outer_m);
     // A ride may have ended at the hole's far side, so that side does not recede with time. It is taken where
     // it is nearest within half a step of each direction, since all rings may meet between two directions.
-    constexpr double kHalfStepRad = kPi / kDirections;
+    constexpr double kHalfStepRad = kPi / kTieDirections;
     const ByDirection aside_m =
         static_cast<float>(std::cos(kHalfStepRad)) * along_m +
         static_cast<float>(std::sin(kHalfStepRad)) * along(perpendicular(away_m)).abs();
     far_m = (inner_m2 - along_m.square() + aside_m.square()).max(0).sqrt() - aside_m;
   }
-  const int blocked = range.pair % kGroups;
-  const int forged = can_forge(range.from) ? range.from % kGroups : kGroups;
-  ties_.push_back({range.from, range.to, blocked, forged, least_m, near_m, far_m, outer_m});
-  ties_.push_back(
-      {range.to, range.from, blocked, forged, least_m, reversed(near_m), reversed(far_m), reversed(outer_m)});
-}
-
-Ties::Parting Ties::parting_through_m(const Tie& tie) const {
-  work::count_us(0.07);
-  Parting parting_m;
-  for (int group = 0; group < kGroups; ++group) {
-    // A range also fits after a move right through the hole, unless other ties have excluded so long a move.
-    ByDirection step_m = tie.outer_m;
-    if (group != tie.blocked_group)
-      step_m = where_below(partings_m_[tie.to].col(group), tie.far_m, tie.near_m, tie.outer_m);
-    // Ties add up across a device that the layout has moved part of the way, to suit the riders and the rest
-    // at once. It may have done so to all that are unsettled, and to any one that no sky position confirms.
-    const ByDirection from_m = partings_m_[tie.from].col(group);
-    const bool may_be_moved =
-        doubts_.unsettled[tie.from] || (group == tie.from % kGroups && !doubts_.confirmed[tie.from]);
-    parting_m.col(group) = may_be_moved ? ByDirection(from_m + step_m) : ByDirection(from_m.max(step_m));
+  const auto blocked = static_cast<std::uint8_t>(range.pair % kTieGroups);
+  const auto forged = static_cast<std::uint8_t>(can_forge(range.from) ? range.from % kTieGroups : kTieGroups);
+  // A parting never grows, so a tie that cannot lower its far end's now never will.
+  if (least_m < widest_m_[range.to]) {
+    ties_.push_back({in_lanes(near_m), in_lanes(far_m), in_lanes(outer_m), least_m, range.from, range.to, blocked,
+                     forged, moved_groups(range.from)});
   }
-  if (tie.forged_group < kGroups) parting_m.col(tie.forged_group) = untied_m_;
-  return parting_m;
+  if (least_m < widest_m_[range.from]) {
+    ties_.push_back({reversed(near_m), reversed(far_m), reversed(outer_m), least_m, range.to, range.from, blocked,
+                     forged, moved_groups(range.to)});
+  }
 }
 
-void Ties::tighten(int slot, const Parting& parting_m) {
-  if (!((partings_m_[slot] - parting_m).maxCoeff() > 0)) return;
-  partings_m_[slot] = partings_m_[slot].min(parting_m);
-  widest_m_[slot] = partings_m_[slot].maxCoeff();
-  tightened_.set(slot);
+// Ties add up across a device that the layout has moved part of the way, to suit the riders and the rest at
+// once. It may have done so to all that are unsettled, and to any one that no sky position confirms.
+std::uint8_t Ties::moved_groups(int slot) const {
+  if (doubts_.unsettled[slot]) return (1U << kTieGroups) - 1;
+  return doubts_.confirmed[slot] ? 0 : 1U << slot % kTieGroups;
 }
 
 // Bellman and Ford's method.
@@ -162,7 +167,11 @@ void Ties::follow(const Allowance& allowance) {
       const Tie& tie = ties_[i];
       if ((i < followed_ && !before[tie.from] && !before[tie.to]) || tie.least_m >= widest_m_[tie.to])
         continue;
-      tighten(tie.to, parting_through_m(tie));
+      work::count_us(0.02);
+      if (const float widest_m = tighten_through(tie, partings_m_[tie.from], partings_m_[tie.to]); widest_m >= 0) {
+        widest_m_[tie.to] = widest_m;
+        tightened_.set(tie.to);
+      }
     }
     followed_ = ties_.size();
     if (allowance.is_spent()) return;
@@ -177,19 +186,19 @@ Ties::Partings Ties::with_sky_m() const {
   if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers))
     return partings_m;
   const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
-  Parting from_sky_m = Parting::Constant(untied_m_);
+  Parting from_sky_m = in_all_groups(ByDirection::Constant(untied_m_));
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!doubts_.confirmed[slot] || doubts_.at_own_antenna[slot]) continue;
     const SkyPlace& seen = *problem_.evidence.latest_sky[slot];
     const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(seen.usual_share * seen.variance_m2));
-    Parting through_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();
-    if (can_forge(slot)) through_m.col(slot % kGroups) = untied_m_;
+    Parting through_m = in_all_groups(moved_m(slot).max(0) + noise_m);
+    if (can_forge(slot)) through_m.col(slot % kTieGroups) = untied_m_;
     from_sky_m = from_sky_m.min(partings_m_[slot].max(through_m));
   }
-  from_sky_m = from_sky_m.max(moved_m(kSelf).replicate<1, kGroups>());
+  from_sky_m = from_sky_m.max(in_all_groups(moved_m(kSelf)));
   for (int slot = 1; slot < kSlots; ++slot) {
     if (doubts_.confirmed[slot])
-      partings_m[slot] = partings_m[slot].min(from_sky_m.colwise() + (-moved_m(slot)).max(0));
+      partings_m[slot] = partings_m[slot].min(from_sky_m + in_all_groups((-moved_m(slot)).max(0)));
   }
   return partings_m;
 }

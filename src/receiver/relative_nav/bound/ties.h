@@ -7,17 +7,13 @@
 #pragma once
 
 #include "relative_nav/bound/doubts.h"
+#include "relative_nav/bound/tie_kernel.h"
 
 namespace canopy::relative_nav {
 
 class Ties {
  public:
-  static constexpr int kDirections = 12;
-  // A blocked path or a forged report can tie two ends that have parted. The peers and the pairs are
-  // therefore dealt into groups, and each column of a parting does without what one group could falsify.
-  static constexpr int kGroups = kPeersPerWrong;
-  using ByDirection = Eigen::Array<float, kDirections, 1>;
-  using Parting = Eigen::Array<float, kDirections, kGroups>;
+  using ByDirection = Eigen::Array<float, kTieDirections, 1>;
   using Partings = BySlot<Parting>;
 
   // From the solved instant.
@@ -44,24 +40,10 @@ class Ties {
   Partings with_sky_m() const;
 
  private:
-  // How far `from` can have moved relative to `to`.
-  struct Tie {
-    int from;
-    int to;
-    int blocked_group;
-    int forged_group;  // kGroups if the range cannot be forged
-    float least_m;
-    // Where a move enters the ring's hole, where it comes out on the far side, and where it leaves the ring.
-    ByDirection near_m;
-    ByDirection far_m;
-    ByDirection outer_m;
-  };
-
   ByDirection along(const Vec2& way_m) const;
   ByDirection tie_m(const Range& range, const ByDirection& moved_m) const;
   bool can_forge(int slot) const { return problem_.faults.peers > 0 && slot != kSelf; }
-  Parting parting_through_m(const Tie& tie) const;
-  void tighten(int slot, const Parting& parting_m);
+  std::uint8_t moved_groups(int slot) const;
 
   const Problem& problem_;
   const Doubts& doubts_;

@@ -2,7 +2,6 @@
 
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/consistency.h"
-#include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -23,7 +22,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
   const LayoutTracker& tracker = estimates.tracker;
   const BySlot<std::optional<double>>& heights_m = estimates.heights_m;
   const Layout& layout = tracker.layout();
-  const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
+  const BySlot<double>& bottleneck_m = tracker.bottlenecks_m();
   const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1e-6));
   const auto correction_m = [&](int slot) {
     const std::optional<double>& reading_m = estimates.survey.node(slot).height_m;

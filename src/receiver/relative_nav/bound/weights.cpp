@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/statistics.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -9,18 +11,26 @@ namespace {
 // One peer stays, since the geometry adds nothing to a fix without any.
 template <typename Score>
 Weights without_highest(const Weights& weights, const Faults& faults, const Score& score) {
-  std::vector<std::pair<double, int>> scores;
+  struct Scored {
+    double score;
+    int slot;
+  };
+  BySlot<Scored> room;
+  std::size_t peers = 0;
+  std::size_t positive = 0;
   for (int slot = 1; slot < kSlots; ++slot) {
-    if (weights.peers[slot] > 0) scores.emplace_back(score(slot), slot);
+    if (!(weights.peers[slot] > 0)) continue;
+    ++peers;
+    room[positive] = {score(slot), slot};
+    positive += room[positive].score > 0 ? 1 : 0;
   }
-  if (scores.empty() && weights.strangers == 0) return weights;
-  const std::ptrdiff_t most = std::ssize(scores) - (weights.strangers > 0 ? 0 : 1);
-  const auto end = scores.begin() + std::clamp<std::ptrdiff_t>(faults.peers, 0, most);
-  std::ranges::nth_element(scores, end, std::greater());
+  if (peers == 0 && weights.strangers == 0) return weights;
+  const std::size_t count = std::min({static_cast<std::size_t>(std::max(faults.peers, 0)), positive,
+                                      peers - (weights.strangers > 0 ? 0 : 1)});
+  const std::span scores = std::span(room).first(positive);
+  select_rank(scores, positive - count, &Scored::score);
   Weights rest = weights;
-  for (const auto& [value, slot] : std::span(scores.begin(), end)) {
-    if (value > 0) rest.peers[slot] = 0;
-  }
+  for (const Scored& peer : scores.last(count)) rest.peers[peer.slot] = 0;
   // This device's share would grow too. To keep it as it is covers the pools that have lost fewer peers.
   const double kept = (std::reduce(rest.peers.begin(), rest.peers.end()) + rest.strangers) /
                       (faults.own_signal ? 1 : std::max(1 - weights.own(), 1e-12));
@@ -92,8 +102,9 @@ Weights with_largest_mean(const Weights& weights, const Faults& faults, const By
   Weights worst = weights;
   while (true) {
     const double mean = worst.mean(values, stranger_value);
+    const double of_peers = mean / std::max(1 - worst.own(), 1e-12);
     const Weights rest = without_highest(weights, faults, [&](int slot) {
-      return weights.peers[slot] * (mean / std::max(1 - worst.own(), 1e-12) - values[slot]);
+      return weights.peers[slot] * (of_peers - values[slot]);
     });
     if (!(rest.mean(values, stranger_value) > mean)) return worst;
     worst = rest;

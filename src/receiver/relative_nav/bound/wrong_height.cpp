@@ -4,7 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "relative_nav/layout/paths.h"
 #include "relative_nav/layout/placement.h"
 #include "relative_nav/math/planar.h"
 
@@ -73,7 +72,7 @@ double variance_m2(const Mat3& normal) { return major_variance(normal.inverse().
 // lie across a gap in the ranges. It passes for distance, and harms the lever by the gap times the weight
 // beyond it.
 void allow_other_level(const Problem& problem, Hypothesis& hypothesis) {
-  const BySlot<double> bottleneck_m = bottlenecks_m(problem.graph());
+  const BySlot<double>& bottleneck_m = problem.tracker.bottlenecks_m();
   std::vector<int> slots;
   for (int slot = 1; slot < kSlots; ++slot) {
     if (problem.layout().places[slot].placed) slots.push_back(slot);
@@ -122,7 +121,7 @@ double move_beyond_tangent_m(const Hypothesis& hypothesis, const Adjustment::Unk
 // The solution frees one gap only. The whole length of another may be height, unless a sky position limits
 // that.
 double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypothesis) {
-  const BySlot<double> bottleneck_m = bottlenecks_m(problem.graph());
+  const BySlot<double>& bottleneck_m = problem.tracker.bottlenecks_m();
   double freed_m = std::numeric_limits<double>::infinity();
   for (int slot = 1; slot < kSlots; ++slot) {
     if (hypothesis.other_level[slot]) freed_m = std::min(freed_m, bottleneck_m[slot]);

@@ -53,7 +53,7 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     : columns_(assign_columns(layout, hypothesis != nullptr)),
       normals_(columns_.excess + 1),
       rows_(graph.ranges().size()) {
-  work::count_us(0.05, rows_.size());
+  work::count_us(0.03, rows_.size());
   work::count_us(2e-5 * std::pow(columns_.excess, 3));
   const double scale = hypothesis != nullptr ? 1 / kRangeOverbound : 1;
   for (std::size_t i = 0; i < rows_.size(); ++i) {
@@ -63,15 +63,12 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     const RangeResidual misfit = layout.misfit(range);
     const bool joins_levels =
         hypothesis != nullptr && hypothesis->other_level[range.from] != hypothesis->other_level[range.to];
-    const Row& row = rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(),
-                                 misfit.residual_m, joins_levels ? 0.5 / std::max(range.range_m, 1.0) : 0};
-    if (joins_levels || layout.doubts_heights || layout.places[range.from].suspect() ||
-        layout.places[range.to].suspect()) {
-      Terms terms;
-      add_terms(std::span(terms).first(terms_of(range, row, terms)), row.residual_m, row.weight);
-    } else {
-      add_plain_range(range, row);
-    }
+    rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(), misfit.residual_m,
+                static_cast<double>(joins_levels) * 0.5 / std::max(range.range_m, 1.0)};
+  }
+  add_ranges(graph);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (layout.places[slot].placed && layout.places[slot].suspect()) add_faults(slot, graph);
   }
   if (hypothesis != nullptr) add_sky(layout, hypothesis->sky);
   add_priors(layout, hypothesis);
@@ -79,36 +76,80 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
   ok_ = normals_.factor();
 }
 
-// The derivatives of one range, in the order of their columns.
-int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const {
-  int count = 0;
-  for (const int slot : {std::min(range.from, range.to), std::max(range.from, range.to)}) {
-    const Vec2 towards = slot == range.to ? row.gradient : Vec2(-row.gradient);
-    terms[count++] = {columns_.position[slot], towards.x()};
-    terms[count++] = {columns_.position[slot] + 1, towards.y()};
-    if (columns_.drift[slot] >= 0) {
-      terms[count++] = {columns_.drift[slot], towards.x() * range.dt_s};
-      terms[count++] = {columns_.drift[slot] + 1, towards.y() * range.dt_s};
-    }
-    if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
-    if (columns_.bias_rate[slot] >= 0) terms[count++] = {columns_.bias_rate[slot], range.dt_s};
+// The derivatives of one range by the drift and the bias of one of its ends.
+std::span<Adjustment::Term> Adjustment::fault_terms(int slot, const Range& range, const Row& row, std::span<Term> room) const {
+  std::size_t count = 0;
+  if (columns_.drift[slot] >= 0) {
+    const Vec2 by_drift = (slot == range.to ? range.dt_s : -range.dt_s) * row.gradient;
+    room[count++] = {columns_.drift[slot], by_drift.x()};
+    room[count++] = {columns_.drift[slot] + 1, by_drift.y()};
   }
-  if (columns_.heights >= 0) terms[count++] = {columns_.heights, row.height_gradient_m};
-  if (row.level_gradient > 0) terms[count++] = {columns_.level, row.level_gradient};
-  terms[count++] = {columns_.excess, 1};
-  return count;
+  if (columns_.bias[slot] >= 0) room[count++] = {columns_.bias[slot], 1};
+  if (columns_.bias_rate[slot] >= 0) room[count++] = {columns_.bias_rate[slot], range.dt_s};
+  return room.first(count);
 }
 
-void Adjustment::add_plain_range(const Range& range, const Row& row) {
-  const int from = columns_.position[range.from];
-  const int to = columns_.position[range.to];
-  normals_.add_difference(from, to, row.gradient, row.residual_m, row.weight);
-  for (const int axis : {0, 1}) {
-    normals_.at(columns_.excess, from + axis) -= row.weight * row.gradient[axis];
-    normals_.at(columns_.excess, to + axis) += row.weight * row.gradient[axis];
+// The products among the positions and the shared unknowns.
+void Adjustment::add_ranges(const RangeGraph& graph) {
+  // Summed apart, since the matrix has a row's entries far from one another.
+  BySlot<Eigen::Matrix<double, 2, 3>> with_shared;
+  with_shared.fill(Eigen::Matrix<double, 2, 3>::Zero());
+  Mat3 among_shared = Mat3::Zero();
+  Vec3 shared_right = Vec3::Zero();
+  for (std::size_t i = 0; i < rows_.size(); ++i) {
+    if (!uses(i)) continue;
+    const Range& range = graph.ranges()[i];
+    const Row& row = rows_[i];
+    normals_.add_difference(columns_.position[range.from], columns_.position[range.to], row.gradient, row.residual_m, row.weight);
+    const Vec3 weighted = row.weight * row.shared();
+    for (int a = 0; a < 3; ++a) {
+      with_shared[range.to].col(a) += weighted[a] * row.gradient;
+      with_shared[range.from].col(a) -= weighted[a] * row.gradient;
+      shared_right[a] += weighted[a] * row.residual_m;
+      for (int b = 0; b <= a; ++b) among_shared(a, b) += weighted[a] * row.shared()[b];
+    }
   }
-  normals_.at(columns_.excess, columns_.excess) += row.weight;
-  normals_.right(columns_.excess) += row.weight * row.residual_m;
+  const std::array<int, 3> shared = shared_columns();
+  for (int a = 0; a < 3; ++a) {
+    if (shared[a] < 0) continue;
+    normals_.right(shared[a]) += shared_right[a];
+    for (int b = 0; b <= a; ++b) {
+      if (shared[b] >= 0) normals_.at(shared[a], shared[b]) += among_shared(a, b);
+    }
+    for (int slot = 0; slot < kSlots; ++slot) {
+      if (columns_.position[slot] < 0) continue;
+      for (const int axis : {0, 1}) normals_.at(shared[a], columns_.position[slot] + axis) += with_shared[slot](axis, a);
+    }
+  }
+}
+
+// The products of one device's drift and bias with all unknowns. Of two such devices, the later one adds
+// those between them.
+void Adjustment::add_faults(int slot, const RangeGraph& graph) {
+  const std::array<int, 3> shared = shared_columns();
+  for (const int i : graph.at(slot)) {
+    if (!uses(i)) continue;
+    const Range& range = graph.ranges()[i];
+    const Row& row = rows_[i];
+    Terms own_room;
+    const std::span<const Term> own = fault_terms(slot, range, row, own_room);
+    add_terms(own, row.residual_m, row.weight);
+    Terms others;
+    std::size_t count = range.other(slot) < slot ? fault_terms(range.other(slot), range, row, others).size() : 0;
+    for (const int axis : {0, 1}) {
+      others[count++] = {columns_.position[range.to] + axis, row.gradient[axis]};
+      others[count++] = {columns_.position[range.from] + axis, -row.gradient[axis]};
+    }
+    for (int a = 0; a < 3; ++a) {
+      if (shared[a] >= 0) others[count++] = {shared[a], row.shared()[a]};
+    }
+    for (const Term& fault : own) {
+      for (const Term& other : std::span(others).first(count)) {
+        normals_.at(std::max(fault.column, other.column), std::min(fault.column, other.column)) +=
+            row.weight * fault.value * other.value;
+      }
+    }
+  }
 }
 
 void Adjustment::add_terms(std::span<const Term> terms, double residual_m, double weight) {
@@ -257,13 +298,26 @@ Adjustment::Response Adjustment::respond(const Lever& lever, const Vec2& rotated
   return response;
 }
 
-Vec2 Adjustment::gain(const Response& response, const RangeGraph& graph, std::size_t range) const {
-  Terms terms;
-  Vec2 sum = Vec2::Zero();
-  for (const Term& term : std::span(terms).first(terms_of(graph.ranges()[range], rows_[range], terms))) {
-    sum += term.value * response.columns.row(term.column);
+std::vector<Vec2> Adjustment::gains(const Response& response, const RangeGraph& graph) const {
+  const Eigen::Matrix2Xd by_unknown = response.columns.transpose();
+  Eigen::Matrix<double, 2, 3> by_shared = Eigen::Matrix<double, 2, 3>::Zero();
+  for (int a = 0; const int column : shared_columns()) by_shared.col(a++) = column < 0 ? Vec2::Zero() : Vec2(by_unknown.col(column));
+  std::vector<Vec2> gains(rows_.size(), Vec2::Zero());
+  for (std::size_t i = 0; i < rows_.size(); ++i) {
+    if (!uses(i)) continue;
+    const Range& range = graph.ranges()[i];
+    const Mat2 by_way = by_unknown.middleCols<2>(columns_.position[range.to]) - by_unknown.middleCols<2>(columns_.position[range.from]);
+    gains[i] = rows_[i].weight * (by_way * rows_[i].gradient + by_shared * rows_[i].shared());
   }
-  return rows_[range].weight * sum;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (columns_.drift[slot] < 0 && columns_.bias[slot] < 0) continue;
+    for (const int i : graph.at(slot)) {
+      Terms room;
+      for (const Term& term : fault_terms(slot, graph.ranges()[i], rows_[i], room))
+        gains[i] += rows_[i].weight * term.value * by_unknown.col(term.column);
+    }
+  }
+  return gains;
 }
 
 Adjustment::Unknown Adjustment::unknown(const Response& response, int column) const {

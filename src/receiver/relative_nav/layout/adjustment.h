@@ -62,8 +62,8 @@ class Adjustment {
     Mat2 covariance_m2;
   };
   Response respond(const Lever& lever, const Vec2& rotated_m = Vec2::Zero()) const;
-  // How far that lever moves for a metre of error in a range, or in a sky place.
-  Vec2 gain(const Response& response, const RangeGraph& graph, std::size_t range) const;
+  // How far that lever moves for a metre of error in each range, or in a sky place.
+  std::vector<Vec2> gains(const Response& response, const RangeGraph& graph) const;
   Mat2 sky_gain(const Response& response, int slot) const;
 
   // Of that lever with a device's bias. Zero if it has none.
@@ -103,6 +103,9 @@ class Adjustment {
     double weight = 0;
     double residual_m = 0;
     double level_gradient = 0;  // per metre, if it joins the two levels
+
+    // By the unknowns that all ranges share, as shared_columns() lists them.
+    Vec3 shared() const { return {height_gradient_m, level_gradient, 1}; }
   };
   struct SkyRow {
     Vec2 rotation_gradient_m = Vec2::Zero();
@@ -112,13 +115,15 @@ class Adjustment {
     int column;
     double value;
   };
-  using Terms = std::array<Term, 15>;
+  using Terms = std::array<Term, 11>;
 
   static Columns assign_columns(const Layout& layout, bool for_bound);
   Unknown unknown(const Response& response, int column) const;
-  int terms_of(const Range& range, const Row& row, Terms& terms) const;
+  std::span<Term> fault_terms(int slot, const Range& range, const Row& row, std::span<Term> room) const;
+  std::array<int, 3> shared_columns() const { return {columns_.heights, columns_.level, columns_.excess}; }
   void add_terms(std::span<const Term> terms, double residual_m, double weight);
-  void add_plain_range(const Range& range, const Row& row);
+  void add_ranges(const RangeGraph& graph);
+  void add_faults(int slot, const RangeGraph& graph);
   void add_sky(const Layout& layout, const SkyPlaces& sky);
   void add_priors(const Layout& layout, const Hypothesis* hypothesis);
   void hold_still(const Layout& layout, const SlotSet& anchors);

@@ -25,6 +25,8 @@ constexpr double kMostLoss = 2 * kBlockedPairLoss;
 constexpr double kMedianSigmas = 0.67;
 // Half of the share that may be wrong.
 constexpr double kContradictingShare = 0.5 / kPeersPerWrong;
+// One range in this many has a larger excess than Residuals::rare_excess_m.
+constexpr std::size_t kRangesPerExcess = 20;
 
 struct Losses {
   double count = 0;
@@ -39,6 +41,18 @@ struct Losses {
   double mean() const { return sum / count; }
   double variance() const { return squares / count - square(mean()); }
 };
+
+// `sigmas` has each pair's mean residual, in its own deviations.
+double variance_factor(std::vector<double> sigmas, const Layout& layout) {
+  std::erase(sigmas, 0.0);
+  const auto pairs = static_cast<double>(sigmas.size());
+  const double spare = pairs - (2 * static_cast<double>(layout.count()) - 3);
+  if (spare < 1 || sigmas.empty()) return 1;
+  // The fit can make as many residuals small as it has unknowns, so the median is that of the spare ones.
+  for (double& value : sigmas) value = std::abs(value);
+  const double typical = ranked(sigmas, static_cast<std::size_t>(pairs - spare / 2 - 0.5));
+  return std::max(1.0, square(typical / kMedianSigmas));
+}
 
 }  // namespace
 
@@ -74,6 +88,7 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet
   Losses old{kPriorRanges, kPriorRanges * kUsualLoss, kPriorRanges * (kUsualLoss + square(kUsualLoss))};
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || range.touches(excused)) continue;
+    if (range.dt_s <= kNewS && range.dt_s >= kOldBeforeS) continue;
     RangeResidual misfit = layout.misfit(range);
     misfit.variance_m2 = range.noise_m2 + layout.spread_m2 + (range.dt_s > kNewS ? kUnreportedStepM2 : 0);
     const double loss = std::min(misfit.loss(), kMostLoss);
@@ -111,22 +126,25 @@ bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout
   return has_too_many(seen);
 }
 
-double variance_factor(const RangeGraph& graph, const Layout& layout) {
-  // Each pair's mean residual, in its own deviations.
+Residuals residuals_of(const RangeGraph& graph, const Layout& layout) {
+  Residuals result;
   std::vector<double> sigmas(graph.pairs());
+  std::vector<double> residuals_m;
+  residuals_m.reserve(graph.ranges().size() + 1);
+  residuals_m.push_back(0);
+  double longest_m2 = 0;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range)) continue;
-    sigmas[range.pair] += layout.misfit(range).residual_m / range.repeats /
-                          std::sqrt(range.noise_m2 / range.repeats + layout.spread_m2);
+    const RangeResidual misfit = layout.misfit(range);
+    if (misfit.is_too_short()) result.too_short.set(range.from).set(range.to);
+    longest_m2 = std::max(longest_m2, std::min(layout.offset_m(range).squaredNorm(), range.range_m * std::abs(range.range_m)));
+    sigmas[range.pair] += misfit.residual_m / std::sqrt(range.repeats * misfit.variance_m2);
+    residuals_m.push_back(misfit.residual_m);
   }
-  std::erase(sigmas, 0.0);
-  const auto pairs = static_cast<double>(sigmas.size());
-  const double spare = pairs - (2 * static_cast<double>(layout.count()) - 3);
-  if (spare < 1) return 1;
-  // The fit can make as many residuals small as it has unknowns, so the median is that of the spare ones.
-  for (double& value : sigmas) value = std::abs(value);
-  const double typical = ranked(sigmas, static_cast<std::size_t>(pairs - spare / 2 - 0.5));
-  return std::max(1.0, square(typical / kMedianSigmas));
+  result.longest_m = std::sqrt(longest_m2);
+  result.rare_excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
+  result.variance_factor = variance_factor(std::move(sigmas), layout);
+  return result;
 }
 
 Mat2 extent_m2(const Layout& layout, bool with_drifting) {

@@ -21,9 +21,16 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet
 // layout.
 bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout& layout);
 
-// The variance of the pairs' errors over the one that the fit gives them, and at least 1. A fit takes up most
-// of the excess where pairs are few, and its ranges then repeat so well that they seem better than they are.
-double variance_factor(const RangeGraph& graph, const Layout& layout);
+// What the bound reads from the residuals of all ranges.
+struct Residuals {
+  SlotSet too_short;  // the devices with such a range
+  double longest_m = 0;  // of the distances that the ranges and the layout agree on
+  double rare_excess_m = 0;  // few ranges are longer than the layout by more
+  // The variance of the pairs' errors over the one that the fit gives them, and at least 1. A fit takes up most
+  // of the excess where pairs are few, and its ranges then repeat so well that they seem better than they are.
+  double variance_factor = 1;
+};
+Residuals residuals_of(const RangeGraph& graph, const Layout& layout);
 
 // The covariance of the places.
 Mat2 extent_m2(const Layout& layout, bool with_drifting);

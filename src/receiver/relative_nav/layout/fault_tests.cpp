@@ -2,6 +2,7 @@
 
 #include <Eigen/LU>
 
+#include "base/statistics.h"
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/planar.h"
 
@@ -17,6 +18,7 @@ constexpr double kMostAlignment = 0.85;
 constexpr double kAtRestMS = 4;
 constexpr double kSpinLeverageM2 = 400;
 constexpr int kIterations = 4;
+constexpr double kNoRangeM = 1e9;
 
 // The normal equations of one device's position, drift and bias, by blocks.
 struct Sums {
@@ -30,8 +32,8 @@ struct Sums {
   double bias_right = 0;
   double count = 0;
   double outliers = 0;
-  // Of the shortest range: whether it is older than the last second, which a bias may not be, and its length.
-  std::pair<bool, double> nearest{true, 1e9};
+  // The shortest range of the last second, and the shortest older one, which may be from before a bias.
+  std::array<double, 2> shortest_m{kNoRangeM, kNoRangeM};
 };
 
 // Each fault is tested alone, with the position free to take up what it can.
@@ -46,7 +48,7 @@ FaultTest test_of(const Sums& sums, const Place& place) {
   FaultTest test;
   test.covariance_m2 = inverse;
   // No bias is longer than a range that it is part of.
-  test.shortest_m = std::max(sums.nearest.second, 1.0);
+  test.shortest_m = std::max(sums.shortest_m[sums.shortest_m[0] < kNoRangeM ? 0 : 1], 1.0);
   test.bias_variance_m2 = 1 / (std::max(bias_weight, 0.0) + square(kSigmas / test.shortest_m));
   test.bias_chi2 = square(std::max(bias_right, 0.0)) * test.bias_variance_m2;
   test.drift_chi2 =
@@ -78,7 +80,8 @@ BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout)
       own.bias_right += weight * misfit.residual_m;
       own.count += 1;
       own.outliers += outlier;
-      own.nearest = std::min(own.nearest, std::pair(range.dt_s < kNewS, range.range_m));
+      double& shortest_m = own.shortest_m[range.dt_s < kNewS ? 1 : 0];
+      shortest_m = std::min(shortest_m, range.range_m);
     };
     add(sums[range.to], weighted);
     add(sums[range.from], -weighted);
@@ -91,14 +94,14 @@ BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout)
 }
 
 double median_residual_m(int slot, const RangeGraph& graph, const Layout& layout) {
-  std::vector<double> residuals_m{0};
+  std::vector<double> residuals_m;
+  residuals_m.reserve(graph.at(slot).size() + 1);
+  residuals_m.push_back(0);
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
     if (layout.holds(range)) residuals_m.push_back(layout.misfit(range).residual_m);
   }
-  const auto middle = residuals_m.begin() + std::ssize(residuals_m) / 2;
-  std::nth_element(residuals_m.begin(), middle, residuals_m.end());
-  return *middle;
+  return ranked(residuals_m, residuals_m.size() / 2);
 }
 
 void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {

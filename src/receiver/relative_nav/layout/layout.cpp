@@ -46,18 +46,18 @@ RangeGraph::RangeGraph(std::vector<Range> ranges) : ranges_(std::move(ranges)), 
   constexpr int kMostRepeats = 255;
   // Each pair's number, from 1.
   std::vector<std::uint16_t> numbers(kSlots * (kSlots + 1) / 2);
-  std::vector<std::uint8_t> repeats;
+  std::vector<std::uint8_t> repeats(ranges_.size());
   for (Range& range : ranges_) {
-    const auto [low, high] = std::minmax(range.from, range.to);
+    const int low = std::min<int>(range.from, range.to);
+    const int high = range.from + range.to - low;
     std::uint16_t& number = numbers[high * (high + 1) / 2 + low];
+    const int is_new = number == 0 ? 1 : 0;
     for (const int slot : {range.from, range.to}) {
       ++starts_[slot + 1];
-      degrees_[slot] += number == 0 ? 1 : 0;
+      degrees_[slot] += is_new;
     }
-    if (number == 0) {
-      repeats.push_back(0);
-      number = static_cast<std::uint16_t>(++pairs_);
-    }
+    pairs_ += is_new;
+    number += is_new * pairs_;
     range.pair = number - 1;
     repeats[range.pair] = std::min(repeats[range.pair] + 1, kMostRepeats);
   }
@@ -69,9 +69,10 @@ RangeGraph::RangeGraph(std::vector<Range> ranges) : ranges_(std::move(ranges)), 
     for (const int slot : {range.from, range.to}) index_[next[slot]++] = static_cast<std::uint16_t>(i);
   }
 
+  const auto ranged = std::ranges::count_if(degrees_, [](int degree) { return degree > 0; });
   BySlot<int> queue{kSelf};
   connected_.set(kSelf);
-  for (int head = 0, tail = 1; head < tail; ++head) {
+  for (int head = 0, tail = 1; head < tail && tail < ranged; ++head) {
     for (const int i : at(queue[head])) {
       const int other = ranges_[i].other(queue[head]);
       if (connected_[other]) continue;

@@ -85,7 +85,7 @@ struct Range {
   // As if the heights were right.
   double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }
   bool touches(const SlotSet& slots) const { return slots[from] || slots[to]; }
-  int other(int slot) const { return slot == from ? to : from; }
+  int other(int slot) const { return from + to - slot; }
 };
 
 struct RangeResidual {
@@ -96,11 +96,17 @@ struct RangeResidual {
 
   double sigmas2() const { return residual_m * residual_m / variance_m2; }
   // By four deviations. No fault of a sound device shortens a range, so the layout has one of its ends wrong.
-  bool is_too_short() const { return residual_m < 0 && sigmas2() > 4 * 4; }
+  bool is_too_short() const { return -residual_m * std::abs(residual_m) > 4 * 4 * variance_m2; }
   // The loss is Cauchy's, and is tighter on the long side, where blocked paths lie.
-  double scale2() const { return residual_m > 0 ? 4 : 16; }
-  double weight() const { return 1 / (variance_m2 + residual_m * residual_m / scale2()); }
-  double loss() const { return scale2() / 2 * std::log(static_cast<float>(1 + sigmas2() / scale2())); }
+  static constexpr double kShortScale2 = 16;
+  static constexpr double kLongScale2 = 4;
+  // By a table, since a branch on the residual's sign could not be predicted.
+  double inverse_scale2() const {
+    static constexpr std::array kInverses{1 / kShortScale2, 1 / kLongScale2};
+    return kInverses[residual_m > 0 ? 1 : 0];
+  }
+  double weight() const { return 1 / (variance_m2 + residual_m * residual_m * inverse_scale2()); }
+  double loss() const { return std::log(static_cast<float>(1 + sigmas2() * inverse_scale2())) / (2 * inverse_scale2()); }
 };
 
 struct Layout {

@@ -127,7 +127,7 @@ SlotSet lately_joined(const RangeGraph& graph, const Layout& layout, double age_
   SlotSet joined;
   joined.set(kSelf);
   BySlot<int> queue{kSelf};
-  for (int head = 0, tail = 1; head < tail; ++head) {
+  for (int head = 0, tail = 1; head < tail && joined != graph.connected(); ++head) {
     for (const int i : graph.at(queue[head])) {
       const Range& range = graph.ranges()[i];
       const int other = range.other(queue[head]);

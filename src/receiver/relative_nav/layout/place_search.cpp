@@ -1,6 +1,7 @@
 #include "relative_nav/layout/place_search.h"
 
 #include <Eigen/LU>
+#include <utility>
 
 #include "base/statistics.h"
 #include "base/work.h"
@@ -9,8 +10,6 @@
 namespace canopy::relative_nav {
 namespace {
 
-// The largest mean excess of a blocked pair that the envelope allows.
-constexpr double kMostExcessM = 15;
 // How far a wrong height moves a sky position, as a share of it, with satellites high on one side.
 constexpr double kSkyShiftPerHeight = 0.5;
 // A nearer minimum lies in the same valley of the loss, where the linear analysis holds.
@@ -21,14 +20,6 @@ constexpr double kSettledM = 0.3;
 // A device's ranges that are too short seldom point to more different places than this.
 constexpr int kDisputedStarts = 3;
 constexpr double kDamping = 0.01;  // Levenberg's, as a share of the trace
-
-// The weight with which least squares follows the slope of the envelope's loss: Cauchy's for a range that is
-// too short, and for a long one the Gaussian's, which gives way to the exponential's at two deviations.
-double weight_of(double residual_m, double variance_m2) {
-  if (residual_m <= 0) return RangeResidual{residual_m, variance_m2, {}, 0}.weight();
-  const double rising_m2 = square(square(residual_m)) / (4 * variance_m2);
-  return 1 / std::max(variance_m2, std::min(kMostExcessM * residual_m, rising_m2));
-}
 
 }  // namespace
 
@@ -50,8 +41,9 @@ struct PairFit {
     if (excess_m == 0) return;
     usual_loss += RangeResidual{excess_m, variance_m2, {}, 0}.loss();
     const double gaussian = square(excess_m) / variance_m2 / 2;
-    const double flatter = std::log(static_cast<float>(square(kMostExcessM) / (2 * kPi * variance_m2))) / 2;
     direct_loss += gaussian;
+    if (gaussian <= excess_m / kMostExcessM) return;
+    const double flatter = std::log(static_cast<float>(square(kMostExcessM) / (2 * kPi * variance_m2))) / 2;
     gain_if_blocked = std::max(0.0, gaussian - std::max(flatter, 0.0) - excess_m / kMostExcessM);
   }
   double least_loss() const { return direct_loss - gain_if_blocked; }
@@ -61,24 +53,30 @@ namespace {
 
 // Removes the `count` pairs that fit worst.
 void trim(std::vector<PairFit>& fits, std::ptrdiff_t count) {
-  const auto kept = fits.end() - std::min(count, std::ssize(fits));
-  std::ranges::nth_element(fits, kept, {}, &PairFit::least_loss);
-  fits.erase(kept, fits.end());
+  const std::size_t kept = fits.size() - std::min(count, std::ssize(fits));
+  select_rank(std::span(fits), kept, &PairFit::least_loss);
+  fits.resize(kept);
 }
 
 // The least loss over every set of blocked pairs, and every share p of them in the venue. With m of n pairs
 // blocked, the likeliest p is m / n, which costs -m ln p - (n - m) ln(1 - p).
-double envelope_loss(std::span<PairFit> fits) {
+double envelope_loss(std::span<const PairFit> fits) {
   const auto pairs = static_cast<double>(fits.size());
   const auto cost = [&](double some) { return some > 0 ? some * std::log(pairs / some) : 0; };
-  std::ranges::sort(fits, std::greater(), &PairFit::gain_if_blocked);
+  BySlot<double> room;
+  std::size_t count = 0;
   double sum = 0;
-  for (const PairFit& fit : fits) sum += fit.direct_loss;
+  for (const PairFit& fit : fits) {
+    sum += fit.direct_loss;
+    room[count] = fit.gain_if_blocked;
+    count += fit.gain_if_blocked > 0 ? 1 : 0;
+  }
+  const std::span gains = std::span(room).first(count);
+  std::ranges::sort(gains, std::greater());
   double least = sum;
   double blocked = 0;
-  for (const PairFit& fit : fits) {
-    if (fit.gain_if_blocked == 0) break;
-    sum -= fit.gain_if_blocked;
+  for (const double gain : gains) {
+    sum -= gain;
     ++blocked;
     least = std::min(least, sum + cost(blocked) + cost(pairs - blocked));
   }
@@ -91,6 +89,7 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
                          const std::optional<SkyPlace>& sky)
     : sky_(sky) {
   BySlot<std::uint8_t> numbers{};  // of each partner, from 1
+  pairs_.reserve(graph.degree(slot));
   legs_.reserve(graph.at(slot).size());
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
@@ -98,7 +97,8 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
     if (!partner.placed) continue;
     std::uint8_t& number = numbers[range.other(slot)];
     if (number == 0) {
-      pairs_.push_back({.partner_is_biased = partner.is_clearly_biased()});
+      with_biased_[pairs_.size()] = partner.is_clearly_biased();
+      pairs_.emplace_back();
       number = static_cast<std::uint8_t>(pairs_.size());
     }
     const double sign = range.from == slot ? 1 : -1;
@@ -113,6 +113,24 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
     pair.variance_m2 = 1 / pair.weight + layout.spread_m2;
     pair.wide_variance_m2 = pair.rangings / pair.weight + kRangeOverbound * layout.spread_m2;
   }
+  blocks_.resize((legs_.size() + LegBlock::kLanes - 1) / LegBlock::kLanes);
+  for (std::size_t i = 0; i < legs_.size(); ++i) {
+    const Leg& leg = legs_[i];
+    LegBlock& block = blocks_[i / LegBlock::kLanes];
+    const auto put = [&](LegBlock::Lanes& lanes, double value) { lanes[i % LegBlock::kLanes] = static_cast<float>(value); };
+    for (const int axis : {0, 1}) put(block.partner_m[axis], leg.partner_m[axis]);
+    put(block.partner_m[2], leg.rise_m);
+    put(block.dt_s, leg.dt_s);
+    put(block.length_m, leg.length_m);
+    put(block.variance_m2, pairs_[leg.pair].wide_variance_m2);
+  }
+}
+
+void PlaceSearch::leave_out(const SlotSet& pairs) {
+  if (std::exchange(left_out_, pairs) == pairs) return;
+  for (std::size_t i = 0; i < legs_.size(); ++i) {
+    blocks_[i / LegBlock::kLanes].share[i % LegBlock::kLanes] = pairs[legs_[i].pair] ? 0 : static_cast<float>(legs_[i].share);
+  }
 }
 
 void PlaceSearch::add(const Place& place) { keep({place}); }
@@ -122,6 +140,8 @@ void PlaceSearch::descend(const Place& start, double slack_m) { settle({start}, 
 void PlaceSearch::descend_raised(const Vec2& start_m) {
   std::vector<double> rises_m;
   std::vector<double> lengths_m;
+  rises_m.reserve(legs_.size());
+  lengths_m.reserve(legs_.size());
   for (const Leg& leg : legs_) {
     rises_m.push_back(leg.rise_m);
     lengths_m.push_back(leg.length_m);
@@ -129,10 +149,10 @@ void PlaceSearch::descend_raised(const Vec2& start_m) {
   const double level_m = median(rises_m);
   const double length_m = median(lengths_m);
   // Partners that are much nearer than most may share the error, and must not hold the descent back.
-  for (const Leg& leg : legs_) pairs_[leg.pair].is_left_out = leg.length_m < length_m / 2;
+  SlotSet near;
+  for (const Leg& leg : legs_) near[leg.pair] = leg.length_m < length_m / 2;
   for (const double side : {-1, 1})
-    settle({{.placed = true, .position_m = start_m}, level_m + side * length_m}, std::abs(length_m) / 2);
-  for (Pair& pair : pairs_) pair.is_left_out = false;
+    settle({{.placed = true, .position_m = start_m}, level_m + side * length_m}, std::abs(length_m) / 2, near);
 }
 
 Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong, Radio radio) {
@@ -140,7 +160,7 @@ Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong, Rad
   std::vector<Vec2> moves_m;
   std::vector<PairFit> undisputed = fits_at({place});
   for (const Leg& leg : legs_) {
-    if (pairs_[leg.pair].partner_is_biased && place.is_clearly_biased()) continue;
+    if (with_biased_[leg.pair] && place.is_clearly_biased()) continue;
     const Vec3 away_m = offset_m(leg, {place});
     const double residual_m = leg.length_m - away_m.norm() - place.bias_m;
     if (!RangeResidual{residual_m, pairs_[leg.pair].wide_variance_m2, {}, 0}.is_too_short()) continue;
@@ -173,10 +193,9 @@ std::vector<PairFit> PlaceSearch::settle_trimmed(Candidate& candidate, double sl
     std::vector<PairFit> fits = fits_at(candidate);
     trim(fits, wrong);
     if (is_settled) return fits;
-    for (Pair& pair : pairs_) pair.is_left_out = true;
-    for (const PairFit& fit : fits) pairs_[fit.pair].is_left_out = false;
-    step(candidate, slack_m);
-    for (Pair& pair : pairs_) pair.is_left_out = false;
+    SlotSet trimmed = SlotSet().set();
+    for (const PairFit& fit : fits) trimmed.reset(fit.pair);
+    step(candidate, slack_m, trimmed);
     is_settled = !(slack_m > kSettledM);
   }
 }
@@ -230,34 +249,22 @@ Vec3 PlaceSearch::offset_m(const Leg& leg, const Candidate& candidate) {
   return {flat_m.x(), flat_m.y(), candidate.raised_m.value_or(0) - leg.rise_m};
 }
 
-void PlaceSearch::settle(Candidate candidate, double slack_m) {
+void PlaceSearch::settle(Candidate candidate, double slack_m, const SlotSet& left_out) {
   for (int count = 0; count < kSteps; ++count, slack_m /= 3) {
-    if (step(candidate, slack_m) < kSettledM && slack_m < 1) break;
+    if (step(candidate, slack_m, left_out) < kSettledM && slack_m < 1) break;
   }
   keep(candidate);
 }
 
 // One Gauss-Newton step in the position, and in the bias or the height if the candidate has either.
-double PlaceSearch::step(Candidate& candidate, double slack_m) const {
-  work::count_us(0.03, legs_.size());
+double PlaceSearch::step(Candidate& candidate, double slack_m, const SlotSet& left_out) {
+  work::count_us(0.01, legs_.size());
   Place& place = candidate.place;
-  Mat3 normal = Mat3::Zero();
-  Vec3 right = Vec3::Zero();
-  for (const Leg& leg : legs_) {
-    const Pair& pair = pairs_[leg.pair];
-    if (pair.partner_is_biased && place.is_clearly_biased()) continue;
-    if (pair.is_left_out) continue;
-    Vec3 gradient = offset_m(leg, candidate);
-    const double distance_m = gradient.norm() + 1e-6;
-    gradient *= 1 / distance_m;
-    if (!candidate.raised_m) gradient.z() = place.biased ? 1 : 0;
-    const double residual_m = leg.length_m - distance_m - place.bias_m;
-    if (residual_m > 0 && candidate.radio == Radio::kInQuestion) continue;
-    const Vec3 weighted =
-        leg.share * weight_of(residual_m, pair.wide_variance_m2 + square(slack_m)) * gradient;
-    normal += weighted * gradient.transpose();
-    right += weighted * residual_m;
-  }
+  leave_out(place.is_clearly_biased() ? left_out | with_biased_ : left_out);
+  const auto [normal, right] =
+      leg_normals(blocks_, {{place.position_m.x(), place.position_m.y(), candidate.raised_m.value_or(0)},
+                            place.drift_m_s, place.bias_m, square(slack_m), candidate.raised_m.has_value(),
+                            place.biased, candidate.radio == Radio::kInQuestion});
   const Vec3 move_m = (normal + (kDamping * normal.trace() + 1e-9) * Mat3::Identity()).inverse() * right;
   place.position_m += move_m.head<2>();
   if (candidate.raised_m) *candidate.raised_m += move_m.z();
@@ -276,7 +283,7 @@ std::vector<PairFit> PlaceSearch::fits_at(const Candidate& candidate) const {
   for (std::size_t i = 0; i < fits.size(); ++i) {
     const Pair& pair = pairs_[i];
     fits[i].pair = static_cast<int>(i);
-    if (pair.partner_is_biased && candidate.place.is_clearly_biased()) {
+    if (with_biased_[i] && candidate.place.is_clearly_biased()) {
       // Two biases may or may not add up, so such a range says nothing. It must not count as a good fit.
       fits[i].usual_loss = fits[i].direct_loss = kBlockedPairLoss;
     } else {

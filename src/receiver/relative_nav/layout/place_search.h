@@ -8,6 +8,7 @@
 #pragma once
 
 #include "relative_nav/layout/ambiguity.h"
+#include "relative_nav/layout/leg_kernel.h"
 #include "relative_nav/layout/sky_places.h"
 
 namespace canopy::relative_nav {
@@ -70,8 +71,6 @@ class PlaceSearch {
     double wide_variance_m2 = 0;  // of one residual, with a margin for the partner's place
     double weight = 0;            // the sum of its rangings' inverse variances
     int rangings = 0;
-    bool partner_is_biased = false;
-    bool is_left_out = false;  // of descents
   };
   // One ranging, seen from the device.
   struct Leg {
@@ -95,16 +94,20 @@ class PlaceSearch {
 
   // From the partner to the candidate, and upwards.
   static Vec3 offset_m(const Leg& leg, const Candidate& candidate);
-  void settle(Candidate candidate, double slack_m);
+  void settle(Candidate candidate, double slack_m, const SlotSet& left_out = {});
   // Returns the fits of the pairs that are left.
   std::vector<PairFit> settle_trimmed(Candidate& candidate, double slack_m, int wrong);
-  double step(Candidate& candidate, double slack_m) const;
+  void leave_out(const SlotSet& pairs);
+  double step(Candidate& candidate, double slack_m, const SlotSet& left_out);
   double sky_evidence(const Candidate& other, const Candidate& best) const;
   std::vector<PairFit> fits_at(const Candidate& candidate) const;
   void keep(Candidate candidate);
 
   std::vector<Leg> legs_;
   std::vector<Pair> pairs_;
+  SlotSet with_biased_;  // the pairs whose partners are clearly biased
+  std::vector<LegBlock> blocks_;  // the legs again
+  SlotSet left_out_ = SlotSet().set();  // the pairs that have no share in those
   std::optional<SkyPlace> sky_;
   std::vector<Candidate> minima_;
 };

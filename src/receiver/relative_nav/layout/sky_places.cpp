@@ -115,6 +115,7 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey,
 
 MatchGroup matches_of(const SkyPlaces& sky, const Layout& layout) {
   MatchGroup group;
+  group.reserve(layout.count());
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& seen = sky[slot];
     const Place& place = layout.places[slot];

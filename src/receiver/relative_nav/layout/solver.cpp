@@ -1,5 +1,6 @@
 #include "relative_nav/layout/solver.h"
 
+#include "base/statistics.h"
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
 #include "relative_nav/layout/placement.h"
@@ -37,22 +38,18 @@ constexpr double kMostRise = 0.1;
 }  // namespace
 
 CentralCircle core_of(const Layout& layout, double share) {
-  std::vector<Vec2> points_m;
-  for (const Place& place : layout.places) {
-    if (place.placed) points_m.push_back(place.position_m);
-  }
-  Vec2 middle_m = Vec2::Zero();
-  if (points_m.empty()) return {middle_m, 0};
-  for (const int axis : {0, 1}) {
-    const auto median = points_m.begin() + std::ssize(points_m) / 2;
-    std::ranges::nth_element(points_m, median, {}, [&](const Vec2& point_m) { return point_m[axis]; });
-    middle_m[axis] = (*median)[axis];
-  }
-  const auto edge =
-      points_m.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(points_m.size()));
-  std::ranges::nth_element(points_m, edge, {},
-                           [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); });
-  return {middle_m, (*edge - middle_m).norm()};
+  const auto quantile = [&](double of, const auto& value_of) {
+    BySlot<double> values;
+    std::size_t count = 0;
+    for (const Place& place : layout.places) {
+      if (place.placed) values[count++] = value_of(place.position_m);
+    }
+    const auto rank = static_cast<std::size_t>(of * static_cast<double>(count));
+    return count == 0 ? 0 : ranked(std::span(values).first(count), rank);
+  };
+  const Vec2 middle_m(quantile(0.5, [](const Vec2& point_m) { return point_m.x(); }),
+                      quantile(0.5, [](const Vec2& point_m) { return point_m.y(); }));
+  return {middle_m, std::sqrt(quantile(share, [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); }))};
 }
 
 void superpose(const Layout& model, Layout& layout) {

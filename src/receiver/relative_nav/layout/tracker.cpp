@@ -93,11 +93,10 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   sky_ = inputs.sky;
   noise_ = inputs.clocks.noise();
   framed_sky_ = guides_ = {};
-  const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
   sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
-  drop_stale_ranges(joined);
+  drop_stale_ranges();
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
@@ -202,7 +201,14 @@ void LayoutTracker::test_and_mend() {
   fits_ = !new_misfit_ && !has_short_ranges(graph_, layout_, excused);
 }
 
+void LayoutTracker::read_residuals() {
+  joined_ = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
+  residuals_ = residuals_of(graph_, layout_);
+}
+
 void LayoutTracker::assess() {
+  bottlenecks_m_ = relative_nav::bottlenecks_m(graph_);
+  read_residuals();
   const BySlot<double> reach_m = reaches_m(graph_, layout_);
   const Adjustment::Variances variances = adjustment_ ? adjustment_->variances() : Adjustment::Variances{};
   const BySlot<Place> before = std::exchange(expected_, layout_.places);
@@ -221,21 +227,16 @@ void LayoutTracker::assess() {
   }
   // If most have moved, those that seem not to have are no guide to the frame.
   for (PlaceQuality& quality : qualities_) quality.continuous &= balance >= 0;
-  longest_range_m_ = 0;
-  for (const Range& range : graph_.ranges()) {
-    if (!layout_.holds(range)) continue;
-    longest_range_m_ = std::max(longest_range_m_, std::min(layout_.offset_m(range).norm(), range.range_m));
-  }
 }
 
 // Old ranges hold only while nothing has moved their devices unseen. A group that no recent range joins to
 // this device may have ridden out of reach, a device that its sky position does not confirm may have made a
 // short ride, and a rider or a suspect has changed since.
-void LayoutTracker::drop_stale_ranges(const SlotSet& joined) {
+void LayoutTracker::drop_stale_ranges() {
   for (int slot = 0; slot < kSlots; ++slot) {
     LocalNs& since = steady_since_[slot];
     since = std::max(since, sky_drifts_.steady_since(slot));
-    if (!joined[slot] || confirmed_at_[slot] < instant_ - kConfirmedForNs)
+    if (!joined_[slot] || confirmed_at_[slot] < instant_ - kConfirmedForNs)
       since = std::max(since, instant_ - kUnconfirmedWindowNs);
     if (layout_.places[slot].suspect()) since = std::max(since, instant_ - kSuspectWindowNs);
   }
@@ -340,7 +341,7 @@ Vec2 LayoutTracker::plain_drift_m_s(int slot) const {
 }
 
 void LayoutTracker::rebuild_if_due() {
-  if (--epochs_to_rebuild_ <= 0 && adjustment_) try_rebuild();
+  if (--epochs_to_rebuild_ <= 0 && adjustment_ && try_rebuild()) read_residuals();
 }
 
 bool LayoutTracker::try_rebuild() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "relative_nav/clocks/clocks.h"
+#include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/review.h"
 #include "relative_nav/layout/sky_drifts.h"
 #include "relative_nav/layout/solid.h"
@@ -69,14 +70,17 @@ class LayoutTracker {
   bool is_deserted() const { return is_deserted_; }
   // Whether ranging has lately spoken against a device's sky position.
   bool is_disputed(int slot) const;
+  // As in paths.h.
+  const BySlot<double>& bottlenecks_m() const { return bottlenecks_m_; }
   // The devices whose ranges fit no place, or are all too long.
   SlotSet misplaced() const;
   // The longest distance over which a pair has lately been ranged.
-  double longest_range_m() const { return longest_range_m_; }
+  double longest_range_m() const { return residuals_.longest_m; }
+  const Residuals& residuals() const { return residuals_; }
 
  private:
   void free_every_drift();
-  void drop_stale_ranges(const SlotSet& joined);
+  void drop_stale_ranges();
   void predict(const Survey& survey, const SlotSet& renewed, LocalNs instant);
   RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
   std::vector<Change> find_changed() const;
@@ -87,6 +91,7 @@ class LayoutTracker {
   bool is_loose() const;
   void test_and_mend();
   bool try_rebuild();
+  void read_residuals();
   void assess();
 
   LocalNs instant_ = kLongAgo;
@@ -97,6 +102,8 @@ class LayoutTracker {
   std::optional<Adjustment> adjustment_;
   Findings findings_;
   BySlot<PlaceQuality> qualities_;
+  BySlot<double> bottlenecks_m_{};
+  SlotSet joined_ = SlotSet().set(kSelf);  // to this device, by recent ranges that fit
   BySlot<Place> expected_;  // the last solve's places, moved on by their steps
   SkyPlaces sky_;           // east and north
   SkyPlaces framed_sky_;
@@ -112,7 +119,7 @@ class LayoutTracker {
   bool new_misfit_ = false;
   bool fits_ = false;
   bool is_guided_ = false;  // sky places count as measurements in this epoch
-  double longest_range_m_ = 0;
+  Residuals residuals_;
 
   int agreeing_rebuilds_ = 0;  // in a row
   int epochs_to_rebuild_ = 0;

@@ -96,6 +96,38 @@ void invert_kernel(const double* factor_data, double* identity, std::ptrdiff_t s
   }
 }
 
+// Each panel's triangle is solved by scalars, and the rows below it by vectors.
+void solve_kernel(const double* factor_data, double* vector, std::ptrdiff_t size) {
+  const Doubles d;
+  const Square<const double> factor{factor_data, size};
+  const auto lanes = static_cast<std::ptrdiff_t>(hn::Lanes(d));
+  for (std::ptrdiff_t panel = 0; panel < size; panel += kPanel) {
+    Vector known[kPanel];
+    for (std::ptrdiff_t j = panel; j < panel + kPanel; ++j) {
+      for (std::ptrdiff_t k = panel; k < j; ++k) vector[j] -= *factor.at(j, k) * vector[k];
+      known[j - panel] = hn::Set(d, vector[j] *= 1 / *factor.at(j, j));
+    }
+    for (std::ptrdiff_t row = panel + kPanel; row < size; row += lanes) {
+      Vector rest = hn::LoadU(d, vector + row);
+      for (int j = 0; j < kPanel; ++j) rest = hn::NegMulAdd(hn::LoadU(d, factor.at(row, panel + j)), known[j], rest);
+      hn::StoreU(rest, d, vector + row);
+    }
+  }
+  for (std::ptrdiff_t panel = size - kPanel; panel >= 0; panel -= kPanel) {
+    Vector sums[kPanel];
+    for (Vector& sum : sums) sum = hn::Zero(d);
+    for (std::ptrdiff_t row = size - lanes; row >= panel + kPanel; row -= lanes) {
+      const Vector known = hn::LoadU(d, vector + row);
+      for (int j = 0; j < kPanel; ++j) sums[j] = hn::MulAdd(hn::LoadU(d, factor.at(row, panel + j)), known, sums[j]);
+    }
+    for (std::ptrdiff_t j = panel + kPanel; j-- > panel;) {
+      vector[j] -= hn::GetLane(hn::SumOfLanes(d, sums[j - panel]));
+      for (std::ptrdiff_t k = j + 1; k < panel + kPanel; ++k) vector[j] -= *factor.at(k, j) * vector[k];
+      vector[j] *= 1 / *factor.at(j, j);
+    }
+  }
+}
+
 }  // namespace canopy::relative_nav::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -104,6 +136,11 @@ namespace canopy::relative_nav {
 
 HWY_EXPORT(factor_kernel);
 HWY_EXPORT(invert_kernel);
+HWY_EXPORT(solve_kernel);
+
+void solve_in_place(const Eigen::MatrixXd& factor, Eigen::VectorXd& vector) {
+  HWY_DYNAMIC_DISPATCH(solve_kernel)(factor.data(), vector.data(), factor.rows());
+}
 
 bool factor_in_place(Eigen::MatrixXd& matrix) {
   return HWY_DYNAMIC_DISPATCH(factor_kernel)(matrix.data(), matrix.rows());

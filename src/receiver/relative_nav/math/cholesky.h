@@ -13,6 +13,9 @@ inline constexpr int kCholeskyTile = 8;
 // matrix is not positive definite.
 bool factor_in_place(Eigen::MatrixXd& matrix);
 
+// Multiplies by the inverse of L L^T.
+void solve_in_place(const Eigen::MatrixXd& factor, Eigen::VectorXd& vector);
+
 // The diagonal of the inverse of L L^T.
 Eigen::VectorXd inverse_diagonal(const Eigen::MatrixXd& factor);
 

@@ -11,20 +11,6 @@ Normals::Normals(int size) : right_(Eigen::VectorXd::Zero(size)) {
   matrix_.diagonal().tail(padded - size).setOnes();
 }
 
-void Normals::add_difference(int from, int to, const Vec2& gradient, double residual, double weight) {
-  const Vec2 weighted = weight * gradient;
-  const Mat2 outer = weighted * gradient.transpose();
-  if (from >= 0) {
-    matrix_.block<2, 2>(from, from) += outer;
-    right_.segment<2>(from) -= weighted * residual;
-  }
-  if (to >= 0) {
-    matrix_.block<2, 2>(to, to) += outer;
-    right_.segment<2>(to) += weighted * residual;
-  }
-  if (from >= 0 && to >= 0) matrix_.block<2, 2>(std::max(from, to), std::min(from, to)) -= outer;
-}
-
 void Normals::add_constraints(const Eigen::MatrixX3d& directions, double weight) {
   const Eigen::Index size = right_.size();
   for (Eigen::Index column = 0; column < size; ++column) {
@@ -38,8 +24,10 @@ void Normals::add_constraints(const Eigen::MatrixX3d& directions, double weight)
 bool Normals::factor() { return factor_in_place(matrix_); }
 
 Eigen::VectorXd Normals::solve(const Eigen::VectorXd& right) const {
-  const auto lower = matrix_.topLeftCorner(right.size(), right.size()).triangularView<Eigen::Lower>();
-  return lower.transpose().solve(lower.solve(right));
+  Eigen::VectorXd solution = Eigen::VectorXd::Zero(matrix_.rows());
+  solution.head(right.size()) = right;
+  solve_in_place(matrix_, solution);
+  return solution.head(right.size());
 }
 
 Eigen::VectorXd Normals::variances() const { return inverse_diagonal(matrix_); }

@@ -32,4 +32,18 @@ class Normals {
   Eigen::VectorXd right_;
 };
 
+inline void Normals::add_difference(int from, int to, const Vec2& gradient, double residual, double weight) {
+  const Vec2 weighted = weight * gradient;
+  const Mat2 outer = weighted * gradient.transpose();
+  if (from >= 0) {
+    matrix_.block<2, 2>(from, from) += outer;
+    right_.segment<2>(from) -= weighted * residual;
+  }
+  if (to >= 0) {
+    matrix_.block<2, 2>(to, to) += outer;
+    right_.segment<2>(to) += weighted * residual;
+  }
+  if (from >= 0 && to >= 0) matrix_.block<2, 2>(std::max(from, to), std::min(from, to)) -= outer;
+}
+
 }  // namespace canopy::relative_nav

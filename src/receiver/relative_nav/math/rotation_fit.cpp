@@ -2,6 +2,8 @@
 
 #include <Eigen/LU>
 
+#include "base/statistics.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -36,6 +38,10 @@ Mat2 first_rotation(std::span<const MatchGroup> groups, bool mirrored) {
 void score(std::span<const MatchGroup> groups, RotationFit& fit) {
   double sum = 0;
   double freedom = -1;
+  std::size_t count = 0;
+  for (const MatchGroup& group : groups) count += group.size();
+  fit.losses.reserve(count);
+  fit.weights.reserve(count);
   for (std::size_t g = 0; g < groups.size(); ++g) {
     for (const Match& match : groups[g]) {
       const double chi2 = sigmas2(match, fit.matrix, fit.shifts_m[g]);
@@ -82,13 +88,11 @@ Vec2 median_shift_m(const MatchGroup& group, const Mat2& turn) {
   Vec2 median_m = Vec2::Zero();
   if (group.empty()) return median_m;
   std::vector<double> values(group.size());
-  const auto middle = values.begin() + std::ssize(values) / 2;
   for (const int axis : {0, 1}) {
     std::ranges::transform(group, values.begin(), [&](const Match& match) {
       return match.target_m[axis] - turn.row(axis).dot(match.source_m);
     });
-    std::nth_element(values.begin(), middle, values.end());
-    median_m[axis] = *middle;
+    median_m[axis] = ranked(values, values.size() / 2);
   }
   return median_m;
 }
@@ -97,13 +101,13 @@ RotationFit fit_rotation(std::span<const MatchGroup> groups, bool mirrored, cons
   RotationFit fit = refine(groups, mirrored, first_rotation(groups, mirrored));
   if ((guess.determinant() < 0) != mirrored || (fit.matrix - guess).norm() < kSameRotation) return fit;
   RotationFit other = refine(groups, mirrored, guess);
-  return other.loss < fit.loss ? other : fit;
+  return std::move(other.loss < fit.loss ? other : fit);
 }
 
 RotationFit fit_either_hand(std::span<const MatchGroup> groups) {
   RotationFit direct = refine(groups, false, first_rotation(groups, false));
   RotationFit mirrored = refine(groups, true, first_rotation(groups, true));
-  return mirrored.loss < direct.loss ? mirrored : direct;
+  return std::move(mirrored.loss < direct.loss ? mirrored : direct);
 }
 
 double match_weight(double chi2) { return (kFreedom + 2) / (kFreedom + chi2); }

@@ -214,12 +214,13 @@ double Survey::rise_m(int from, int to) const {
 // Where ranging is short, a device has few partners and ranges each of them several times a second. A walker
 // meets others over time, and sees the same ones from other places, which ties it far better than repeats do.
 void Survey::thin_edges(LocalNs instant) {
-  std::vector<std::uint16_t> next_kept(std::size_t{kSlots} * kSlots);  // each pair's next newer edge, or 0
+  std::vector<std::uint16_t> next_kept(kSlots * (kSlots + 1) / 2);  // each pair's next newer edge, or 0
   for (std::size_t i = edges_.size(); i-- > 0;) {
     Edge& edge = edges_[i];
     if (edge.at > instant - kLeastWindowNs) continue;
-    const auto [low, high] = std::minmax(edge.from, edge.to);
-    std::uint16_t& next = next_kept[high * kSlots + low];
+    const int low = std::min<int>(edge.from, edge.to);
+    const int high = edge.from + edge.to - low;
+    std::uint16_t& next = next_kept[high * (high + 1) / 2 + low];
     if (next != 0 && is_repeated_by(edge, edges_[next], instant)) {
       edge.at = kLongAgo;
     } else {
@@ -233,9 +234,13 @@ void Survey::thin_edges(LocalNs instant) {
 void Survey::rank_edges(LocalNs instant) {
   BySlot<int> newer{};
   BySlot<SlotSet> partners{};
+  BySlot<std::size_t> degrees{};
   const auto rank_at = [&](int slot, int other) {
     const int rank = newer[slot]++;
-    const bool is_loose = partners[slot].set(other).count() <= kFewPartners && rank < kRankWithFewPartners;
+    if (degrees[slot] > kFewPartners) return rank;
+    degrees[slot] += partners[slot][other] ? 0 : 1;
+    partners[slot][other] = true;
+    const bool is_loose = degrees[slot] <= kFewPartners && rank < kRankWithFewPartners;
     return is_loose ? std::min(rank, 1) : rank;
   };
   for (auto edge = edges_.rbegin(); edge != edges_.rend(); ++edge) {

@@ -1,0 +1,36 @@
+// The inner loop of Ties, with vector instructions chosen at run time. A lane is a direction.
+#pragma once
+
+#include "relative_nav/layout/layout.h"
+
+namespace canopy::relative_nav {
+
+inline constexpr int kTieDirections = 12;
+// The lanes beyond the directions hold zeros, which stay zeros.
+inline constexpr int kTieLanes = 16;
+// A blocked path or a forged report can tie two ends that have parted. The peers and the pairs are
+// therefore dealt into groups, and each column of a parting does without what one group could falsify.
+inline constexpr int kTieGroups = kPeersPerWrong;
+
+using TieLanes = Eigen::Array<float, kTieLanes, 1>;
+using Parting = Eigen::Array<float, kTieLanes, kTieGroups>;
+
+// How far `from` can have moved relative to `to`.
+struct Tie {
+  // Where a move enters the ring's hole, where it comes out on the far side, and where it leaves the ring.
+  TieLanes near_m;
+  TieLanes far_m;
+  TieLanes outer_m;
+  float least_m;
+  std::uint8_t from;
+  std::uint8_t to;
+  std::uint8_t blocked_group;
+  std::uint8_t forged_group;  // kTieGroups if the range cannot be forged
+  std::uint8_t moved_groups;  // a bit for each group in which the layout may have moved `from` part of the way
+};
+
+// Lowers the parting of the tie's far end to what its near end's allows. Returns the widest that is then
+// left, or a negative number if nothing was lowered.
+float tighten_through(const Tie& tie, const Parting& from_m, Parting& to_m);
+
+}  // namespace canopy::relative_nav
