@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/statistics.h"
 #include "gnss/signal.h"
 #include "integrity/subsets.h"
 
@@ -137,20 +138,20 @@ std::vector<Eigen::VectorXd> harms_of(std::span<const Pseudorange> ranges, const
 }
 
 // Leaves out the suspects that do the most `harm`.
-Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influence, Suspects suspects) {
-  std::vector<Eigen::Index> order(influence.devices.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, std::greater{}, [&](Eigen::Index i) { return harm[i]; });
+Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influence, const Suspects& suspects) {
   Eigen::VectorXd kept = Eigen::VectorXd::Ones(harm.size());
-  for (const Eigen::Index i : order) {
-    const Influence::Device& device = influence.devices[static_cast<std::size_t>(i)];
-    if (device.is_self) {
+  std::vector<Eigen::Index> harmful;
+  harmful.reserve(influence.devices.size());
+  for (Eigen::Index i = 0; i < harm.size(); ++i) {
+    if (influence.devices[static_cast<std::size_t>(i)].is_self) {
       kept[i] = suspects.self ? 0 : 1;
-    } else if (suspects.peers > 0 && harm[i] > 0) {
-      kept[i] = 0;
-      --suspects.peers;
+    } else if (harm[i] > 0) {
+      harmful.push_back(i);
     }
   }
+  const std::size_t spared = harmful.size() - std::min(suspects.peers, harmful.size());
+  select_rank(std::span(harmful), spared, [&](Eigen::Index i) { return harm[i]; });
+  for (const Eigen::Index i : std::span(harmful).subspan(spared)) kept[i] = 0;
   return kept;
 }
 

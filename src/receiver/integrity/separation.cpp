@@ -5,7 +5,7 @@
 
 #include "gnss/atmosphere.h"
 #include "gnss/signal.h"
-#include "integrity/subsets.h"
+#include "integrity/subset_screen.h"
 
 namespace canopy::integrity {
 namespace {
@@ -59,9 +59,11 @@ class Regions {
     Subset bare = fit.all();
     bare.ionosphere_m.setZero();
     const double radius_m2 = major_variance(squared_radii_m2(bare, most, 1));
-    fit.for_each_without(wrong, [&](const Subset& subset) {
-      if (!is_covered(subset, fit.all(), radius_m2, most, separation)) cover(subset, separation);
-    });
+    const Quantiles shifts = of_ionosphere(most);
+    const SubsetScreen screen{{radius_m2 - most.plane * bare.plane_m2.trace(), most.plane, std::max(shifts.plane, 0.0)},
+                              {quantiles_.known().line * question_.allowance.up_m2, most.line, shifts.line},
+                              question_.allowance, question_.fix_m};
+    for_each_uncovered(fit, wrong, screen, separation, [&](const Subset& subset) { cover(subset, separation); });
   }
 
  private:
@@ -69,28 +71,6 @@ class Regions {
     double horizontal_m;
     double vertical_m;
   };
-
-  // Whether the levels surely hold the region of a subset of `all`, whose squared radius without the
-  // ionosphere is given. Most subsets end here, so it takes no root: leaving ranges out adds no more to the
-  // major variance than to the trace.
-  bool is_covered(const Subset& subset, const Subset& all, double radius_m2, const Quantiles& most,
-                  const Separation& separation) const {
-    const double plane_m2 =
-        radius_m2 + most.plane * (subset.plane_m2.trace() - all.plane_m2.trace()) +
-        std::max(of_ionosphere(most).plane, 0.0) * subset.ionosphere_m.topRows<2>().squaredNorm();
-    const double up_m2 = squared_height_m2(subset, most);
-    const Radii biases = biases_of(subset);
-    const auto holds = [&](const ProtectionLevels& levels, const Vec3& point_m) {
-      const Vec3 apart_m = subset.position_m - point_m;
-      const double room_m = levels.horizontal.metres - biases.horizontal_m;
-      const double bias = apart_m.head<2>().squaredNorm();
-      const double spare_m2 = square(room_m) - bias - plane_m2;
-      const double up_room_m = levels.vertical.metres - biases.vertical_m - std::abs(apart_m.z());
-      return room_m > 0 && spare_m2 > 0 && square(spare_m2) >= 4 * bias * plane_m2 && up_room_m > 0 &&
-             square(up_room_m) >= up_m2;
-    };
-    return holds(separation.levels, question_.fix_m) && holds(separation.about_centre, separation.centre_m);
-  }
 
   // The ionosphere's variance is known, so no residuals may scale the part of it that a covariance holds.
   Quantiles of_ionosphere(const Quantiles& of_ranges) const {
@@ -179,7 +159,7 @@ Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double ti
   }
   const NormalEquations equations(stormy, time_limit_s);
   Downdates fit(stormy, equations);
-  fit.free_ionosphere(equations.solve());
+  fit.free_ionosphere();
   return fit;
 }
 

@@ -44,7 +44,7 @@ NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> witho
 }
 
 Mat3 NormalEquations::Solved::ionosphere_covariance() const {
-  return (products.bottomRightCorner<3, 3>() + Mat3::Identity()).llt().solve(Mat3::Identity());
+  return inverse(Mat3(products.bottomRightCorner<3, 3>() + Mat3::Identity()));
 }
 
 // The part of the errors that the estimate leaves is stated as a shift, which small residuals cannot
@@ -62,33 +62,38 @@ Subset NormalEquations::Solved::with_free_ionosphere() const {
           subset.freedom - 3};
 }
 
-Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) {
-  const auto [covariance, states, all, products] = equations.solve();
+Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) : solved_(equations.solve()) {
   const auto count = std::ssize(ranges) + 1;
-  all_ = all;
-  gains_.resize(3, count);
-  misfits_.resize(count, 4);
-  misfit_covariance_.resize(count, count);
-  Eigen::Matrix<double, kStates, Eigen::Dynamic> rows(kStates, count);
+  const auto padded = (count + kPadding - 1) / kPadding * kPadding;
+  all_ = solved_.subset;
+  terms_.setZero(padded, Eigen::NoChange);
+  misfit_covariance_.setZero(padded, count);
+  Eigen::Matrix<double, Eigen::Dynamic, kStates> rows(count, kStates);
+  for (Eigen::Index i = 0; const Pseudorange& range : ranges) {
+    rows.row(i) = gradient(range);
+    terms_.row(i++).tail<5>() << measured(range), range.fit_m2();
+  }
+  rows.row(time()) = State::Unit(kTime);
+  terms_(time(), kTerms) = equations.time_ms2();
+  terms_.middleCols<4>(3).topRows(count) -= rows.lazyProduct(solved_.states);
   for (Eigen::Index i = 0; i < count; ++i) {
-    const Pseudorange* range = i < time() ? &ranges[static_cast<std::size_t>(i)] : nullptr;
-    rows.col(i) = range != nullptr ? gradient(*range) : State::Unit(kTime);
-    const State gain = covariance * rows.col(i);
-    gains_.col(i) = gain.head<3>();
-    misfits_.row(i) = -rows.col(i).transpose() * states;
-    if (range != nullptr) misfits_.row(i) += measured(*range);
-    for (Eigen::Index j = 0; j <= i; ++j) misfit_covariance_(j, i) = -rows.col(j).dot(gain);
-    misfit_covariance_(i, i) += range != nullptr ? range->fit_m2() : equations.time_ms2();
+    const State gain = solved_.covariance * rows.row(i).transpose();
+    terms_.row(i).head<3>() = gain.head<3>();
+    misfit_covariance_.col(i).head(i + 1) = -rows.topRows(i + 1).lazyProduct(gain);
+    terms_(i, kTerms) = misfit_covariance_(i, i) += terms_(i, kTerms);
   }
 }
 
-void Downdates::free_ionosphere(const NormalEquations::Solved& solved) {
-  const Eigen::MatrixX3d errors_m = misfits_.rightCols<3>();
-  const Eigen::MatrixX3d left_m = errors_m * solved.ionosphere_covariance();
-  gains_ -= all_.ionosphere_m * left_m.transpose();
-  misfits_ -= left_m * solved.products.bottomRows<3>();
-  misfit_covariance_.triangularView<Eigen::Upper>() -= left_m * errors_m.transpose();
-  all_ = solved.with_free_ionosphere();
+void Downdates::free_ionosphere() {
+  const auto errors_m = terms_.middleCols<3>(4);
+  const Eigen::MatrixX3d left_m = errors_m.lazyProduct(solved_.ionosphere_covariance());
+  for (Eigen::Index i = 0; i <= time(); ++i) {
+    misfit_covariance_.col(i).head(i + 1) -= left_m.topRows(i + 1).lazyProduct(Vec3(errors_m.row(i)));
+    terms_(i, kTerms) = misfit_covariance_(i, i);
+  }
+  terms_.leftCols<3>() -= left_m.lazyProduct(all_.ionosphere_m.transpose());
+  terms_.middleCols<4>(3) -= left_m.lazyProduct(solved_.products.bottomRows<3>());
+  all_ = solved_.with_free_ionosphere();
   // A downdate holds for the two parts' sum.
   const Mat3 left_m2 = all_.ionosphere_m * all_.ionosphere_m.transpose();
   all_.plane_m2 += left_m2.topLeftCorner<2, 2>();
@@ -101,7 +106,7 @@ Subset Downdates::best_without(int wrong) const {
   Eigen::Index second = 0;
   for (Eigen::Index i = wrong - 1; i < time(); ++i) {
     const double weight = 1 / std::max(misfit_covariance_(i, i), kUncheckedM2);
-    const double single = square(misfits_(i, 0)) * weight;
+    const double single = square(misfit_m(i)) * weight;
     if (wrong == 1 && single > most) {
       most = single;
       first = i;
@@ -110,7 +115,7 @@ Subset Downdates::best_without(int wrong) const {
       const double link = misfit_covariance_(j, i) * weight;
       const double variance =
           std::max(misfit_covariance_(j, j) - link * misfit_covariance_(j, i), kUncheckedM2);
-      const double misfit2 = square(misfits_(j, 0) - link * misfits_(i, 0));
+      const double misfit2 = square(misfit_m(j) - link * misfit_m(i));
       if (!(misfit2 > (most - single) * variance)) continue;
       most = single + misfit2 / variance;
       first = i;
@@ -124,15 +129,15 @@ double Downdates::chi2_with_late(int wrong) const {
   double most = 0;  // that the delays take off the chi-square
   for (Eigen::Index i = 0; i < time(); ++i) {
     // Each of `first` and `second` is a range's fitted advance over its variance.
-    const double first = misfits_(i, 0) / std::max(misfit_covariance_(i, i), kUncheckedM2);
-    if (first < 0) most = std::max(most, first * misfits_(i, 0));
+    const double first = misfit_m(i) / std::max(misfit_covariance_(i, i), kUncheckedM2);
+    if (first < 0) most = std::max(most, first * misfit_m(i));
     for (Eigen::Index j = 0; wrong > 1 && j < i; ++j) {
       const double link = misfit_covariance_(j, i) / std::max(misfit_covariance_(i, i), kUncheckedM2);
-      const double misfit_m = misfits_(j, 0) - link * misfits_(i, 0);
+      const double rest_m = misfit_m(j) - link * misfit_m(i);
       const double second =
-          misfit_m / std::max(misfit_covariance_(j, j) - link * misfit_covariance_(j, i), kUncheckedM2);
+          rest_m / std::max(misfit_covariance_(j, j) - link * misfit_covariance_(j, i), kUncheckedM2);
       if (second < 0 && first < link * second)
-        most = std::max(most, first * misfits_(i, 0) + second * misfit_m);
+        most = std::max(most, first * misfit_m(i) + second * rest_m);
     }
   }
   return std::max(all_.chi2 - most, 0.0);

@@ -51,22 +51,33 @@ class NormalEquations {
 // measurement, after the ranges.
 class Downdates {
  public:
+  // Stands for the residual variance of a measurement that no other checks.
+  static constexpr double kUncheckedM2 = 1e-12;
+  // A row for each measurement has its three gains and its four residuals, and then their variance.
+  static constexpr int kTerms = 7;
+  using Terms = Eigen::Matrix<double, Eigen::Dynamic, kTerms + 1>;
+  // The matrices have rows of zeros up to a multiple of this.
+  static constexpr int kPadding = 8;
+
   Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations);
 
-  // From now on each fit estimates the ionosphere's errors too. `solved` is the equations' solution.
-  void free_ionosphere(const NormalEquations::Solved& solved);
+  // From now on each fit estimates the ionosphere's errors too.
+  void free_ionosphere();
 
   const Subset& all() const { return all_; }
-  Eigen::Index time() const { return gains_.cols() - 1; }
+  Eigen::Index time() const { return misfit_covariance_.cols() - 1; }
+  const Terms& terms() const { return terms_; }
+  // Its upper triangle.
+  const Eigen::MatrixXd& misfit_covariance() const { return misfit_covariance_; }
 
   Subset without(Eigen::Index i) const {
-    return less(all_, gains_.col(i), misfits_.row(i), misfit_covariance_(i, i));
+    return less(all_, gains(i), misfits(i), misfit_covariance_(i, i));
   }
 
   // `subset` is without(i), and j < i.
   [[gnu::always_inline]] Subset without(const Subset& subset, Eigen::Index i, Eigen::Index j) const {
     const double link = misfit_covariance_(j, i) / misfit_covariance_(i, i);
-    return less(subset, gains_.col(j) - link * gains_.col(i), misfits_.row(j) - link * misfits_.row(i),
+    return less(subset, gains(j) - link * gains(i), misfits(j) - link * misfits(i),
                 misfit_covariance_(j, j) - link * misfit_covariance_(j, i));
   }
 
@@ -87,8 +98,9 @@ class Downdates {
   double chi2_with_late(int wrong) const;
 
  private:
-  // Stands for the residual variance of a measurement that no other checks.
-  static constexpr double kUncheckedM2 = 1e-12;
+  Vec3 gains(Eigen::Index i) const { return terms_.block<1, 3>(i, 0); }
+  Eigen::RowVector4d misfits(Eigen::Index i) const { return terms_.block<1, 4>(i, 3); }
+  double misfit_m(Eigen::Index i) const { return terms_(i, 3); }
 
   [[gnu::always_inline]] static Subset less(const Subset& from, const Vec3& gain,
                                             const Eigen::RowVector4d& misfit, double variance) {
@@ -103,9 +115,9 @@ class Downdates {
   }
 
   Subset all_;
-  Eigen::Matrix3Xd gains_;
-  Eigen::Matrix<double, Eigen::Dynamic, 4, Eigen::RowMajor> misfits_;  // the residuals of those four
-  Eigen::MatrixXd misfit_covariance_;                                  // its upper triangle
+  NormalEquations::Solved solved_;
+  Terms terms_;
+  Eigen::MatrixXd misfit_covariance_;
 };
 
 }  // namespace canopy::integrity

@@ -216,7 +216,7 @@ TEST(Separation, DowndatesInAStormGiveTheStormsFitWithoutThoseRanges) {
   }
   const NormalEquations equations(ranges, 0);
   Downdates fit(ranges, equations);
-  fit.free_ionosphere(equations.solve());
+  fit.free_ionosphere();
   const Subset got = fit.without(fit.without(9), 9, 1);
   ranges.erase(ranges.begin() + 9);
   ranges.erase(ranges.begin() + 1);
