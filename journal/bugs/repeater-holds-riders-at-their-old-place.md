@@ -44,7 +44,15 @@ A disputed own position now ties no ride either.
 
 **Radios with few sessions** still failed after all that, on 2 of 30 seeds of `hidden_hop --partners 6`. One rider was 55 m off for 17 s, with a lever's level of 20 m and a ride's reach of 20 m, so this could have broken a bound.
 It had stopped asking its outside visitors before the ride, and its kept partners were fellow riders. Nobody fell silent and no range contradicted anything. The absence of bad news is no evidence for such a radio,
-so it now needs good news: in the last second, it or its possible fellow riders must have ranged with two others. Asking for three cost 6 points in `shop` and 4 in `station_20`, and two cost under half a point.
+so it now needs good news: it or its possible fellow riders must lately have ranged with three others. The table is of seeds 1 to 60, and its later rows of the four seeds that had ever failed.
+
+| Tried | Still false | Good in `shop --partners 6`, from 75% |
+|---|---|---|
+| Two others in the last second | Seed 21 by 1.5 times: the riders crossed to the other side of two partners and kept their distances. Seed 37 by 1.05 | 74.5% |
+| Three in the last second | Run on two seeds only | 69.1% |
+| Three in the last two seconds | Seed 37 by 1.28. Its outside ranges missed by up to 50 m during the ride, but each rider's ranges to its fellows still fitted, so none seemed to have changed | 71.1% |
+| And the devices at the own antenna are tested for a change as one | Seed 37 by 1.10. The dispute lapsed after 8 s, and the guides dragged the layout back | 71.1% |
+| And a dispute lasts while the layout has the device elsewhere (chosen) | None. The worst is 0.94 | 71.1% |
 
 **Cost under a fault:** A range cannot say which of its ends is wrong, so the riders' sound partners lose their guides and old ranges too. In the regression's scenario the crowd's good fixes fall from 85% to about 72% while the repeater lasts.
 Acquitting the end that the layout confirms was not tried: it is the riders whom a bent layout confirms.

@@ -81,7 +81,8 @@ struct Solution {
   double overbound_without_m(const Row& row) const {
     const Vec2 response = covariance.topRows<2>() * row.gradient;
     const Vec2 scaled = row.weight(scatter_m2) / redundancy(row) * response;
-    return overbound_m(state.head<2>() - residual_m(row) * scaled, horizontal_m2() + scaled * response.transpose());
+    return overbound_m(state.head<2>() - residual_m(row) * scaled,
+                       horizontal_m2() + scaled * response.transpose());
   }
   Solution without(const Row& row) const {
     const Vec4 response = covariance * row.gradient;

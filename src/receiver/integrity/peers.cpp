@@ -138,7 +138,8 @@ std::vector<Eigen::VectorXd> harms_of(std::span<const Pseudorange> ranges, const
 }
 
 // Leaves out the suspects that do the most `harm`.
-Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influence, const Suspects& suspects) {
+Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influence,
+                             const Suspects& suspects) {
   Eigen::VectorXd kept = Eigen::VectorXd::Ones(harm.size());
   std::vector<Eigen::Index> harmful;
   harmful.reserve(influence.devices.size());

@@ -78,12 +78,14 @@ double time_variance_ms2(double limit_s);
 // large ones, and takes several times as long.
 template <int Size>
 Eigen::Matrix<double, Size, Size> inverse(const Eigen::Matrix<double, Size, Size>& normal) {
-  // The column operations that take the matrix to its factor L take the identity to the transpose of L's inverse.
+  // The column operations that take the matrix to its factor L take the identity to the transpose of L's
+  // inverse.
   Eigen::Matrix<double, 2 * Size, Size> both;
   both << normal, Eigen::Matrix<double, Size, Size>::Identity();
   for (int column = 0; column < Size; ++column) {
     both.col(column) *= 1 / std::sqrt(both(column, column));
-    for (int later = column + 1; later < Size; ++later) both.col(later) -= both(later, column) * both.col(column);
+    for (int later = column + 1; later < Size; ++later)
+      both.col(later) -= both(later, column) * both.col(column);
   }
   const auto root = both.template bottomRows<Size>();
   return root.lazyProduct(root.transpose());

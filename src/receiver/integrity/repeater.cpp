@@ -24,9 +24,9 @@ bool may_both_expose(const Observed& a, const Observed& b) {
   const auto is_placed = [](const Observed& device) {
     return device.signal && device.by_gps && !device.is_late;
   };
-  const bool are_two_signals =
-      is_placed(a) && is_placed(b) && !agree(*a.by_gps, *b.by_gps) &&
-      (a.signal->position_m - b.signal->position_m).norm() > Vec2(a.signal->level_m, b.signal->level_m).norm();
+  const bool are_two_signals = is_placed(a) && is_placed(b) && !agree(*a.by_gps, *b.by_gps) &&
+                               (a.signal->position_m - b.signal->position_m).norm() >
+                                   Vec2(a.signal->level_m, b.signal->level_m).norm();
   return !are_two_signals && may_stand_apart(a.ranged, b.ranged);
 }
 

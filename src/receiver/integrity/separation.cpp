@@ -60,10 +60,13 @@ class Regions {
     bare.ionosphere_m.setZero();
     const double radius_m2 = major_variance(squared_radii_m2(bare, most, 1));
     const Quantiles shifts = of_ionosphere(most);
-    const SubsetScreen screen{{radius_m2 - most.plane * bare.plane_m2.trace(), most.plane, std::max(shifts.plane, 0.0)},
-                              {quantiles_.known().line * question_.allowance.up_m2, most.line, shifts.line},
-                              question_.allowance, question_.fix_m};
-    for_each_uncovered(fit, wrong, screen, separation, [&](const Subset& subset) { cover(subset, separation); });
+    const SubsetScreen screen{
+        {radius_m2 - most.plane * bare.plane_m2.trace(), most.plane, std::max(shifts.plane, 0.0)},
+        {quantiles_.known().line * question_.allowance.up_m2, most.line, shifts.line},
+        question_.allowance,
+        question_.fix_m};
+    for_each_uncovered(fit, wrong, screen, separation,
+                       [&](const Subset& subset) { cover(subset, separation); });
   }
 
  private:

@@ -39,20 +39,24 @@ HWY_INLINE Subsets less(Subsets from, const Measurements& left_out) {
   return from;
 }
 
-HWY_INLINE auto are_covered(const Subsets& subsets, const SubsetScreen& screen, const Separation& separation) {
+HWY_INLINE auto are_covered(const Subsets& subsets, const SubsetScreen& screen,
+                            const Separation& separation) {
   const auto& states = subsets.states;
-  const auto in_plane = [&](int a, int b) HWY_ATTR { return states[0][a] * states[0][b] + states[1][a] * states[1][b]; };
+  const auto in_plane = [&](int a, int b)
+                            HWY_ATTR { return states[0][a] * states[0][b] + states[1][a] * states[1][b]; };
   const auto squared = [](const SubsetScreen::Radius& radius, Vector variance, Vector shifts) HWY_ATTR {
     return all(radius.base_m2) + all(radius.by_variance) * variance + all(radius.by_ionosphere) * shifts;
   };
   const auto& up = states[kUp];
   const Vector plane_m2 = squared(screen.horizontal, subsets.variances[0] + subsets.variances[1],
                                   in_plane(1, 1) + in_plane(2, 2) + in_plane(3, 3));
-  const Vector up_m2 = squared(screen.vertical, subsets.variances[kUp], up[1] * up[1] + up[2] * up[2] + up[3] * up[3]);
+  const Vector up_m2 =
+      squared(screen.vertical, subsets.variances[kUp], up[1] * up[1] + up[2] * up[2] + up[3] * up[3]);
 
   Vector plane_bias_m = all(screen.allowance.plane_m);
   Vector up_bias_m = all(screen.allowance.up_m);
-  if (const double* sigmas = screen.allowance.ionosphere_sigmas.data(); sigmas[0] != 0 || sigmas[1] != 0 || sigmas[2] != 0) {
+  if (const double* sigmas = screen.allowance.ionosphere_sigmas.data();
+      sigmas[0] != 0 || sigmas[1] != 0 || sigmas[2] != 0) {
     for (int k = 1; k < 4; ++k) {
       plane_bias_m += all(std::abs(sigmas[k - 1])) * hn::Sqrt(in_plane(k, k));
       up_bias_m += hn::Abs(all(sigmas[k - 1]) * up[k]);
@@ -65,10 +69,12 @@ HWY_INLINE auto are_covered(const Subsets& subsets, const SubsetScreen& screen, 
     const Vector room_m = all(levels.horizontal.metres) - plane_bias_m;
     const Vector spare_m2 = room_m * room_m - apart_m2 - plane_m2;
     const Vector up_room_m = all(levels.vertical.metres) - up_bias_m - hn::Abs(up[0] - all(point_m[kUp]));
-    return hn::And(hn::And(hn::And(room_m > all(0), spare_m2 > all(0)), spare_m2 * spare_m2 >= all(4) * apart_m2 * plane_m2),
+    return hn::And(hn::And(hn::And(room_m > all(0), spare_m2 > all(0)),
+                           spare_m2 * spare_m2 >= all(4) * apart_m2 * plane_m2),
                    hn::And(up_room_m > all(0), up_room_m * up_room_m >= up_m2));
   };
-  return hn::And(holds(separation.levels, screen.fix_m.data()), holds(separation.about_centre, separation.centre_m.data()));
+  return hn::And(holds(separation.levels, screen.fix_m.data()),
+                 holds(separation.about_centre, separation.centre_m.data()));
 }
 
 void screen_kernel(const Downdates& fit, int wrong, const SubsetScreen& screen, const Separation& separation,
@@ -94,13 +100,16 @@ void screen_kernel(const Downdates& fit, int wrong, const SubsetScreen& screen, 
       const Vector shared = hn::LoadU(d, &covariance.coeffRef(second, first));
       const Vector link = shared * weight;
       Measurements other;
-      for (int k = 0; k < Downdates::kTerms; ++k) other.terms[k] = hn::LoadU(d, &terms.coeffRef(second, k)) - link * one.terms[k];
+      for (int k = 0; k < Downdates::kTerms; ++k)
+        other.terms[k] = hn::LoadU(d, &terms.coeffRef(second, k)) - link * one.terms[k];
       other.variance = hn::LoadU(d, &terms.coeffRef(second, Downdates::kTerms)) - link * shared;
-      const auto open = hn::AndNot(are_covered(less(single, other), screen, separation), hn::FirstN(d, first - second));
+      const auto open =
+          hn::AndNot(are_covered(less(single, other), screen, separation), hn::FirstN(d, first - second));
       if (hn::AllFalse(d, open)) continue;
       std::array<std::uint8_t, 8> bits{};
       hn::StoreMaskBits(d, open, bits.data());
-      for (unsigned rest = bits[0]; rest != 0; rest &= rest - 1) visit(first, second + std::countr_zero(rest));
+      for (unsigned rest = bits[0]; rest != 0; rest &= rest - 1)
+        visit(first, second + std::countr_zero(rest));
     }
   }
 }
@@ -113,8 +122,8 @@ namespace canopy::integrity {
 
 HWY_EXPORT(screen_kernel);
 
-void for_each_uncovered(const Downdates& fit, int wrong, const SubsetScreen& screen, const Separation& separation,
-                        const std::function<void(const Subset&)>& visit) {
+void for_each_uncovered(const Downdates& fit, int wrong, const SubsetScreen& screen,
+                        const Separation& separation, const std::function<void(const Subset&)>& visit) {
   const auto visit_pair = [&](Eigen::Index first, Eigen::Index second) {
     visit(first < fit.time() ? fit.without(fit.without(first), first, second) : fit.without(second));
   };

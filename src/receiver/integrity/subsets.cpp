@@ -62,7 +62,8 @@ Subset NormalEquations::Solved::with_free_ionosphere() const {
           subset.freedom - 3};
 }
 
-Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) : solved_(equations.solve()) {
+Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations)
+    : solved_(equations.solve()) {
   const auto count = std::ssize(ranges) + 1;
   const auto padded = (count + kPadding - 1) / kPadding * kPadding;
   all_ = solved_.subset;
@@ -136,8 +137,7 @@ double Downdates::chi2_with_late(int wrong) const {
       const double rest_m = misfit_m(j) - link * misfit_m(i);
       const double second =
           rest_m / std::max(misfit_covariance_(j, j) - link * misfit_covariance_(j, i), kUncheckedM2);
-      if (second < 0 && first < link * second)
-        most = std::max(most, first * misfit_m(i) + second * rest_m);
+      if (second < 0 && first < link * second) most = std::max(most, first * misfit_m(i) + second * rest_m);
     }
   }
   return std::max(all_.chi2 - most, 0.0);

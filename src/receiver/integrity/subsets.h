@@ -70,9 +70,7 @@ class Downdates {
   // Its upper triangle.
   const Eigen::MatrixXd& misfit_covariance() const { return misfit_covariance_; }
 
-  Subset without(Eigen::Index i) const {
-    return less(all_, gains(i), misfits(i), misfit_covariance_(i, i));
-  }
+  Subset without(Eigen::Index i) const { return less(all_, gains(i), misfits(i), misfit_covariance_(i, i)); }
 
   // `subset` is without(i), and j < i.
   [[gnu::always_inline]] Subset without(const Subset& subset, Eigen::Index i, Eigen::Index j) const {

@@ -127,8 +127,9 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .ride_m = ride.by_fix_m,
         .peers_ride_m = ride.by_signal_m,
         .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause,
-        .proven_angle =
-            estimates.wants_proof && by_layout && rung + 1 == ladder.size() ? by_layout->proven_angle(longest) : std::nullopt};
+        .proven_angle = estimates.wants_proof && by_layout && rung + 1 == ladder.size()
+                            ? by_layout->proven_angle(longest)
+                            : std::nullopt};
   }
   return errors;
 }

@@ -12,7 +12,7 @@ struct Estimates {
   const BySlot<std::optional<double>>& heights_m;
   const Survey& survey;
   double link_range_m;  // no device that is heard is further off
-  bool wants_proof;  // of the shape, as GeometryError::proven_angle
+  bool wants_proof;     // of the shape, as GeometryError::proven_angle
 };
 
 // One error for each of `ladder`, whose members differ only in their rising counts of peers.

@@ -33,8 +33,7 @@ void Region::shorten_light_tails(const Adjustment& adjustment, std::span<const V
                                  const Adjustment::Response& response) {
   ByDirection light_m2 = ByDirection::Zero();
   for (std::size_t i = 0; i < gains.size(); ++i) {
-    if (adjustment.uses(i))
-      light_m2 += adjustment.variance_m2(i) * along(gains[i]).max(0).square();
+    if (adjustment.uses(i)) light_m2 += adjustment.variance_m2(i) * along(gains[i]).max(0).square();
   }
   const ByDirection light_share = (light_m2 / variances_of(response.covariance_m2)).min(1);
   variances_m2_ *= 1 - (1 - kLightOverbound / kRangeOverbound) * light_share;

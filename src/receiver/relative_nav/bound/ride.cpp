@@ -77,7 +77,8 @@ double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
     // Only partings beyond the largest error so far can give a larger one.
     std::size_t count = 0;
     for (const int slot : slots) {
-      const double parting_m = std::min<double>(partings_m[slot](column % kTieDirections, column / kTieDirections), longest_m);
+      const double parting_m =
+          std::min<double>(partings_m[slot](column % kTieDirections, column / kTieDirections), longest_m);
       longer[count] = {parting_m, -problem.lever.coefficients[slot]};
       count += parting_m > most_m ? 1 : 0;
     }

@@ -52,7 +52,8 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
   bias_gains.fill(Vec2::Zero());
   BySlot<Influence> reports;
   const auto add_range = [&](Influence& influence, std::size_t i) {
-    influence.add(gains[i] * adjustment.residual_m(i), adjustment.variance_m2(i) * gains[i] * gains[i].transpose());
+    influence.add(gains[i] * adjustment.residual_m(i),
+                  adjustment.variance_m2(i) * gains[i] * gains[i].transpose());
   };
   std::vector<double> carried_m2(problem.graph().pairs());  // the trace of each pair's variance
   for (std::size_t i = 0; i < ranges.size(); ++i) {
@@ -62,13 +63,15 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
     bias_gains[ranges[i].from] += gains[i];
     bias_gains[ranges[i].to] += gains[i];
   }
-  const double least_m2 =
-      carried_m2.size() > kRankedPairs ? ranked(std::vector(carried_m2), carried_m2.size() - kRankedPairs) : 0;
+  const double least_m2 = carried_m2.size() > kRankedPairs
+                              ? ranked(std::vector(carried_m2), carried_m2.size() - kRankedPairs)
+                              : 0;
   result.pairs.reserve(kRankedPairs);
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     if (carried_m2[ranges[i].pair] < least_m2 || !adjustment.uses(i)) continue;
     const auto found = std::ranges::find(result.pairs, ranges[i].pair, &Influence::index);
-    Influence& pair = found != result.pairs.end() ? *found : result.pairs.emplace_back(Influence{ranges[i].pair});
+    Influence& pair =
+        found != result.pairs.end() ? *found : result.pairs.emplace_back(Influence{ranges[i].pair});
     pair.gain += gains[i];
     add_range(pair, i);
   }

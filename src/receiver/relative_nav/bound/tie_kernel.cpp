@@ -21,14 +21,19 @@ float tighten_kernel(const Tie& tie, const float* from_m, float* to_m) {
     const auto outer = hn::LoadU(d, tie.outer_m.data() + lane);
     for (std::size_t group = 0; group < kTieGroups; ++group) {
       // Branches on the groups could not be predicted.
-      const auto where = [&](bool holds) HWY_ATTR { return hn::Gt(hn::Set(d, static_cast<float>(holds)), hn::Zero(d)); };
+      const auto where = [&](bool holds)
+                             HWY_ATTR { return hn::Gt(hn::Set(d, static_cast<float>(holds)), hn::Zero(d)); };
       const std::size_t at = group * kTieLanes + lane;
       const auto from = hn::LoadU(d, from_m + at);
       const auto before = hn::LoadU(d, to_m + at);
-      // A range also fits after a move right through the hole, unless other ties have excluded so long a move.
-      const auto step = hn::IfThenElse(hn::And(where(group != tie.blocked_group), hn::Lt(before, far)), near, outer);
-      const auto through = hn::IfThenElse(where((tie.moved_groups >> group & 1) != 0), hn::Add(from, step), hn::Max(from, step));
-      const auto after = hn::IfThenElse(hn::And(where(group != tie.forged_group), hn::Lt(through, before)), through, before);
+      // A range also fits after a move right through the hole, unless other ties have excluded so long a
+      // move.
+      const auto step =
+          hn::IfThenElse(hn::And(where(group != tie.blocked_group), hn::Lt(before, far)), near, outer);
+      const auto through = hn::IfThenElse(where((tie.moved_groups >> group & 1) != 0), hn::Add(from, step),
+                                          hn::Max(from, step));
+      const auto after =
+          hn::IfThenElse(hn::And(where(group != tie.forged_group), hn::Lt(through, before)), through, before);
       hn::StoreU(after, d, to_m + at);
       gained = hn::Max(gained, hn::Sub(before, after));
       widest = hn::Max(widest, after);

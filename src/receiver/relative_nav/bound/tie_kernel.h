@@ -26,7 +26,8 @@ struct Tie {
   std::uint8_t to;
   std::uint8_t blocked_group;
   std::uint8_t forged_group;  // kTieGroups if the range cannot be forged
-  std::uint8_t moved_groups;  // a bit for each group in which the layout may have moved `from` part of the way
+  std::uint8_t
+      moved_groups;  // a bit for each group in which the layout may have moved `from` part of the way
 };
 
 // Lowers the parting of the tie's far end to what its near end's allows. Returns the widest that is then

@@ -37,8 +37,8 @@ Parting in_all_groups(const ByDirection& values) {
 
 // `below` where `values` are under `limits`, and `otherwise` elsewhere. Eigen's select() takes a branch for
 // each direction, which the processor cannot predict. This takes none.
-ByDirection where_below(const ByDirection& values, const ByDirection& limits,
-                              const ByDirection& below, const ByDirection& otherwise) {
+ByDirection where_below(const ByDirection& values, const ByDirection& limits, const ByDirection& below,
+                        const ByDirection& otherwise) {
   using Lanes = float __attribute__((vector_size(16)));
   constexpr int kLanes = sizeof(Lanes) / sizeof(float);
   static_assert(kTieDirections % kLanes == 0);
@@ -63,7 +63,8 @@ Ties::Ties(const Problem& problem, const Doubts& doubts, const Times& times, dou
   // these.
   const ByDirection angles =
       ByDirection::LinSpaced(0, static_cast<float>(2 * kPi * (kTieDirections - 1) / kTieDirections)) +
-      static_cast<float>(std::atan2(problem.lever_m.y(), problem.lever_m.x()) + step * 2 * kPi / kTieDirections);
+      static_cast<float>(std::atan2(problem.lever_m.y(), problem.lever_m.x()) +
+                         step * 2 * kPi / kTieDirections);
   cosines_ = angles.cos();
   sines_ = angles.sin();
   partings_m_.fill(in_all_groups(ByDirection::Constant(untied_m_)));
@@ -130,7 +131,8 @@ void Ties::add(const Range& range) {
       std::abs(layout.misfit(range).residual_m) < tolerance_m) {
     const ByDirection inner_m2 = root_m2(hole_m);
     const ByDirection half_chord_m = inner_m2.max(0).sqrt();
-    near_m = where_below(along_m.max(-inner_m2), ByDirection::Zero(), tie_m(range, -along_m - half_chord_m), outer_m);
+    near_m = where_below(along_m.max(-inner_m2), ByDirection::Zero(), tie_m(range, -along_m - half_chord_m),
+                         outer_m);
     // A ride may have ended at the hole's far side, so that side does not recede with time. It is taken where
     // it is nearest within half a step of each direction, since all rings may meet between two directions.
     constexpr double kHalfStepRad = kPi / kTieDirections;
@@ -143,12 +145,12 @@ void Ties::add(const Range& range) {
   const auto forged = static_cast<std::uint8_t>(can_forge(range.from) ? range.from % kTieGroups : kTieGroups);
   // A parting never grows, so a tie that cannot lower its far end's now never will.
   if (least_m < widest_m_[range.to]) {
-    ties_.push_back({in_lanes(near_m), in_lanes(far_m), in_lanes(outer_m), least_m, range.from, range.to, blocked,
-                     forged, moved_groups(range.from)});
+    ties_.push_back({in_lanes(near_m), in_lanes(far_m), in_lanes(outer_m), least_m, range.from, range.to,
+                     blocked, forged, moved_groups(range.from)});
   }
   if (least_m < widest_m_[range.from]) {
-    ties_.push_back({reversed(near_m), reversed(far_m), reversed(outer_m), least_m, range.to, range.from, blocked,
-                     forged, moved_groups(range.to)});
+    ties_.push_back({reversed(near_m), reversed(far_m), reversed(outer_m), least_m, range.to, range.from,
+                     blocked, forged, moved_groups(range.to)});
   }
 }
 
@@ -168,7 +170,8 @@ void Ties::follow(const Allowance& allowance) {
       if ((i < followed_ && !before[tie.from] && !before[tie.to]) || tie.least_m >= widest_m_[tie.to])
         continue;
       work::count_us(0.02);
-      if (const float widest_m = tighten_through(tie, partings_m_[tie.from], partings_m_[tie.to]); widest_m >= 0) {
+      if (const float widest_m = tighten_through(tie, partings_m_[tie.from], partings_m_[tie.to]);
+          widest_m >= 0) {
         widest_m_[tie.to] = widest_m;
         tightened_.set(tie.to);
       }

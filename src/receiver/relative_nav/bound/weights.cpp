@@ -103,9 +103,8 @@ Weights with_largest_mean(const Weights& weights, const Faults& faults, const By
   while (true) {
     const double mean = worst.mean(values, stranger_value);
     const double of_peers = mean / std::max(1 - worst.own(), 1e-12);
-    const Weights rest = without_highest(weights, faults, [&](int slot) {
-      return weights.peers[slot] * (of_peers - values[slot]);
-    });
+    const Weights rest = without_highest(
+        weights, faults, [&](int slot) { return weights.peers[slot] * (of_peers - values[slot]); });
     if (!(rest.mean(values, stranger_value) > mean)) return worst;
     worst = rest;
   }

@@ -77,7 +77,8 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
 }
 
 // The derivatives of one range by the drift and the bias of one of its ends.
-std::span<Adjustment::Term> Adjustment::fault_terms(int slot, const Range& range, const Row& row, std::span<Term> room) const {
+std::span<Adjustment::Term> Adjustment::fault_terms(int slot, const Range& range, const Row& row,
+                                                    std::span<Term> room) const {
   std::size_t count = 0;
   if (columns_.drift[slot] >= 0) {
     const Vec2 by_drift = (slot == range.to ? range.dt_s : -range.dt_s) * row.gradient;
@@ -100,7 +101,8 @@ void Adjustment::add_ranges(const RangeGraph& graph) {
     if (!uses(i)) continue;
     const Range& range = graph.ranges()[i];
     const Row& row = rows_[i];
-    normals_.add_difference(columns_.position[range.from], columns_.position[range.to], row.gradient, row.residual_m, row.weight);
+    normals_.add_difference(columns_.position[range.from], columns_.position[range.to], row.gradient,
+                            row.residual_m, row.weight);
     const Vec3 weighted = row.weight * row.shared();
     for (int a = 0; a < 3; ++a) {
       with_shared[range.to].col(a) += weighted[a] * row.gradient;
@@ -118,7 +120,8 @@ void Adjustment::add_ranges(const RangeGraph& graph) {
     }
     for (int slot = 0; slot < kSlots; ++slot) {
       if (columns_.position[slot] < 0) continue;
-      for (const int axis : {0, 1}) normals_.at(shared[a], columns_.position[slot] + axis) += with_shared[slot](axis, a);
+      for (const int axis : {0, 1})
+        normals_.at(shared[a], columns_.position[slot] + axis) += with_shared[slot](axis, a);
     }
   }
 }
@@ -135,7 +138,8 @@ void Adjustment::add_faults(int slot, const RangeGraph& graph) {
     const std::span<const Term> own = fault_terms(slot, range, row, own_room);
     add_terms(own, row.residual_m, row.weight);
     Terms others;
-    std::size_t count = range.other(slot) < slot ? fault_terms(range.other(slot), range, row, others).size() : 0;
+    std::size_t count =
+        range.other(slot) < slot ? fault_terms(range.other(slot), range, row, others).size() : 0;
     for (const int axis : {0, 1}) {
       others[count++] = {columns_.position[range.to] + axis, row.gradient[axis]};
       others[count++] = {columns_.position[range.from] + axis, -row.gradient[axis]};
@@ -301,12 +305,14 @@ Adjustment::Response Adjustment::respond(const Lever& lever, const Vec2& rotated
 std::vector<Vec2> Adjustment::gains(const Response& response, const RangeGraph& graph) const {
   const Eigen::Matrix2Xd by_unknown = response.columns.transpose();
   Eigen::Matrix<double, 2, 3> by_shared = Eigen::Matrix<double, 2, 3>::Zero();
-  for (int a = 0; const int column : shared_columns()) by_shared.col(a++) = column < 0 ? Vec2::Zero() : Vec2(by_unknown.col(column));
+  for (int a = 0; const int column : shared_columns())
+    by_shared.col(a++) = column < 0 ? Vec2::Zero() : Vec2(by_unknown.col(column));
   std::vector<Vec2> gains(rows_.size(), Vec2::Zero());
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     if (!uses(i)) continue;
     const Range& range = graph.ranges()[i];
-    const Mat2 by_way = by_unknown.middleCols<2>(columns_.position[range.to]) - by_unknown.middleCols<2>(columns_.position[range.from]);
+    const Mat2 by_way = by_unknown.middleCols<2>(columns_.position[range.to]) -
+                        by_unknown.middleCols<2>(columns_.position[range.from]);
     gains[i] = rows_[i].weight * (by_way * rows_[i].gradient + by_shared * rows_[i].shared());
   }
   for (int slot = 0; slot < kSlots; ++slot) {

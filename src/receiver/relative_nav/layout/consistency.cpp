@@ -137,7 +137,8 @@ Residuals residuals_of(const RangeGraph& graph, const Layout& layout) {
     if (!layout.holds(range)) continue;
     const RangeResidual misfit = layout.misfit(range);
     if (misfit.is_too_short()) result.too_short.set(range.from).set(range.to);
-    longest_m2 = std::max(longest_m2, std::min(layout.offset_m(range).squaredNorm(), range.range_m * std::abs(range.range_m)));
+    longest_m2 = std::max(
+        longest_m2, std::min(layout.offset_m(range).squaredNorm(), range.range_m * std::abs(range.range_m)));
     sigmas[range.pair] += misfit.residual_m / std::sqrt(range.repeats * misfit.variance_m2);
     residuals_m.push_back(misfit.residual_m);
   }

@@ -23,11 +23,12 @@ bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout
 
 // What the bound reads from the residuals of all ranges.
 struct Residuals {
-  SlotSet too_short;  // the devices with such a range
-  double longest_m = 0;  // of the distances that the ranges and the layout agree on
+  SlotSet too_short;         // the devices with such a range
+  double longest_m = 0;      // of the distances that the ranges and the layout agree on
   double rare_excess_m = 0;  // few ranges are longer than the layout by more
-  // The variance of the pairs' errors over the one that the fit gives them, and at least 1. A fit takes up most
-  // of the excess where pairs are few, and its ranges then repeat so well that they seem better than they are.
+  // The variance of the pairs' errors over the one that the fit gives them, and at least 1. A fit takes up
+  // most of the excess where pairs are few, and its ranges then repeat so well that they seem better than
+  // they are.
   double variance_factor = 1;
 };
 Residuals residuals_of(const RangeGraph& graph, const Layout& layout);

@@ -25,7 +25,9 @@ struct FaultTest {
 BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout);
 
 // A range that the loss has all but rejected.
-inline bool is_outlier(const RangeResidual& misfit) { return square(misfit.residual_m) > 3.5 * 3.5 * misfit.variance_m2; }
+inline bool is_outlier(const RangeResidual& misfit) {
+  return square(misfit.residual_m) > 3.5 * 3.5 * misfit.variance_m2;
+}
 
 double median_residual_m(int slot, const RangeGraph& graph, const Layout& layout);
 

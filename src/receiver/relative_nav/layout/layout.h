@@ -106,7 +106,9 @@ struct RangeResidual {
     return kInverses[residual_m > 0 ? 1 : 0];
   }
   double weight() const { return 1 / (variance_m2 + residual_m * residual_m * inverse_scale2()); }
-  double loss() const { return std::log(static_cast<float>(1 + sigmas2() * inverse_scale2())) / (2 * inverse_scale2()); }
+  double loss() const {
+    return std::log(static_cast<float>(1 + sigmas2() * inverse_scale2())) / (2 * inverse_scale2());
+  }
 };
 
 struct Layout {

@@ -39,8 +39,8 @@ void leg_kernel(std::span<const LegBlock> legs, const LegQuestion& question, dou
       const Vector residual2 = residual * residual;
       const Vector variance = load(block.variance_m2) + all(question.slack_m2 + 1e-9);
       const Vector if_short = variance + residual2 * all(1 / RangeResidual::kShortScale2);
-      const Vector if_long =
-          hn::Max(variance, hn::Min(all(kMostExcessM) * residual, residual2 * residual2 / (all(4) * variance)));
+      const Vector if_long = hn::Max(
+          variance, hn::Min(all(kMostExcessM) * residual, residual2 * residual2 / (all(4) * variance)));
       const auto is_long = residual > hn::Zero(d);
       Vector weight = load(block.share) / hn::IfThenElse(is_long, if_long, if_short);
       if (question.ignores_long) weight = hn::IfThenZeroElse(is_long, weight);

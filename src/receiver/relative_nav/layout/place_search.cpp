@@ -117,7 +117,9 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
   for (std::size_t i = 0; i < legs_.size(); ++i) {
     const Leg& leg = legs_[i];
     LegBlock& block = blocks_[i / LegBlock::kLanes];
-    const auto put = [&](LegBlock::Lanes& lanes, double value) { lanes[i % LegBlock::kLanes] = static_cast<float>(value); };
+    const auto put = [&](LegBlock::Lanes& lanes, double value) {
+      lanes[i % LegBlock::kLanes] = static_cast<float>(value);
+    };
     for (const int axis : {0, 1}) put(block.partner_m[axis], leg.partner_m[axis]);
     put(block.partner_m[2], leg.rise_m);
     put(block.dt_s, leg.dt_s);
@@ -129,7 +131,8 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
 void PlaceSearch::leave_out(const SlotSet& pairs) {
   if (std::exchange(left_out_, pairs) == pairs) return;
   for (std::size_t i = 0; i < legs_.size(); ++i) {
-    blocks_[i / LegBlock::kLanes].share[i % LegBlock::kLanes] = pairs[legs_[i].pair] ? 0 : static_cast<float>(legs_[i].share);
+    blocks_[i / LegBlock::kLanes].share[i % LegBlock::kLanes] =
+        pairs[legs_[i].pair] ? 0 : static_cast<float>(legs_[i].share);
   }
 }
 
@@ -152,7 +155,8 @@ void PlaceSearch::descend_raised(const Vec2& start_m) {
   SlotSet near;
   for (const Leg& leg : legs_) near[leg.pair] = leg.length_m < length_m / 2;
   for (const double side : {-1, 1})
-    settle({{.placed = true, .position_m = start_m}, level_m + side * length_m}, std::abs(length_m) / 2, near);
+    settle({{.placed = true, .position_m = start_m}, level_m + side * length_m}, std::abs(length_m) / 2,
+           near);
 }
 
 Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong, Radio radio) {
@@ -263,8 +267,12 @@ double PlaceSearch::step(Candidate& candidate, double slack_m, const SlotSet& le
   leave_out(place.is_clearly_biased() ? left_out | with_biased_ : left_out);
   const auto [normal, right] =
       leg_normals(blocks_, {{place.position_m.x(), place.position_m.y(), candidate.raised_m.value_or(0)},
-                            place.drift_m_s, place.bias_m, square(slack_m), candidate.raised_m.has_value(),
-                            place.biased, candidate.radio == Radio::kInQuestion});
+                            place.drift_m_s,
+                            place.bias_m,
+                            square(slack_m),
+                            candidate.raised_m.has_value(),
+                            place.biased,
+                            candidate.radio == Radio::kInQuestion});
   const Vec3 move_m = (normal + (kDamping * normal.trace() + 1e-9) * Mat3::Identity()).inverse() * right;
   place.position_m += move_m.head<2>();
   if (candidate.raised_m) *candidate.raised_m += move_m.z();

@@ -105,8 +105,8 @@ class PlaceSearch {
 
   std::vector<Leg> legs_;
   std::vector<Pair> pairs_;
-  SlotSet with_biased_;  // the pairs whose partners are clearly biased
-  std::vector<LegBlock> blocks_;  // the legs again
+  SlotSet with_biased_;                 // the pairs whose partners are clearly biased
+  std::vector<LegBlock> blocks_;        // the legs again
   SlotSet left_out_ = SlotSet().set();  // the pairs that have no share in those
   std::optional<SkyPlace> sky_;
   std::vector<Candidate> minima_;

@@ -15,13 +15,25 @@ constexpr double kMostPullingM = 100;
 // A vaguer position confirms no place and guides weakly. Any other may be of its antenna, so to dispute it
 // would leave the whole layout without guides.
 constexpr double kSharpM = 15;
-// Riders can swing about one partner unseen.
-constexpr int kLeastOthers = 2;
+// Riders can cross to the other side of two partners, and keep their distances from both.
+constexpr int kLeastOthers = 3;
+// Blocked paths often spoil the ranges to two partners.
+constexpr std::size_t kLeastFailed = 3;
 
 bool is_sharp(const SkyPlace& place) { return place.variance_m2 < square(kSharpM); }
 
 double usual_m2(const SkyPlace& a, const SkyPlace& b) {
   return a.usual_share * a.variance_m2 + b.usual_share * b.variance_m2;
+}
+
+SlotSet at_antenna_of(int slot, const SkyPlaces& sky) {
+  SlotSet slots;
+  const std::optional<SkyPlace>& seen = sky[slot];
+  for (int other = 0; seen && other < kSlots; ++other) {
+    const std::optional<SkyPlace>& near = sky[other];
+    slots[other] = near && may_be_one_antenna(*seen, *near);
+  }
+  return slots;
 }
 
 }  // namespace
@@ -52,8 +64,21 @@ bool reaches_beyond_antenna(const SkyPlaces& sky, const RangeGraph& graph, doubl
          std::min(kLeastOthers, peers + 1 - most_riders);
 }
 
-SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool has_lost_partners) {
-  SlotSet contradicted = SlotSet().set(kSelf, has_lost_partners);
+bool has_left_antenna(const SkyPlaces& sky, std::span<const Check> checks) {
+  const SlotSet riders = at_antenna_of(kSelf, sky);
+  SlotSet partners;
+  SlotSet failed;
+  for (const Check& check : checks) {
+    if (riders[check.from] == riders[check.to]) continue;
+    const int partner = riders[check.from] ? check.to : check.from;
+    partners.set(partner);
+    if (check.failed) failed.set(partner);
+  }
+  return failed.count() >= kLeastFailed && 2 * failed.count() >= partners.count();
+}
+
+SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool seems_to_have_left) {
+  SlotSet contradicted = SlotSet().set(kSelf, seems_to_have_left);
   for (const Range& range : graph.ranges()) {
     const std::optional<SkyPlace>& from = sky[range.from];
     const std::optional<SkyPlace>& to = sky[range.to];
@@ -68,10 +93,7 @@ SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool has_los
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& seen = sky[slot];
     if (!contradicted[slot] || !seen || !is_sharp(*seen)) continue;
-    for (int other = 0; other < kSlots; ++other) {
-      if (const std::optional<SkyPlace>& near = sky[other]; near && may_be_one_antenna(*seen, *near))
-        disputed.set(other);
-    }
+    disputed |= at_antenna_of(slot, sky);
   }
   return disputed;
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "relative_nav/layout/layout.h"
+#include "relative_nav/measurements/changes.h"
 
 namespace canopy::relative_nav {
 
@@ -17,8 +18,12 @@ bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b);
 // one repeater. A radio with few sessions may ask only such riders, so no silence would show their ride.
 bool reaches_beyond_antenna(const SkyPlaces& sky, const RangeGraph& graph, double age_s);
 
+// Whether the new ranges from those at the own antenna to the rest have stopped fitting. Each rider's ranges
+// to its fellows still fit, so none of them need seem to have changed by itself.
+bool has_left_antenna(const SkyPlaces& sky, std::span<const Check> checks);
+
 // Both ends of each recent range that is too short for their sky positions, this device if it
-// `has_lost_partners`, and all that may share an antenna with one of those.
-SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool has_lost_partners);
+// `seems_to_have_left`, and all that may share an antenna with one of those.
+SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool seems_to_have_left);
 
 }  // namespace canopy::relative_nav

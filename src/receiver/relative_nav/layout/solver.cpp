@@ -49,7 +49,8 @@ CentralCircle core_of(const Layout& layout, double share) {
   };
   const Vec2 middle_m(quantile(0.5, [](const Vec2& point_m) { return point_m.x(); }),
                       quantile(0.5, [](const Vec2& point_m) { return point_m.y(); }));
-  return {middle_m, std::sqrt(quantile(share, [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); }))};
+  return {middle_m, std::sqrt(quantile(
+                        share, [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); }))};
 }
 
 void superpose(const Layout& model, Layout& layout) {

@@ -43,6 +43,11 @@ constexpr double kConfirmingM = 30;
 constexpr double kConfirmingSigmas = 2;
 // It outlasts a few lost messages. The mean takes the rest of the window to follow a ride.
 constexpr LocalNs kConfirmedForNs = 4 * kNsPerSecond;
+// A radio with few sessions may have been deserted once its ranges beyond its own antenna are older than the
+// first. From the second on that counts as lasting, which leaves kConfirmedForNs for old ranges to go in
+// time.
+constexpr double kLatelyS = 1.5;
+constexpr double kLongS = 5;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // The biases and noise of two barometers in one venue.
@@ -100,8 +105,9 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
-  note_disputes(inputs);
-  const std::vector<Change> changes = find_changed();
+  const std::vector<Check> checks = check_new_ranges();
+  note_disputes(inputs, checks);
+  const std::vector<Change> changes = find_changes(checks, kLeastFailures, kLeastShare);
   for (const Change& change : changes) {
     steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
   }
@@ -139,15 +145,16 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   assess();
 }
 
-void LayoutTracker::note_disputes(const Inputs& inputs) {
+void LayoutTracker::note_disputes(const Inputs& inputs, std::span<const Check> checks) {
   Desertion desertion = inputs.desertion;
-  if (inputs.has_few_sessions && !reaches_beyond_antenna(sky_, graph_, -kNewS)) {
-    desertion = reaches_beyond_antenna(sky_, graph_, seconds(kChangeNs))
-                    ? std::max(desertion, Desertion::kPossible)
-                    : Desertion::kLasting;
+  if (inputs.has_few_sessions && !reaches_beyond_antenna(sky_, graph_, kLatelyS)) {
+    desertion = reaches_beyond_antenna(sky_, graph_, kLongS) ? std::max(desertion, Desertion::kPossible)
+                                                             : Desertion::kLasting;
   }
   is_deserted_ = desertion != Desertion::kNone;
-  const SlotSet disputed = disputed_sky(sky_, graph_, desertion == Desertion::kLasting);
+  const SlotSet disputed = disputed_sky(
+      sky_, graph_,
+      desertion == Desertion::kLasting || (inputs.has_few_sessions && has_left_antenna(sky_, checks)));
   for (int slot = 0; slot < kSlots; ++slot) {
     if (disputed[slot]) disputed_at_[slot] = instant_;
   }
@@ -222,6 +229,10 @@ void LayoutTracker::assess() {
     // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
     const bool is_seen_there = !(slot == kSelf && is_deserted_) && confirms(guides_[slot], place);
     if (place.placed && (is_seen_there || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
+    // A position that the layout has not come back to by itself would only drag it away again.
+    if (const std::optional<SkyPlace>& seen = framed_sky_[slot];
+        is_disputed(slot) && place.placed && seen && seen->is_elsewhere(place.position_m))
+      disputed_at_[slot] = instant_;
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }
@@ -310,7 +321,7 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
 
 // A device whose new ranges disagree with the prediction has begun or ceased to be carried, or to range
 // badly. No one model fits it before and after, so its older ranges go.
-std::vector<Change> LayoutTracker::find_changed() const {
+std::vector<Check> LayoutTracker::check_new_ranges() const {
   std::vector<Check> checks;
   for (const Range& range : graph_.ranges()) {
     if (!range.fresh || !layout_.holds(range)) continue;
@@ -321,7 +332,7 @@ std::vector<Change> LayoutTracker::find_changed() const {
     checks.push_back(
         {range.from, range.to, is_outlier(misfit), instant_ + static_cast<LocalNs>(range.dt_s * 1e9)});
   }
-  return find_changes(checks, kLeastFailures, kLeastShare);
+  return checks;
 }
 
 SlotSet LayoutTracker::misplaced() const {

@@ -83,9 +83,9 @@ class LayoutTracker {
   void drop_stale_ranges();
   void predict(const Survey& survey, const SlotSet& renewed, LocalNs instant);
   RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
-  std::vector<Change> find_changed() const;
+  std::vector<Check> check_new_ranges() const;
   void start_afresh(const Survey& survey, const Inputs& inputs);
-  void note_disputes(const Inputs& inputs);
+  void note_disputes(const Inputs& inputs, std::span<const Check> checks);
   SkyPlaces undisputed(SkyPlaces sky) const;
   void frame_sky();
   bool is_loose() const;
@@ -104,8 +104,8 @@ class LayoutTracker {
   BySlot<PlaceQuality> qualities_;
   BySlot<double> bottlenecks_m_{};
   SlotSet joined_ = SlotSet().set(kSelf);  // to this device, by recent ranges that fit
-  BySlot<Place> expected_;  // the last solve's places, moved on by their steps
-  SkyPlaces sky_;           // east and north
+  BySlot<Place> expected_;                 // the last solve's places, moved on by their steps
+  SkyPlaces sky_;                          // east and north
   SkyPlaces framed_sky_;
   SkyPlaces guides_;  // the undisputed ones among those
   SkyDrifts sky_drifts_;

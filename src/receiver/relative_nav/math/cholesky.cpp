@@ -109,7 +109,8 @@ void solve_kernel(const double* factor_data, double* vector, std::ptrdiff_t size
     }
     for (std::ptrdiff_t row = panel + kPanel; row < size; row += lanes) {
       Vector rest = hn::LoadU(d, vector + row);
-      for (int j = 0; j < kPanel; ++j) rest = hn::NegMulAdd(hn::LoadU(d, factor.at(row, panel + j)), known[j], rest);
+      for (int j = 0; j < kPanel; ++j)
+        rest = hn::NegMulAdd(hn::LoadU(d, factor.at(row, panel + j)), known[j], rest);
       hn::StoreU(rest, d, vector + row);
     }
   }
@@ -118,7 +119,8 @@ void solve_kernel(const double* factor_data, double* vector, std::ptrdiff_t size
     for (Vector& sum : sums) sum = hn::Zero(d);
     for (std::ptrdiff_t row = size - lanes; row >= panel + kPanel; row -= lanes) {
       const Vector known = hn::LoadU(d, vector + row);
-      for (int j = 0; j < kPanel; ++j) sums[j] = hn::MulAdd(hn::LoadU(d, factor.at(row, panel + j)), known, sums[j]);
+      for (int j = 0; j < kPanel; ++j)
+        sums[j] = hn::MulAdd(hn::LoadU(d, factor.at(row, panel + j)), known, sums[j]);
     }
     for (std::ptrdiff_t j = panel + kPanel; j-- > panel;) {
       vector[j] -= hn::GetLane(hn::SumOfLanes(d, sums[j - panel]));

@@ -11,7 +11,8 @@ namespace canopy::relative_nav {
 inline Vec2 perpendicular(const Vec2& v) { return {-v.y(), v.x()}; }
 
 inline double major_variance(const Mat2& covariance) {
-  return covariance.trace() / 2 + std::sqrt(square((covariance(0, 0) - covariance(1, 1)) / 2) + square(covariance(0, 1)));
+  return covariance.trace() / 2 +
+         std::sqrt(square((covariance(0, 0) - covariance(1, 1)) / 2) + square(covariance(0, 1)));
 }
 
 inline double minor_variance(const Mat2& covariance) {
