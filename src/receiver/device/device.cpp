@@ -58,6 +58,7 @@ constexpr double kGuestRangingLeadS = 0.31;
 // Its doubt in the time already costs it the last grids, so it gives up this much of its margin for waking
 // late.
 constexpr double kGuestHasteS = 0.02;
+constexpr LocalNs kGuestPauseNs = 100 * kNsPerMs;
 // A pass that waits to be read loosens a guest's time by as much.
 constexpr LocalNs kGuestStepNs = 30 * kNsPerMs;
 
@@ -386,7 +387,9 @@ class Device::Core {
     cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_, ready > narrow_until());
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
-    schedule_.close(static_cast<double>(ready - fuse_at_) * 1e-9, cpu_.is_hurried());
+    // No host sends earlier for a guest, so a margin for a pause or a step would long cost it most grids.
+    const bool was_stopped = settings_.guest && (!guest_clock_.is_steady(ready) || closed_at_ - fuse_at_ > kGuestPauseNs);
+    schedule_.close(static_cast<double>(ready - (was_stopped ? closed_at_ : fuse_at_)) * 1e-9, cpu_.is_hurried());
     stage_ = Stage::kAnswered;
     resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
   }

@@ -44,6 +44,7 @@ struct Setting {
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
   bool has_barometer = false;        // or else that travel is level whatever the device does
   bool own_signal_has_gone = false;  // from its window, in the last two epochs
+  bool is_guest = false;
   // Of the pool, for each rung of the wrong peers.
   std::vector<Geometry> geometries = std::vector<Geometry>(1);
   std::optional<Geometry> sound_geometry;  // the first of those if the own signal is sound

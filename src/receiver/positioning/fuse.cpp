@@ -241,6 +241,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   if (!sums.own && !sums.pool) return fusion;
   setting.own_ride = own_reach(input.own_ride, setting, sums.pool);
   setting.own_signal_has_gone = !setting.own_ride.is_dated && input.usual_reach_m < kClearReachM;
+  setting.is_guest = input.lag_s > 0;
   input.monitor.brief(setting, sums, trusts_no_peer);
   if (input.trusts_no_signal) input.monitor.rest_on_assistance(setting, input.grids.size());
   if (input.effort.has_one_rung || input.effort.is_out_of_time())

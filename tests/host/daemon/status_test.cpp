@@ -102,6 +102,31 @@ TEST_F(Diagnosing, ADeviceThatHearsItsPeersAndCannotSendSaysSo) {
   EXPECT_THAT(after(12, sound), IsEmpty());
 }
 
+TEST_F(Diagnosing, ALinkThatIsSlowThinOrEmptyIsNamedWhileTheFixIsNotGood) {
+  EXPECT_THAT(after(12, [](Status& s) { sound(s), s.health.grids_late += 3; }), ElementsAre(Problem::kLinkSlow));
+  status_.health.places = 2;
+  EXPECT_THAT(after(12, sound), ElementsAre(Problem::kLinkThin));
+  status_.health.neighbours = 0;
+  EXPECT_THAT(after(12, [](Status&) {}), ElementsAre(Problem::kNoNeighbours));
+
+  status_.last = last_output(testing::some_fix(5));
+  status_.last->confidence = 0.2;
+  EXPECT_THAT(why_no_good_fix(status_), HasSubstr("likely over 15 m"));
+  status_.last->confidence = 0.99;
+  status_.health.bound_cause = device::BoundCause::kNoCrowd;
+  EXPECT_THAT(why_no_good_fix(status_), HasSubstr("the bound is wide because"));
+  status_.health.bound_cause = device::BoundCause::kNarrow;
+  EXPECT_EQ(why_no_good_fix(status_), "");
+  EXPECT_THAT(after(1, [](Status&) {}), IsEmpty());
+}
+
+TEST_F(Diagnosing, AGuestThatGetsPassesAndNoGridsWaitsForItsTurnOrForTheTime) {
+  status_.guest = true;
+  EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes, ++s.health.link.stale; }), ElementsAre(Problem::kLinkSlow));
+  status_.health.assisted_time_error_s = 0;
+  EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes; }), ElementsAre(Problem::kHostsBusy));
+}
+
 TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {
   after(20, sound);
   status_.inputs.lost_sample_ms = 4;

@@ -99,16 +99,16 @@ class Daemons : public ::testing::Test {
     }
   }
 
-  // Recordings 1, 2, ..., with the key and the config file that the devices share.
-  void generate(int devices, double seconds, int cn0_dbhz = 28, const std::string& scenario_top = "") {
+  // Recordings 1, 2, ..., with the key and the config file that the devices share. Guests come last.
+  void generate(int devices, double seconds, int cn0_dbhz = 28, const std::string& scenario_top = "", int guests = 0) {
     const auto scenario = dir_.write(
         "hall.toml",
         scenario_top +
             fmt::format("[clock]\noffset_ppm = [-0.03, 0.03]\nramp_ppb_s = [-0.3, 0.3]\n[[venue]]\n"
                         "name = 'hall'\ndevices = {0}\nchurn_per_min = 0\nradius_m = 30\n"
-                        "cn0_dbhz = [{1}, {1}]\n",
-                        devices, cn0_dbhz));
-    for (int id = 1; id <= devices; ++id) {
+                        "cn0_dbhz = [{1}, {1}]\nguests = {2}\n",
+                        devices, cn0_dbhz, guests));
+    for (int id = 1; id <= devices + guests; ++id) {
       const testing::Outcome outcome =
           testing::run_canopy({"generate", scenario, "--out", file(id, ""), "--device", std::to_string(id),
                                "--seconds", std::to_string(seconds), "--rate", "2048000"});
