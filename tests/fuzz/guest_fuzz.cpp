@@ -83,7 +83,8 @@ void drive(ByteView input) {
   Port port;
   port.self = 1 + setting % 2;
   port.multicast = (setting & 2) != 0;
-  PeerLink link(port.self, keyring_of(port.self), 0, port, is_guest(port.self) ? Role::kGuest : Role::kReceiver);
+  PeerLink link(port.self, keyring_of(port.self), 0, port,
+                is_guest(port.self) ? Role::kGuest : Role::kReceiver);
   link.set_budget(2.0 * in.get<std::uint8_t>());
   link.set_ranging_sessions(setting / 16);
   link.set_neighbours(std::array<DeviceId, 6>{3, 4, 5, 6, 7, 8});
@@ -98,7 +99,8 @@ void drive(ByteView input) {
       link.publish({SharedGrid{now.gps.seconds, 'a', Bytes(100)}, {}, {}}, now);
       continue;
     }
-    for (const DeviceId host : link.guest().ranging_hosts(now.local)) link.guest().note_ranging(host, now.local);
+    for (const DeviceId host : link.guest().ranging_hosts(now.local))
+      link.guest().note_ranging(host, now.local);
     for (const HostTime& time : link.guest().take_times()) {
       if (is_guest(time.from) || time.least_ns > time.most_ns) std::abort();
     }

@@ -126,10 +126,13 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(has_had_neighbours && is_silent, kPeersSilent);
   add_if(link.unlisted > before.health.link.unlisted, kPeerUnlisted);
   add_if(is_poor && found.empty() && before.health.neighbours + now.health.neighbours == 0, kNoNeighbours);
-  const bool are_most_late = 2 * (now.health.grids_late - before.health.grids_late) > link.accepted - before.health.link.accepted;
+  const bool are_most_late =
+      2 * (now.health.grids_late - before.health.grids_late) > link.accepted - before.health.link.accepted;
   // A guest that has no sure time refuses every message as stale.
   const bool lacks_time = now.guest && !now.health.assisted_time_error_s;
-  add_if((is_poor && are_most_late) || (waits_for_turn && link.stale > before.health.link.stale && lacks_time), kLinkSlow);
+  add_if(
+      (is_poor && are_most_late) || (waits_for_turn && link.stale > before.health.link.stale && lacks_time),
+      kLinkSlow);
   add_if(is_poor && heard && now.health.places > 0 &&
              now.health.places < std::min(now.health.neighbours, kEnoughPlaces),
          kLinkThin);

@@ -388,8 +388,10 @@ class Device::Core {
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
     // No host sends earlier for a guest, so a margin for a pause or a step would long cost it most grids.
-    const bool was_stopped = settings_.guest && (!guest_clock_.is_steady(ready) || closed_at_ - fuse_at_ > kGuestPauseNs);
-    schedule_.close(static_cast<double>(ready - (was_stopped ? closed_at_ : fuse_at_)) * 1e-9, cpu_.is_hurried());
+    const bool was_stopped =
+        settings_.guest && (!guest_clock_.is_steady(ready) || closed_at_ - fuse_at_ > kGuestPauseNs);
+    schedule_.close(static_cast<double>(ready - (was_stopped ? closed_at_ : fuse_at_)) * 1e-9,
+                    cpu_.is_hurried());
     stage_ = Stage::kAnswered;
     resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
   }

@@ -56,8 +56,8 @@ class Network {
   // A network that has only unicast need not override these.
   virtual LinkOffer offer() { return {}; }
   virtual void send_to_group(GroupId /*group*/, ByteView /*datagram*/) {}
-  // For discovery and guests: the datagram that was received last is from this device, so a unicast can go back
-  // to where it came from.
+  // For discovery and guests: the datagram that was received last is from this device, so a unicast can go
+  // back to where it came from.
   virtual void note_sender(DeviceId /*from*/) {}
   // Replaces the groups whose datagrams arrive: at most kMaxGroups, in increasing order.
   virtual void set_groups(std::span<const GroupId> /*groups*/) {}

@@ -93,7 +93,8 @@ void GuestDesk::hear(const Sealed& sealed, std::size_t datagram_bytes, const Lin
   pass.nonce = opened->guest_request->nonce;
   pass.time = time_of(now);
   // A replay from another address must not draw a guest's messages there.
-  if (verdict != ReplayGuard::Verdict::kUndated || now.local >= guest.lease_until) end_.network.note_sender(id);
+  if (verdict != ReplayGuard::Verdict::kUndated || now.local >= guest.lease_until)
+    end_.network.note_sender(id);
   const Bytes body = encode_pass(pass);
   if (send(id, body, now)) exchanged_.add(now.local, end_.wire_bytes(Cast::kUnicast, body.size()));
 }

@@ -35,7 +35,8 @@ bool measures_level(const Solution& solution) {
 }
 
 // The pool's carriers are mostly of other devices, and only the ranges tie this one to them. The first sign
-// that it has ridden off is that its own signal goes, or is found at another velocity. A guest has no such sign.
+// that it has ridden off is that its own signal goes, or is found at another velocity. A guest has no such
+// sign.
 bool moves_with_pool(const Setting& setting) {
   return is_tied_to_pool(setting) && !setting.own_signal_has_gone && !setting.is_guest &&
          setting.own_ride.apart_m <= kApartMS * kMiddleToFixS;

@@ -103,7 +103,8 @@ TEST_F(Diagnosing, ADeviceThatHearsItsPeersAndCannotSendSaysSo) {
 }
 
 TEST_F(Diagnosing, ALinkThatIsSlowThinOrEmptyIsNamedWhileTheFixIsNotGood) {
-  EXPECT_THAT(after(12, [](Status& s) { sound(s), s.health.grids_late += 3; }), ElementsAre(Problem::kLinkSlow));
+  EXPECT_THAT(after(12, [](Status& s) { sound(s), s.health.grids_late += 3; }),
+              ElementsAre(Problem::kLinkSlow));
   status_.health.places = 2;
   EXPECT_THAT(after(12, sound), ElementsAre(Problem::kLinkThin));
   status_.health.neighbours = 0;
@@ -122,7 +123,8 @@ TEST_F(Diagnosing, ALinkThatIsSlowThinOrEmptyIsNamedWhileTheFixIsNotGood) {
 
 TEST_F(Diagnosing, AGuestThatGetsPassesAndNoGridsWaitsForItsTurnOrForTheTime) {
   status_.guest = true;
-  EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes, ++s.health.link.stale; }), ElementsAre(Problem::kLinkSlow));
+  EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes, ++s.health.link.stale; }),
+              ElementsAre(Problem::kLinkSlow));
   status_.health.assisted_time_error_s = 0;
   EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes; }), ElementsAre(Problem::kHostsBusy));
 }

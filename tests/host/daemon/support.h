@@ -100,7 +100,8 @@ class Daemons : public ::testing::Test {
   }
 
   // Recordings 1, 2, ..., with the key and the config file that the devices share. Guests come last.
-  void generate(int devices, double seconds, int cn0_dbhz = 28, const std::string& scenario_top = "", int guests = 0) {
+  void generate(int devices, double seconds, int cn0_dbhz = 28, const std::string& scenario_top = "",
+                int guests = 0) {
     const auto scenario = dir_.write(
         "hall.toml",
         scenario_top +

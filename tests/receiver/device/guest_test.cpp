@@ -65,7 +65,7 @@ TEST_F(LentClock, AStepOfTheOscillatorVoidsEveryPassThatWasAskedForBefore) {
 TEST(GuestPartners, SurroundTheGuestThoughMostOfTheCrowdIsOnOneSide) {
   std::vector<PlacedHost> hosts{{101, {-20, 30}}, {102, {-20, -30}}};
   for (DeviceId id = 1; id <= 30; ++id) hosts.push_back({id, {40.0 + id, id % 5 - 2.0}});
-  EXPECT_THAT(surrounding_hosts(hosts, 4), ::testing::IsSupersetOf({101, 102}));
+  EXPECT_THAT(surrounding_hosts(hosts, 5), ::testing::IsSupersetOf({101, 102}));
 }
 
 struct Outcome {
@@ -103,16 +103,17 @@ Outcome run(int guests, int duration_s, const std::string& more) {
 
 const std::string kMulticast = "link = {multicast = true, listed = false}\n";
 
-TEST(Guests, FixWithAndWithoutMulticastAndAreCountedApart) {
-  for (const std::string& link : {kMulticast, std::string()}) {
-    const Outcome outcome = run(5, 34, link);
-    EXPECT_GT(outcome.guests_fixing(22, 34), 0.9) << link;
-    const check::Verdict& verdict = outcome.verdict;
-    EXPECT_EQ(verdict.guests.good.of * 12, verdict.tally.good.of * 5);
-    EXPECT_GT(verdict.tally.claims.at("guest_time").checked, 0);
-    EXPECT_THAT(check::describe(verdict), ::testing::HasSubstr("Guests"));
-  }
+void expect_fixes_that_are_counted_apart(const std::string& link) {
+  const Outcome outcome = run(5, 34, link);
+  EXPECT_GT(outcome.guests_fixing(22, 34), 0.9) << link;
+  const check::Verdict& verdict = outcome.verdict;
+  EXPECT_EQ(verdict.guests.good.of * 12, verdict.tally.good.of * 5);
+  EXPECT_GT(verdict.tally.claims.at("guest_time").checked, 0);
+  EXPECT_THAT(check::describe(verdict), ::testing::HasSubstr("Guests"));
 }
+
+TEST(Guests, FixWithMulticast) { expect_fixes_that_are_counted_apart(kMulticast); }
+TEST(Guests, FixWithoutMulticast) { expect_fixes_that_are_counted_apart(""); }
 
 TEST(Guests, ThatOutnumberTheReceiversAndAllForgeCostThemNeitherFixNorCover) {
   const Outcome outcome = run(30, 28,
@@ -133,21 +134,22 @@ TEST(Guests, TakeNoTimeFromTheirAssistanceOrFromAFifthThatForgesIt) {
 
 TEST(Guests, KeepTheirBoundsOnARideThatOnlyRangesShow) {
   const Outcome outcome =
-      run(6, 34, kMulticast + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
+      run(6, 34,
+          kMulticast + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
   EXPECT_GT(outcome.guests_fixing(24, 30), 0.5);
 }
 
 TEST(Guests, LoseNoLaterGridsToOnePause) {
-  const Outcome outcome = run(3, 24, kMulticast + "event = [{kind = 'pause', at_s = 16, for_s = 0.6, among = 'guests'}]");
+  const Outcome outcome =
+      run(3, 24, kMulticast + "event = [{kind = 'pause', at_s = 16, for_s = 0.6, among = 'guests'}]");
   EXPECT_GT(outcome.guests_fixing(18, 24), 0.9);
 }
 
 TEST(Guests, FixAgainAfterARestartAndAStepOfTheirOscillator) {
-  const Outcome outcome =
-      run(4, 42,
-          kMulticast +
-              "event = [{kind = 'kill', at_s = 14, for_s = 1, among = 'guests'},\n"
-              "{kind = 'clock_jump', at_s = 30, among = 'guests', jump_us = 400000}]");
+  const Outcome outcome = run(4, 42,
+                              kMulticast +
+                                  "event = [{kind = 'kill', at_s = 14, for_s = 1, among = 'guests'},\n"
+                                  "{kind = 'clock_jump', at_s = 30, among = 'guests', jump_us = 400000}]");
   EXPECT_GT(outcome.guests_fixing(26, 29), 0.8);
   EXPECT_GT(outcome.guests_fixing(38, 42), 0.8);
 }

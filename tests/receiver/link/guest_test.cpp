@@ -133,7 +133,8 @@ TEST_F(Desk, GreedyGuestsGetOnlyTheirShareOfBytesRangingAndKeyAgreements) {
   constexpr int kSeconds = 12;
   press(kSeconds, 300, {.rangings = hal::kRangingsPerSecond * kRangingPeriodS});
   double ranging_bytes_s = 0;
-  for (const auto& [id, pass] : passes) ranging_bytes_s += 1.0 * pass.rangings * hal::kRangingBytes / kRangingPeriodS;
+  for (const auto& [id, pass] : passes)
+    ranging_bytes_s += 1.0 * pass.rangings * hal::kRangingBytes / kRangingPeriodS;
   EXPECT_GT(ranging_bytes_s, 0.05 * kBudgetBytesS);
   EXPECT_LT(ranging_bytes_s + 2.0 * static_cast<double>(bytes) / kSeconds, 0.3 * kBudgetBytesS);
   EXPECT_GT(link->counters().guests_turned_away, (300 - 56) * kSeconds);

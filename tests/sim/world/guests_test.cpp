@@ -10,7 +10,8 @@ TEST(Guests, AreNobodysNeighboursAndGiveTheirOwnShareToEachEvent) {
                                    event("liar", "share = 0.2\noffset_m = 100")));
   const auto drawn = [&](int event_index) {
     std::array<int, 2> counts{};
-    for (DeviceId id = 1; id <= 30; ++id) counts.at(world.member(id).guest ? 1 : 0) += world.device(id).drawn_by(event_index) ? 1 : 0;
+    for (DeviceId id = 1; id <= 30; ++id)
+      counts.at(world.member(id).guest ? 1 : 0) += world.device(id).drawn_by(event_index) ? 1 : 0;
     return counts;
   };
   EXPECT_EQ(drawn(0), (std::array{5, 10}));

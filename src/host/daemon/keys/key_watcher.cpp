@@ -187,9 +187,11 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
                 bytes};
   loaded.locker = own.locker;
   if (needs_earlier) loaded.earlier = load_earlier(keys, loaded);
-  if (role_of(membership.roles, id_) == link::Role::kGuest)
+  if (role_of(membership.roles, id_) == link::Role::kGuest) {
+    loaded.needs_saying = true;
     loaded.description +=
         fmt::format(". There device {} has the role guest, and so has peers only with --guest", id_);
+  }
   if (role_of(membership.roles, id_) > link::Role::kGuest) {
     loaded.description =
         fmt::format("device {} has the role {} in {}. Only receivers and guests pool, so it has no peers",
