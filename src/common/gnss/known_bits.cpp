@@ -30,9 +30,4 @@ KnownBits known_bits(std::int64_t second, const std::function<LnavData(std::int6
   return known;
 }
 
-KnownBits known_bits(const NavigationData& data, int prn, std::int64_t second) {
-  return known_bits(
-      second, [&](std::int64_t subframe) { return lnav_data(record_on_air(data, prn, subframe), subframe); });
-}
-
 }  // namespace canopy::gnss

@@ -8,7 +8,6 @@
 namespace canopy::gnss {
 
 class LnavData;
-struct NavigationData;
 
 // Bits are numbered from the start of a second on the satellite's clock. They arrive some 75 ms later, so a
 // receiver's second holds about -4 to 45.
@@ -25,7 +24,5 @@ struct KnownBits {
 // The largest set of the second's bits that are known but for a common sign. `data_of` gives what is known
 // of a subframe.
 KnownBits known_bits(std::int64_t second, const std::function<LnavData(std::int64_t subframe)>& data_of);
-// From the time and the ephemeris alone.
-KnownBits known_bits(const NavigationData& data, int prn, std::int64_t second);
 
 }  // namespace canopy::gnss

@@ -50,6 +50,7 @@ class LnavData {
   void skip(int bits) { next_ += bits; }
 
   bool knows(int bit) const { return bits_.at(bit).unknowns == 0; }
+  bool value(int bit) const { return bits_.at(bit).value; }
   void set(int bit, bool value) { bits_.at(bit) = {value}; }
   // With parity, and each word in the polarity that the word before it sets.
   LnavBits encoded() const;

@@ -4,6 +4,7 @@
 #include "fusion/sky_position.h"
 #include "positioning/all_clear.h"
 #include "positioning/rides.h"
+#include "timing/ephemeris_sync.h"
 
 namespace canopy::device {
 namespace {
@@ -78,10 +79,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   main_peaks_ = {};
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
     Sky sky = steering_.sky(*reference);
-    for (Satellite& satellite : sky) {
-      if (tracker().knows_time() && satellite.id.system == gnss::System::kGps)
-        satellite.bits = gnss::known_bits(records().navigation(), satellite.id.prn, reference->epoch);
-    }
+    if (tracker().knows_time()) message_.predict(records().navigation(), reference->epoch, sky);
     window.emplace(*reference, sky, gap_s_, first_part_s, end_s_);
     main_peaks_ = {*reference, sky, gap_s_, end_s_};
     if (gap_s_ == 0 && tracker().quiet_epochs() == 0)
@@ -123,8 +121,8 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
       grid.lock_state = earlier.lock_state;
       grid.time = earlier.time;
     } else {
-      if (part == Part::kLastSent) steering_.observe_pages(pages_.take(), grid);
       steering_.annotate(tracks, grid, part == Part::kLastSent);
+      if (part == Part::kLastSent) read_data(tracks, grid);
       using relative_nav::RangingState;
       const RangingState ranging = neighbourhood_.ranging_state();
       grid.time.stamps =
@@ -134,6 +132,12 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
     grid.gap_s = gap_s_;
     grid.head_start_s = head_start_s_;
   });
+}
+
+// Pilots give the time sooner and better than an ephemeris does.
+void Navigator::read_data(std::span<const BlockSeries> tracks, const Grid& grid) {
+  const bool reads_ephemeris = tracker().awaits_time() && gps_tracks(tracks).size() == tracks.size() && !getenv("NOEPH");
+  steering_.observe_data({pages_.take(), reads_ephemeris ? find_ephemeris(records().navigation(), tracks, grid) : std::nullopt}, grid);
 }
 
 FusionInput Navigator::input() const {
@@ -297,6 +301,7 @@ void Navigator::close(const Inbox& inbox) {
   has_witnesses_ =
       std::ranges::count_if(inbox.all_grids(), Monitor::is_witness, &NamedGrid::grid) >= kLeastWitnesses;
   last_parted_m_ = fusion_.parted_m;
+  if (duty_cycle_.had_fix() && own_ != nullptr && !getenv("NOLEARN")) message_.learn(records().navigation(), parts_.window()->tracks(), own_->grid);
   if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
   if (durable_parts_ == 0 && own_ != nullptr) monitor_.follow_unlogged(*own_for_monitor());
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);

@@ -11,6 +11,7 @@
 #include "device/schedule.h"
 #include "steering/own_velocity.h"
 #include "steering/steering.h"
+#include "timing/message_memory.h"
 
 namespace canopy::device {
 
@@ -104,6 +105,7 @@ class Navigator {
   void close(const Inbox& inbox);
 
  private:
+  void read_data(std::span<const BlockSeries> tracks, const Grid& grid);
   FusionInput input() const;
   void choose_grids(const Inbox& inbox, std::size_t durable_parts);
   std::optional<Monitor::Own> own_for_monitor();
@@ -130,6 +132,7 @@ class Navigator {
   OwnParts parts_;
   MainPeaks main_peaks_;
   PageReader pages_;
+  MessageMemory message_;
   Monitor monitor_;
   integrity::Accelerometer accelerometer_;
   DutyCycle duty_cycle_;

@@ -100,7 +100,9 @@ class Tracker {
   // `count` is the count_window() that began in the epoch before, or null.
   TimeVote observe_time(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search,
                         const Window* count);
-  void observe_pages(std::span<const PageLook> looks, const Grid& grid) { time_.observe_pages(looks, grid); }
+  // Whether no fix may go out until the signal has shown the time, or shown it again.
+  bool awaits_time() const { return !knows_time() || has_been_blind_; }
+  void observe_data(const DataEvidence& data, const Grid& grid) { time_.observe_data(data, grid); }
   // Changes whenever the assistance's time steps against the oscillator.
   LocalNs stepped_at() const { return assisted_.stepped_at(); }
   // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.

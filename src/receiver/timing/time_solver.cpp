@@ -219,6 +219,11 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   return sent;
 }
 
+void TimeSolver::observe_data(const DataEvidence& data, const Grid& grid) {
+  pages_.observe(data.pages, grid);
+  own_.ephemeris_error_ms = data.ephemeris_error_ms;
+}
+
 std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
   // A stale clock offset makes a step of this oscillator look like a fault of the assistance.
   std::vector<PeerTime> fresh;
@@ -275,6 +280,7 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   tallies_.edge = BitEdge(pool_bit_edge(own_.vote, peers));
   if (const auto ms = check_words(epoch)) return *ms;
   if (const auto ms = check_subframe(peers, epoch)) return *ms;
+  if (const auto ms = check_ephemeris(epoch)) return *ms;
   if (const auto ms = heed_peers(peers, epoch)) return *ms;
   return refine(peers);
 }
@@ -395,6 +401,13 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
       std::round((assisted.least_s + assisted.most_s) / 2 / seconds(kWordMs)) * seconds(kWordMs);
   if (!assisted.holds(0, kSubframeDoubtS) && assisted.holds(named_s, kSubframeDoubtS)) return std::nullopt;
   return accept_bits(*words.error_ms, true, epoch);
+}
+
+std::optional<std::int64_t> TimeSolver::check_ephemeris(Epoch epoch) {
+  constexpr std::int64_t kFrameMs = 5 * kSubframeMs;
+  const std::optional<int> error_ms = own_.ephemeris_error_ms;
+  if (!error_ms || !is_alone_within(kFrameMs, *error_ms)) return std::nullopt;
+  return accept_bits(*error_ms, true, epoch);
 }
 
 // Bits establish a time that something else allows too. One that contradicts the oscillator shows a step, of

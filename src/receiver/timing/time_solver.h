@@ -23,6 +23,12 @@ struct CoarseTime {
   std::optional<TimeRange> range{};
 };
 
+// What the satellites' messages have shown of the time in one epoch.
+struct DataEvidence {
+  std::vector<PageLook> pages;
+  std::optional<int> ephemeris_error_ms;  // as find_ephemeris() gives it
+};
+
 // Each function that returns milliseconds has taken them as added to the clock. The caller must add them.
 class TimeSolver {
  public:
@@ -84,7 +90,8 @@ class TimeSolver {
   // Takes in this device's own signal of one epoch, and gives its vote.
   TimeVote observe(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search,
                    CountReading count = {});
-  void observe_pages(std::span<const PageLook> looks, const Grid& grid) { pages_.observe(looks, grid); }
+  // Adds to that, after it.
+  void observe_data(const DataEvidence& data, const Grid& grid);
   // Pools the votes of an epoch. A second call for the same epoch only heeds confirmed peers.
   [[nodiscard]] std::int64_t decide(PeerVotes peers, Epoch epoch);
   [[nodiscard]] std::int64_t observe_motion(const CoarseTime& coarse, Epoch epoch);
@@ -100,6 +107,7 @@ class TimeSolver {
     bool proposal_is_certain = false;
     double pilot_sigmas = 0;  // at that proposal
     WordSync words{};
+    std::optional<int> ephemeris_error_ms{};
     CountReading count{};
   };
   // The arguments of establish().
@@ -137,6 +145,7 @@ class TimeSolver {
   std::optional<std::int64_t> check_pilots(PeerVotes peers, Epoch epoch);
   std::optional<std::int64_t> check_pages();
   std::optional<std::int64_t> check_words(Epoch epoch);
+  std::optional<std::int64_t> check_ephemeris(Epoch epoch);
   std::optional<std::int64_t> check_subframe(PeerVotes peers, Epoch epoch);
   std::optional<std::int64_t> heed_peers(PeerVotes peers, Epoch epoch);
   std::int64_t refine(PeerVotes peers);
