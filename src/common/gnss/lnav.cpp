@@ -32,18 +32,21 @@ std::int64_t accuracy_index(double accuracy_m) {
   return std::ranges::lower_bound(kUpToM, accuracy_m) - kUpToM.begin();
 }
 
-void put_preamble_and_time(LnavData& data, std::int64_t subframe) {
+void put_common_start(LnavData& data, std::int64_t subframe) {
   data.put(0x8B, 8);
   data.skip(kLnavTelemetry.bits);
   data.put((subframe + 1) % (kSecondsPerWeek / kSecondsPerSubframe), 17);
   data.put(0b01, 2);  // no alert, anti-spoofing on
   data.put(subframe_id(subframe), 3);
   data.skip(2);
+  if (subframe_id(subframe) == 1) {
+    data.put(frame_start(subframe).seconds / kSecondsPerWeek, 10);
+    data.put(0b01, 2);  // P code on L2
+  }
+  if (subframe_id(subframe) > 3) data.put(0b01, 2);  // the format of the page
 }
 
-void put_clock(LnavData& data, const Ephemeris& record, GpsTime time) {
-  data.put(time.seconds / kSecondsPerWeek, 10);
-  data.put(0b01, 2);  // P code on L2
+void put_clock(LnavData& data, const Ephemeris& record) {
   data.put(accuracy_index(record.accuracy_m), 4);
   data.put(record.health, 6);
   data.put(record.iodc >> 8, 2);
@@ -143,9 +146,9 @@ const Ephemeris* record_on_air(const NavigationData& data, int prn, std::int64_t
 
 LnavData lnav_data(const Ephemeris* record, std::int64_t subframe) {
   LnavData data;
-  put_preamble_and_time(data, subframe);
+  put_common_start(data, subframe);
   if (record == nullptr) return data;
-  if (subframe_id(subframe) == 1) put_clock(data, *record, frame_start(subframe));
+  if (subframe_id(subframe) == 1) put_clock(data, *record);
   if (subframe_id(subframe) == 2) put_orbit_shape(data, *record);
   if (subframe_id(subframe) == 3) put_orbit_plane(data, *record);
   return data;

@@ -1,5 +1,7 @@
 #include "timing/bit_sync.h"
 
+#include "gnss/lnav.h"
+
 namespace canopy::device {
 namespace {
 
@@ -15,17 +17,9 @@ constexpr double kCommonShare = 0.25;
 // A window holds about 17 known changes. If a fade hid the true ones, a few others could fit by chance.
 constexpr double kLeastChanges = 8;
 
-// The value of a subframe's bit where IS-GPS-200 fixes it, up to the sign of its word; otherwise -1. These
-// are the preamble, the time of week, the subframe's number, and the zeros that end words 2 and 10.
-int fixed_bit(std::int64_t subframe, int index) {
-  constexpr unsigned kPreamble = 0b10001011;
-  constexpr std::int64_t kSubframesPerWeek = gnss::kSecondsPerWeek / kSubframeS;
-  if (index < 8) return static_cast<int>(kPreamble >> (7 - index) & 1U);
-  if (index >= 30 && index < 47)
-    return static_cast<int>((subframe + 1) % kSubframesPerWeek >> (46 - index) & 1);
-  if (index >= 49 && index < 52) return static_cast<int>((subframe % 5 + 1) >> (51 - index) & 1);
-  if (index == 58 || index == 59 || index >= 298) return 0;
-  return -1;
+// Those that the time alone gives, which are the same for all satellites.
+std::vector<int> known_changes(std::int64_t first, int count) {
+  return gnss::known_changes(first, count, [](std::int64_t subframe) { return gnss::lnav_data(nullptr, subframe); });
 }
 
 // With the time's doubt, the known bits arrive in the epoch before a subframe starts and in the two from
@@ -56,6 +50,9 @@ std::complex<double> edge_evidence(const BlockSeries& track, double level, doubl
 
 // Scores each time error, a quarter apart, by how well the known changes fit there.
 void score_changes(const Changes& changes, Epoch epoch, TimeScores& scores) {
+  if (changes.empty()) return;
+  const int first = changes.begin()->first - kReachBits;
+  const std::vector<int> predicted = known_changes(epoch * gnss::kBitsPerSecond + first, changes.rbegin()->first + kReachBits - first + 1);
   std::array<std::array<double, 2 * kReachBits + 1>, hal::kQuarters> sums{};
   for (const auto& [bit, quarters] : changes) {
     std::array<double, hal::kQuarters> if_unknown{};
@@ -65,7 +62,7 @@ void score_changes(const Changes& changes, Epoch epoch, TimeScores& scores) {
                       std::log(1 - kCommonShare + kCommonShare * std::exp(if_common - quarters[q].if_random));
     }
     for (int bits = -kReachBits; bits <= kReachBits; ++bits) {
-      const int known = known_bit_change(epoch * gnss::kBitsPerSecond + bit + bits);
+      const int known = predicted[bit + bits - first];
       for (int q = 0; q < hal::kQuarters && known != 0; ++q)
         sums[q][bits + kReachBits] += known * quarters[q].if_same - if_unknown[q];
     }
@@ -88,14 +85,7 @@ double edge_prior(std::complex<double> edge, int error_ms) {
 }
 
 int known_bit_change(std::int64_t bit) {
-  const auto value = [](std::int64_t number) {
-    return fixed_bit(number / gnss::kBitsPerSubframe, static_cast<int>(number % gnss::kBitsPerSubframe));
-  };
-  if (bit < 1) return 0;
-  const int before = value(bit - 1);
-  const int now = value(bit);
-  if (before < 0 || now < 0) return 0;
-  return before == now ? 1 : -1;
+  return bit < 1 ? 0 : known_changes(bit, 1).front();
 }
 
 void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {

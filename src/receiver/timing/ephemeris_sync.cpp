@@ -13,24 +13,6 @@ constexpr int kWindowBits = gnss::KnownBits::kEnd - gnss::KnownBits::kFirst;
 constexpr double kMostChangeEvidence = 2;
 
 using ByShift = Eigen::Array<float, kShifts, 1>;
-// +1 where a bit is known to equal the one before it, -1 where it is known to differ, and otherwise 0. Element
-// k + shift is for the window's bit k.
-using Predicted = Eigen::Array<float, kWindowBits + kShifts, 1>;
-
-Predicted predict_changes(const gnss::NavigationData& navigation, int prn, std::int64_t first) {
-  Predicted changes = Predicted::Zero();
-  gnss::LnavBits bits;
-  gnss::LnavBit before;
-  for (std::int64_t k = -1; k < changes.size(); ++k) {
-    const std::int64_t subframe = (first + k) / gnss::kBitsPerSubframe;
-    const std::int64_t place = (first + k) % gnss::kBitsPerSubframe;
-    if (k < 0 || place == 0) bits = gnss::lnav_data(gnss::record_on_air(navigation, prn, subframe), subframe).encoded();
-    const gnss::LnavBit change = bits[place] ^ before;
-    if (k >= 0 && change.unknowns == 0) changes[k] = change.value ? -1 : 1;
-    before = bits[place];
-  }
-  return changes;
-}
 
 // The log-likelihoods of one bit's change, summed over the satellites for which each shift predicts it.
 struct Fit {
@@ -47,14 +29,15 @@ struct Fit {
 
 std::optional<int> find_ephemeris(const gnss::NavigationData& navigation, std::span<const BlockSeries> tracks, const Grid& grid) {
   const std::int64_t first = grid.reference.epoch * gnss::kBitsPerSecond + gnss::KnownBits::kFirst - kReachBits;
-  if (first < 1 || std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) >= kMostBitOffsetHz) return std::nullopt;
+  if (std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) >= kMostBitOffsetHz) return std::nullopt;
   std::vector<std::array<Fit, hal::kQuarters>> fits(kWindowBits);
   for (const BlockSeries& track : gps_tracks(tracks)) {
-    const Predicted predicted = predict_changes(navigation, track.id.prn, first);
+    // Element k + shift is for the window's bit k.
+    const std::vector<int> predicted = gnss::known_changes(first, kWindowBits + kShifts, [&](std::int64_t subframe) { return gnss::lnav_data(gnss::record_on_air(navigation, track.id.prn, subframe), subframe); });
     for (const auto& [bit, changes] : read_changes({&track, 1}, grid, kMostChangeEvidence)) {
       const int k = bit - gnss::KnownBits::kFirst;
       if (k < 0 || k >= kWindowBits) continue;
-      const ByShift signs = predicted.segment<kShifts>(k);
+      const ByShift signs = Eigen::Array<int, kShifts, 1>::Map(&predicted[k]).cast<float>();
       for (int q = 0; q < hal::kQuarters; ++q) {
         fits[k][q].if_predicted += signs * static_cast<float>(changes[q].if_same);
         fits[k][q].if_random += signs.abs() * static_cast<float>(changes[q].if_random);

@@ -21,7 +21,6 @@ constexpr std::uint64_t kEditions = 3;
 constexpr std::int64_t kEditionS = 7200;
 
 void put_page_id(LnavData& data, int id) {
-  data.put(0b01, 2);
   data.put(id, 6);
 }
 
