@@ -1,1 +1,1 @@
-canopy_test(timing canopy_timing)
+canopy_test(timing canopy_generator canopy_timing)
