@@ -51,7 +51,7 @@ double TimeSolver::limit_s() const {
 int TimeSolver::pilot_search_reach_ms() const {
   if (!pilots_.is_search_due()) return 0;
   if (checks_stamps()) return kTimeReachMs;
-  if (pilots_.is_pinned() || (is_exact() && is_known())) return 0;
+  if (!misses_pilots_ && (pilots_.is_pinned() || (is_exact() && is_known()))) return 0;
   return is_known() ? static_cast<int>(range().value_or(TimeRange{}).limit_s() * 1e3) + 1 : kTimeReachMs;
 }
 
@@ -287,6 +287,7 @@ std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
 
 std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoch) {
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
+  misses_pilots_ = event == PilotLock::Event::kNone && belief_.has_open_step();
   // A tunnel counts too. The oscillator may step by a second in it, while a fault of the assistance hides
   // that.
   if (event == PilotLock::Event::kLost || (is_known() && !pilots_.is_pinned() && pages_.refutes(epoch)))

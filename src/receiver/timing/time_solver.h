@@ -136,7 +136,7 @@ class TimeSolver {
   };
 
   // Whether the pilots make all other evidence needless.
-  bool is_settled() const { return pilots_.is_pinned() && is_known(); }
+  bool is_settled() const { return pilots_.is_pinned() && is_known() && !misses_pilots_; }
   // Whether those are the peers' pilots alone, so that the own signal must be read all the same.
   bool checks_stamps() const { return questions_stamps_ && !own_time_.is_pinned(); }
   std::int64_t weigh(PeerVotes peers, Epoch epoch);
@@ -178,6 +178,9 @@ class TimeSolver {
   Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
+  // They have not shown since a step of the time. Their lock can outlast that by ten epochs, in which they are
+  // sought elsewhere.
+  bool misses_pilots_ = false;
   PageSync pages_;
   Observation own_;
   OwnTime own_time_;
