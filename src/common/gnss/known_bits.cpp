@@ -24,7 +24,8 @@ std::vector<int> known_changes(std::int64_t first, int count, const SubframeSour
   std::vector<LnavBit> bits(count + 1);
   encode_from(first - 1, data_of, bits);
   for (int k = 0; k < count; ++k) {
-    if (const LnavBit change = bits[k] ^ bits[k + 1]; change.unknowns == 0) changes[k] = change.value ? -1 : 1;
+    if (const LnavBit change = bits[k] ^ bits[k + 1]; change.unknowns == 0)
+      changes[k] = change.value ? -1 : 1;
   }
   return changes;
 }

@@ -27,8 +27,8 @@ using SubframeSource = std::function<LnavData(std::int64_t subframe)>;
 
 // The largest set of the second's bits that are known but for a common sign.
 KnownBits known_bits(std::int64_t second, const SubframeSource& data_of);
-// For `count` bits, the first counted from the start of GPS time: +1 if a bit is known to equal the one before it,
-// -1 if it is known to differ, and otherwise 0.
+// For `count` bits, the first counted from the start of GPS time: +1 if a bit is known to equal the one
+// before it, -1 if it is known to differ, and otherwise 0.
 std::vector<int> known_changes(std::int64_t first, int count, const SubframeSource& data_of);
 
 }  // namespace canopy::gnss

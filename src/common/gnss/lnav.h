@@ -73,7 +73,8 @@ constexpr GpsTime frame_start(std::int64_t subframe) {
 // gives.
 const Ephemeris* record_on_air(const NavigationData& data, int prn, std::int64_t subframe);
 
-// What the time and `record`, which may be null, give of a subframe. In subframes 4 and 5 the next field to put is the page's id.
+// What the time and `record`, which may be null, give of a subframe. In subframes 4 and 5 the next field to
+// put is the page's id.
 LnavData lnav_data(const Ephemeris* record, std::int64_t subframe);
 
 }  // namespace canopy::gnss

@@ -137,7 +137,9 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
 // Pilots give the time sooner and better than an ephemeris does.
 void Navigator::read_data(std::span<const BlockSeries> tracks, const Grid& grid) {
   const bool reads_ephemeris = tracker().awaits_time() && gps_tracks(tracks).size() == tracks.size();
-  steering_.observe_data({pages_.take(), reads_ephemeris ? find_ephemeris(records().navigation(), tracks, grid) : std::nullopt}, grid);
+  steering_.observe_data(
+      {pages_.take(), reads_ephemeris ? find_ephemeris(records().navigation(), tracks, grid) : std::nullopt},
+      grid);
 }
 
 FusionInput Navigator::input() const {
@@ -301,7 +303,8 @@ void Navigator::close(const Inbox& inbox) {
   has_witnesses_ =
       std::ranges::count_if(inbox.all_grids(), Monitor::is_witness, &NamedGrid::grid) >= kLeastWitnesses;
   last_parted_m_ = fusion_.parted_m;
-  if (duty_cycle_.had_fix() && own_ != nullptr) message_.learn(records().navigation(), parts_.window()->tracks(), own_->grid);
+  if (duty_cycle_.had_fix() && own_ != nullptr)
+    message_.learn(records().navigation(), parts_.window()->tracks(), own_->grid);
   if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
   if (durable_parts_ == 0 && own_ != nullptr) monitor_.follow_unlogged(*own_for_monitor());
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);

@@ -52,9 +52,7 @@ class Steering {
   // Gives the own grid its lock state, its vote on the time and its basis, and drops the pilots that do not
   // show. The time solver takes in the tracks once in an epoch, at the call that `is_last`.
   void annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last);
-  void observe_data(const DataEvidence& data, const Grid& grid) {
-    tracker_.observe_data(data, grid);
-  }
+  void observe_data(const DataEvidence& data, const Grid& grid) { tracker_.observe_data(data, grid); }
 
   // Settles the time, and works out where the peers would have the device look.
   void prepare(const FusionInput& input, const Inbox& inbox);

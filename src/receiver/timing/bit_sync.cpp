@@ -17,9 +17,18 @@ constexpr double kCommonShare = 0.25;
 // A window holds about 17 known changes. If a fade hid the true ones, a few others could fit by chance.
 constexpr double kLeastChanges = 8;
 
-// Those that the time alone gives, which are the same for all satellites.
-std::vector<int> known_changes(std::int64_t first, int count) {
-  return gnss::known_changes(first, count, [](std::int64_t subframe) { return gnss::lnav_data(nullptr, subframe); });
+// Those that the time alone gives, which are the same for all satellites, if it may be so many subframes off.
+std::vector<int> known_changes(std::int64_t first, int count, std::int64_t subframes_off = 0) {
+  const auto changes_from = [&](std::int64_t bit) {
+    return gnss::known_changes(bit, count,
+                               [](std::int64_t subframe) { return gnss::lnav_data(nullptr, subframe); });
+  };
+  std::vector<int> changes = changes_from(first - subframes_off * gnss::kBitsPerSubframe);
+  for (std::int64_t off = 1 - subframes_off; off <= subframes_off; ++off) {
+    std::ranges::transform(changes, changes_from(first + off * gnss::kBitsPerSubframe), changes.begin(),
+                           [](int a, int b) { return a == b ? a : 0; });
+  }
+  return changes;
 }
 
 // With the time's doubt, the known bits arrive in the epoch before a subframe starts and in the two from
@@ -49,10 +58,11 @@ std::complex<double> edge_evidence(const BlockSeries& track, double level, doubl
 }
 
 // Scores each time error, a quarter apart, by how well the known changes fit there.
-void score_changes(const Changes& changes, Epoch epoch, TimeScores& scores) {
+void score_changes(const Changes& changes, Epoch epoch, std::int64_t subframes_off, TimeScores& scores) {
   if (changes.empty()) return;
   const int first = changes.begin()->first - kReachBits;
-  const std::vector<int> predicted = known_changes(epoch * gnss::kBitsPerSecond + first, changes.rbegin()->first + kReachBits - first + 1);
+  const std::vector<int> predicted = known_changes(
+      epoch * gnss::kBitsPerSecond + first, changes.rbegin()->first + kReachBits - first + 1, subframes_off);
   std::array<std::array<double, 2 * kReachBits + 1>, hal::kQuarters> sums{};
   for (const auto& [bit, quarters] : changes) {
     std::array<double, hal::kQuarters> if_unknown{};
@@ -84,11 +94,9 @@ double edge_prior(std::complex<double> edge, int error_ms) {
   return std::max((edge * std::polar(1.0, -error_ms * kEdgeRadPerMs)).real() - std::abs(edge), kLeast);
 }
 
-int known_bit_change(std::int64_t bit) {
-  return bit < 1 ? 0 : known_changes(bit, 1).front();
-}
+int known_bit_change(std::int64_t bit) { return bit < 1 ? 0 : known_changes(bit, 1).front(); }
 
-void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
+void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid, bool needs_count) {
   const Epoch epoch = grid.reference.epoch;
   const std::span<const BlockSeries> gps = gps_tracks(tracks);
   const bool reads_bits = place_in_subframe(epoch) < kSubframeEpochs;
@@ -96,6 +104,7 @@ void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   const bool is_tuned = std::abs(offset_hz) < kMostBitOffsetHz;
   if (!reads_bits || seen_to_ != epoch - 1) {
     subframe_.clear();
+    other_subframe_.clear();
     seen_from_ = epoch;
   }
   if (reads_bits) seen_to_ = epoch;
@@ -112,8 +121,18 @@ void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
     information += change_information(level);
   }
   if (!reads_bits) return;
-  score_changes(read_changes(tracks, grid, kMostBitEvidence), epoch, subframe_);
+  const Changes changes = read_changes(tracks, grid, kMostBitEvidence);
+  score_changes(changes, epoch, 0, subframe_);
+  if (needs_count) score_changes(changes, epoch, kMostMovedSubframes, other_subframe_);
   least_score_ = kLeastChanges * std::min(information, -std::log(kCommonShare / 2));
+}
+
+// A clock that is whole subframes off predicts a third of the changes wrong, which would hide the start.
+double BitSync::score(int error_ms) const {
+  constexpr double kLogOddsOfOther = -2;
+  return other_subframe_.empty()
+             ? subframe_.at(error_ms)
+             : std::max(subframe_.at(error_ms), other_subframe_.at(error_ms) + kLogOddsOfOther);
 }
 
 std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> pooled_edge) const {
@@ -121,9 +140,9 @@ std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> 
   if (!ends_subframe_start(epoch) || seen_to_ != epoch || seen_from_ == epoch) return std::nullopt;
   TimeScores posterior;
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
-    posterior.add(ms, subframe_.at(ms) + edge_prior(pooled_edge, ms));
+    posterior.add(ms, score(ms) + edge_prior(pooled_edge, ms));
   const TimeScores::Best best = posterior.best(kSubframeResolutionMs);
-  if (subframe_.at(best.error_ms) < least_score_) return std::nullopt;
+  if (score(best.error_ms) < least_score_) return std::nullopt;
   double near = 0;
   double elsewhere = 1e-30;
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
@@ -131,8 +150,7 @@ std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> 
         std::exp(posterior.at(ms) - best.score);
   // How much likelier this vote is if it is right than if any one other bit is. To be the least bad of all
   // proves nothing, so the bits must also fit better than random ones would.
-  const double weight =
-      std::min(std::log(near / elsewhere * 2 * kReachBits), subframe_.at(best.error_ms) + 1);
+  const double weight = std::min(std::log(near / elsewhere * 2 * kReachBits), score(best.error_ms) + 1);
   return TimeProposal{best.error_ms, std::max(weight, 0.0)};
 }
 
@@ -145,6 +163,7 @@ Epoch BitSync::subframe_evidence_from(Epoch epoch) { return epoch - kSubframeEpo
 void BitSync::shift(std::int64_t ms) {
   edge_ *= std::polar(1.0, -static_cast<double>(ms) * kEdgeRadPerMs);
   subframe_.shift(ms);
+  other_subframe_.shift(ms);
   // Errors that were out of reach have no score.
   if (std::abs(ms) > kTimeReachMs / 4) seen_to_ = 0;
 }

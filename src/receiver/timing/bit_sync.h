@@ -15,11 +15,14 @@ double edge_prior(std::complex<double> edge, int error_ms);
 // Scores of time errors that are closer than this rest on the same bits.
 inline constexpr int kSubframeResolutionMs = 15;
 
+// A reference that is further off than the cold search reaches does not lead to the true one.
+inline constexpr std::int64_t kMostMovedSubframes = 5;
+
 // One device's own evidence.
 class BitSync {
  public:
-  // `grid` holds the slices of `tracks`.
-  void observe(std::span<const BlockSeries> tracks, const Grid& grid);
+  // `grid` holds the slices of `tracks`. If `needs_count`, the clock may be whole subframes off.
+  void observe(std::span<const BlockSeries> tracks, const Grid& grid, bool needs_count);
   // The reference's time has been advanced by this much.
   void shift(std::int64_t ms);
   void forget_edge() { edge_ = {}; }
@@ -36,10 +39,13 @@ class BitSync {
   static Epoch subframe_evidence_from(Epoch epoch);
 
  private:
+  double score(int error_ms) const;
+
   std::complex<double> edge_;
-  TimeScores subframe_;     // log-likelihood ratios against random bits
-  double least_score_ = 0;  // of a time whose known bits were seen
-  Epoch seen_from_ = 0;     // subframe_ holds these epochs
+  TimeScores subframe_;        // log-likelihood ratios against random bits
+  TimeScores other_subframe_;  // the same, by the changes that all subframes near it share
+  double least_score_ = 0;     // of a time whose known bits were seen
+  Epoch seen_from_ = 0;        // subframe_ holds these epochs
   Epoch seen_to_ = 0;
 };
 

@@ -20,20 +20,26 @@ struct Fit {
   ByShift if_random = ByShift::Zero();
   ByShift if_same = ByShift::Zero();
 
-  // Satellites send much alike, such as the almanac and the high bits of small numbers. A chance match of those
-  // is one event, however many satellites show it. So only what tells the satellites apart speaks for a time.
+  // Satellites send much alike, such as the almanac and the high bits of small numbers. A chance match of
+  // those is one event, however many satellites show it. So only what tells the satellites apart speaks for a
+  // time.
   ByShift evidence() const { return if_predicted - if_random.max(if_same.abs()); }
 };
 
 }  // namespace
 
-std::optional<int> find_ephemeris(const gnss::NavigationData& navigation, std::span<const BlockSeries> tracks, const Grid& grid) {
-  const std::int64_t first = grid.reference.epoch * gnss::kBitsPerSecond + gnss::KnownBits::kFirst - kReachBits;
+std::optional<int> find_ephemeris(const gnss::NavigationData& navigation, std::span<const BlockSeries> tracks,
+                                  const Grid& grid) {
+  const std::int64_t first =
+      grid.reference.epoch * gnss::kBitsPerSecond + gnss::KnownBits::kFirst - kReachBits;
   if (std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) >= kMostBitOffsetHz) return std::nullopt;
   std::vector<std::array<Fit, hal::kQuarters>> fits(kWindowBits);
   for (const BlockSeries& track : gps_tracks(tracks)) {
     // Element k + shift is for the window's bit k.
-    const std::vector<int> predicted = gnss::known_changes(first, kWindowBits + kShifts, [&](std::int64_t subframe) { return gnss::lnav_data(gnss::record_on_air(navigation, track.id.prn, subframe), subframe); });
+    const std::vector<int> predicted =
+        gnss::known_changes(first, kWindowBits + kShifts, [&](std::int64_t subframe) {
+          return gnss::lnav_data(gnss::record_on_air(navigation, track.id.prn, subframe), subframe);
+        });
     for (const auto& [bit, changes] : read_changes({&track, 1}, grid, kMostChangeEvidence)) {
       const int k = bit - gnss::KnownBits::kFirst;
       if (k < 0 || k >= kWindowBits) continue;
@@ -49,11 +55,14 @@ std::optional<int> find_ephemeris(const gnss::NavigationData& navigation, std::s
   for (int q = 0; q < hal::kQuarters; ++q) {
     ByShift sums = ByShift::Zero();
     for (const auto& quarters : fits) sums += quarters[q].evidence();
-    for (int shift = 0; shift < kShifts; ++shift) scores.add((shift - kReachBits) * hal::kMsPerBlock - q * hal::kMsPerQuarter, sums[shift]);
+    for (int shift = 0; shift < kShifts; ++shift)
+      scores.add((shift - kReachBits) * hal::kMsPerBlock - q * hal::kMsPerQuarter, sums[shift]);
   }
-  // The errors that were not tried score zero, as a time with no known bits does. Those that were share the risk.
+  // The errors that were not tried score zero, as a time with no known bits does. Those that were share the
+  // risk.
   const TimeScores::Best best = scores.best(kSubframeResolutionMs);
-  if (best.score - best.runner_up < kCertainEvidence + std::log(kShifts * hal::kQuarters)) return std::nullopt;
+  if (best.score - best.runner_up < kCertainEvidence + std::log(kShifts * hal::kQuarters))
+    return std::nullopt;
   return best.error_ms;
 }
 

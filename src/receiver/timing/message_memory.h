@@ -1,5 +1,5 @@
-// What a device knows of the GPS message: what its navigation file gives, and the words that it has decoded from
-// earlier seconds of its own signal. A wrong word costs power and moves no peak.
+// What a device knows of the GPS message: what its navigation file gives, and the words that it has decoded
+// from earlier seconds of its own signal. A wrong word costs power and moves no peak.
 #pragma once
 
 #include <map>

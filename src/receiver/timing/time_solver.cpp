@@ -14,8 +14,6 @@ constexpr double kPilotLead = 4;
 constexpr double kLonePilotLead = 7;
 constexpr double kMostSearchOffsetHz = 12;
 
-// A reference that is further off than the cold search reaches does not lead to the true one.
-constexpr std::int64_t kMostMovedSubframes = 5;
 // While a reference is pulled in, its bit edge can be half a bit off. The edge limits the time only once the
 // clock and the carrier have held still for this long.
 constexpr int kSteadyEpochs = 8;
@@ -196,7 +194,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   own_.proposal_is_certain = found.is_certain;
   own_.pilot_sigmas = found.sigmas;
   tallies_.sky.observe(grid);
-  seen_.bits.observe(tracks, grid);
+  seen_.bits.observe(tracks, grid, needs_count());
   vote.bit_edge = seen_.bits.bit_edge();
   own_.words = find_words(tracks, own_.epoch, std::arg(vote.bit_edge) / kEdgeRadPerMs);
   own_.count = std::move(count);

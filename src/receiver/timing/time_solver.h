@@ -178,8 +178,8 @@ class TimeSolver {
   Seen seen_;
   int steady_epochs_ = 0;
   PilotLock pilots_;
-  // They have not shown since a step of the time. Their lock can outlast that by ten epochs, in which they are
-  // sought elsewhere.
+  // They have not shown since a step of the time. Their lock can outlast that by ten epochs, in which they
+  // are sought elsewhere.
   bool misses_pilots_ = false;
   PageSync pages_;
   Observation own_;

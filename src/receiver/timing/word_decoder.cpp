@@ -26,9 +26,10 @@ void WordDecoder::add(std::span<const Block> blocks, int first_bit, double level
     const int bit = blocks[b].bit - first_bit;
     if (bit < 0 || bit >= gnss::kLnavWordBits) continue;
     for (int lag = 1; lag <= std::min({kLags, b, bit + kEarlierBits}); ++lag) {
-      const float product = (std::conj(blocks[b - lag].taps[hal::kPromptTap]) * blocks[b].taps[hal::kPromptTap]).real();
-      sums_(lag - 1, bit) += static_cast<float>(
-          std::clamp(2 * kCoherence[lag - 1] * level / (1 + 3 * level) * product, -kMostProduct, kMostProduct));
+      const float product =
+          (std::conj(blocks[b - lag].taps[hal::kPromptTap]) * blocks[b].taps[hal::kPromptTap]).real();
+      sums_(lag - 1, bit) += static_cast<float>(std::clamp(
+          2 * kCoherence[lag - 1] * level / (1 + 3 * level) * product, -kMostProduct, kMostProduct));
     }
   }
 }
@@ -36,7 +37,8 @@ void WordDecoder::add(std::span<const Block> blocks, int first_bit, double level
 // A beam search. The signal does not show the word's polarity, so the bit before it is taken to be zero.
 void WordDecoder::decode(std::uint32_t given, std::uint32_t given_mask) {
   const auto extend = [&](Guess guess, int bit, std::uint32_t value) {
-    for (int lag = 0; lag < kLags; ++lag) guess.score += (guess.sent >> lag & 1U) == value ? sums_(lag, bit) : -sums_(lag, bit);
+    for (int lag = 0; lag < kLags; ++lag)
+      guess.score += (guess.sent >> lag & 1U) == value ? sums_(lag, bit) : -sums_(lag, bit);
     guess.sent = guess.sent << 1U | value;
     return guess;
   };

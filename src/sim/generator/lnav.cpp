@@ -20,9 +20,7 @@ constexpr std::uint64_t kEditions = 3;
 // Real telemetry words and pages last for a day or more. Here they change with the ephemeris.
 constexpr std::int64_t kEditionS = 7200;
 
-void put_page_id(LnavData& data, int id) {
-  data.put(id, 6);
-}
+void put_page_id(LnavData& data, int id) { data.put(id, 6); }
 
 void put_ionosphere_and_utc(LnavData& data, const gnss::NavigationData& navigation, gnss::GpsTime time) {
   constexpr std::array kAlphaExponents{-30, -27, -24, -24};

@@ -61,7 +61,8 @@ class Message : public ::testing::Test {
     double sum = 0;
     for (const Satellite& satellite : sky) {
       double net = 0;
-      for (int bit = -4; bit < 46; ++bit) net += satellite.bits.at(bit) * double{sent(satellite.id.prn, epoch * gnss::kBitsPerSecond + bit)};
+      for (int bit = -4; bit < 46; ++bit)
+        net += satellite.bits.at(bit) * double{sent(satellite.id.prn, epoch * gnss::kBitsPerSecond + bit)};
       sum += std::abs(net);
     }
     return sum / kSatellites;

@@ -153,7 +153,9 @@ TEST(Lnav, PredictedBitsAreThoseSentAcrossAChangeOfRecordAndOfWeek) {
   const world::World world(scenario);
   int predicted = 0;
   for (Epoch epoch = world.first_epoch(); epoch < world.first_epoch() + 120; ++epoch) {
-    const gnss::KnownBits known = gnss::known_bits(epoch, [&](std::int64_t subframe) { return gnss::lnav_data(gnss::record_on_air(*world.broadcast_navigation(), 9, subframe), subframe); });
+    const gnss::KnownBits known = gnss::known_bits(epoch, [&](std::int64_t subframe) {
+      return gnss::lnav_data(gnss::record_on_air(*world.broadcast_navigation(), 9, subframe), subframe);
+    });
     int count = 0;
     int agreement = 0;
     for (int bit = -4; bit < 46; ++bit) {
