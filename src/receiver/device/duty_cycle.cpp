@@ -20,11 +20,13 @@ constexpr double kLeastDeflection = 16;
 // A window that leaves an older ride open widens its bound by some 40 m. Its evidence varies from one epoch
 // to the next, so it should usually have this many times what it takes.
 constexpr double kLeastRideEvidence = 4;
-// Unless the peers have this much of the fix's weight, a shorter window could err more than a lone device's.
+// Unless the peers have this much of the fix's weight, the own window sets its accuracy. That is then as long
+// as a lone device's, which keeps the noise of a range near the errors of its orbit and the atmosphere.
 constexpr double kLeastPeersWeight = 0.5;
+constexpr double kMostOwnNoiseM = 1.5;
 
 constexpr double kGoodBoundM = 75;
-constexpr double kMostLostShare = 0.003;
+constexpr double kMostLostShare = 0.004;
 constexpr double kRiseAfterLoss = 1.5;
 
 // A need moves these shares of the way to an epoch's own, by their logarithms. One that has doubled is no
@@ -54,19 +56,24 @@ double usual_deflection(std::span<const integrity::Pseudorange> ranges) {
   return median(deflections);
 }
 
-// A ride's reach hardly depends on the peers' signal, so that could not bring a far wider bound under the
-// limit.
-double bound_to_mend_m(const hal::Fix& fix) {
-  constexpr double kHopelessM = 90;
-  const bool is_rides = fix.bound_h_hypothesis == integrity::row_of(integrity::Threat::kRide).name;
-  return is_rides && fix.bound_h_m > kHopelessM ? 0 : fix.bound_h_m;
+// With clear peaks, whole windows narrow a bound by about 10 m, so one that the ranges or a ride have made
+// far wider is not worth them. A vast bound may only lack sharp places for the test of repeaters.
+double bound_to_mend_m(double bound_m, double deflection) {
+  constexpr double kHopelessM = 85;
+  constexpr double kVastM = 600;
+  constexpr double kClearDeflection = 25;
+  return deflection > kClearDeflection && bound_m > kHopelessM && bound_m < kVastM ? 0 : bound_m;
 }
 
 double need_of_own(const DutyCycle::Outcome& outcome) {
-  if (!outcome.has_fix || outcome.own == nullptr || !(outcome.ride_evidence > 0) ||
-      outcome.fusion.peers_weight < kLeastPeersWeight)
+  if (!outcome.has_fix || outcome.own == nullptr || !(outcome.ride_evidence > 0)) return INFINITY;
+  // Without pilots, only whole words and subframes show that the time has stepped.
+  if (outcome.own->slices.empty() || !gnss::signal_of(outcome.own->slices.back().id).has_pilot())
     return INFINITY;
-  return outcome.own->looks * kLeastRideEvidence / outcome.ride_evidence;
+  const Fusion& fusion = outcome.fusion;
+  const double noise =
+      fusion.peers_weight < kLeastPeersWeight ? fusion.own_noise_m2 / square(kMostOwnNoiseM) : 0;
+  return outcome.own->looks * std::max(kLeastRideEvidence / outcome.ride_evidence, noise);
 }
 
 }  // namespace
@@ -74,14 +81,18 @@ double need_of_own(const DutyCycle::Outcome& outcome) {
 // Single wide bounds come from the ranges, so the median of three counts.
 double DutyCycle::need_of_pool(const Outcome& outcome) {
   const Fusion& fusion = outcome.fusion;
+  const bool is_alone =
+      outcome.has_fix && outcome.own != nullptr && outcome.grids.size() == 1 && fusion.fix->peers == 0;
+  const bool has_pool = !fusion.findings.ranges.empty() && !outcome.grids.empty();
+  const double deflection = has_pool ? usual_deflection(fusion.findings.ranges) : 0;
   std::shift_right(bounds_m_.begin(), bounds_m_.end(), 1);
-  bounds_m_.front() = outcome.has_fix ? bound_to_mend_m(*fusion.fix) : INFINITY;
+  bounds_m_.front() = outcome.has_fix ? bound_to_mend_m(fusion.fix->bound_h_m, deflection) : INFINITY;
   if (joining_epochs_ > 0) bounds_m_.fill(bounds_m_.front());
-  if (fusion.findings.ranges.empty() || outcome.grids.empty()) return INFINITY;
+  if (!has_pool) return is_alone ? 0 : INFINITY;
   std::array bounds_m = bounds_m_;
   return usual_blocks(outcome.grids) *
          std::max(std::pow(ranked(bounds_m, 1) / kWidestUsualBoundM, kBoundRoot),
-                  kLeastDeflection / usual_deflection(fusion.findings.ranges));
+                  kLeastDeflection / deflection);
 }
 
 // The margins cannot foresee every wide bound. Each good fix that is lost therefore raises the crowd's

@@ -14,11 +14,29 @@ constexpr double kBarometerBiasM = 40;
 // A burst of ranging limits a ride to about 45 m. A window that usually leaves more than this sometimes
 // leaves more than that. Even ranging gives the better layout, so it is kept where the window is stronger.
 constexpr double kBurstAboveReachM = 20;
-// A short window sometimes fails to date a ride, and only ranges show one that ends in its gap.
-constexpr double kBurstAboveGapS = 0.3;
+// A short window sometimes fails to date a ride, and only ranges show one that ends in its gap. So a device
+// that sleeps ranges in bursts too. Each change of pace leaves a second with few ranges, so it seldom changes
+// back.
+constexpr double kSleepyGapS = 0.2;
+constexpr int kSleepyEpochs = 30;
 constexpr double kReachMemoryEpochs = 8;
 // With fewer witnesses than this, a device owes the fixes that it would have alone.
 constexpr int kLeastWitnesses = 3;
+
+// A walker's short window now and then falls into a fade, and then looks like a rider's. If no range ties
+// that peer, it adds tens of metres to the reach of a ride, so the pool does better without it. More than a
+// few such grids may show a ride of the pool, and must stay.
+void drop_faded(std::vector<const NamedGrid*>& grids, std::span<const relative_nav::SkyPosition> places,
+                DeviceId self) {
+  constexpr std::size_t kMostOneIn = 12;
+  std::vector<DeviceId> faded;
+  for (const relative_nav::SkyPosition& place : places) {
+    if (!place.error || place.error->has_lost_signal) faded.push_back(place.device);
+  }
+  const auto has_faded = [&](DeviceId id) { return std::ranges::find(faded, id) != faded.end(); };
+  if (kMostOneIn * faded.size() > grids.size() || has_faded(self)) return;
+  std::erase_if(grids, [&](const NamedGrid* named) { return has_faded(named->id.device); });
+}
 
 }  // namespace
 
@@ -75,6 +93,8 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   gap_s_ = std::max(timetable.skips_start ? kGapS : 0,
                     duty_cycle_.gap_s(timetable.sent_s, steering_.is_waiting()));
   if (steering_.is_searching() && !steering_.is_waiting()) gap_s_ = 0;
+  sleepy_epochs_ =
+      gap_s_ > kSleepyGapS && !timetable.skips_start ? kSleepyEpochs : std::max(sleepy_epochs_ - 1, 0);
   std::optional<Window> window;
   main_peaks_ = {};
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
@@ -100,7 +120,7 @@ hal::SleepPlan Navigator::sleep_plan() const {
 }
 
 bool Navigator::needs_ranges() const {
-  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || gap_s_ > kBurstAboveGapS);
+  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleepy_epochs_ > 0);
 }
 
 void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait) {
@@ -239,6 +259,7 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
                         relative_nav::Effort effort) {
   effort_ = std::move(effort);
   choose_grids(inbox, durable_parts);
+  if (sleepy_epochs_ > 0) drop_faded(grids_, places_, settings_.id);
   update_monitor(tracker().clock(epoch_), inbox, places_, sample);
   anchors_.prepare(monitor_.witnesses(), own_ride_.felt);
   steering_.prepare(input(), inbox);

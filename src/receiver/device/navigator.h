@@ -128,6 +128,7 @@ class Navigator {
   double last_parted_m_ = integrity::kUnbounded;
   double usual_reach_m_ = 0;  // of a ride, by the own window
   bool has_witnesses_ = false;
+  int sleepy_epochs_ = 0;  // for which it still counts as a device that sleeps
   Steering steering_;
   OwnParts parts_;
   MainPeaks main_peaks_;

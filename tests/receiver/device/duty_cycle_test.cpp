@@ -15,6 +15,7 @@ class Sleep : public ::testing::Test {
     fusion_.fix.emplace().bound_h_m = 35;
     fusion_.peers_weight = 0.9;
     fusion_.findings.ranges.resize(20);
+    own_.slices.emplace_back().id = {gnss::System::kGalileo, 1};
   }
 
   double gap_after(int epochs) {
@@ -80,8 +81,16 @@ TEST_F(Sleep, OfAFaintDeviceEndsWithoutWakingItsPeers) {
   EXPECT_EQ(cycle_.request(), 0U);
 }
 
-TEST_F(Sleep, NeedsPeersThatCarryTheFix) {
+TEST_F(Sleep, NeedsPeersThatCarryTheFixOrElseLittleNoiseOfItsOwn) {
   fusion_.peers_weight = 0.3;
+  fusion_.own_noise_m2 = 9;
+  EXPECT_EQ(gap_after(20), 0);
+  fusion_.own_noise_m2 = 1;
+  EXPECT_DOUBLE_EQ(gap_after(20), kLongestGapS);
+}
+
+TEST_F(Sleep, NeedsPilotsToWatchTheTime) {
+  own_.slices.back().id.system = gnss::System::kGps;
   EXPECT_EQ(gap_after(20), 0);
 }
 
