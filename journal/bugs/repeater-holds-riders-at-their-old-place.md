@@ -54,6 +54,9 @@ so it now needs good news: it or its possible fellow riders must lately have ran
 | And the devices at the own antenna are tested for a change as one | Seed 37 by 1.10. The dispute lapsed after 8 s, and the guides dragged the layout back | 71.1% |
 | And a dispute lasts while the layout has the device elsewhere (chosen) | None. The worst is 0.94 | 71.1% |
 
+**The regression then failed again,** by 1.04 times, after an unrelated change had redrawn its noise. The old ranges and the guides were gone, but the rebuilds took three more epochs to leave the wrong minimum.
+Removing false evidence had made the truth findable, and had not made the bound hold until it was found. While partners stay lost the layout is known to be wrong, so the lever now includes the ride's reach for that long.
+
 **Cost under a fault:** A range cannot say which of its ends is wrong, so the riders' sound partners lose their guides and old ranges too. In the regression's scenario the crowd's good fixes fall from 85% to about 72% while the repeater lasts.
 Acquitting the end that the layout confirms was not tried: it is the riders whom a bent layout confirms.
 

@@ -98,6 +98,9 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
     const Problem longest = problem_of(with_longest_lever(weights, faults, layout), faults);
     Bound bound{{std::numeric_limits<double>::infinity(), 0}, GeometryCause::kReach};
     if (by_layout && longest.lever.coefficients[kSelf] > 0) bound = by_layout->bound(longest);
+    // A layout that has this device among partners whom it has lost has yet to follow its ride, however long
+    // ago that was. The search for other minima may miss the true one.
+    if (faults.own_signal && tracker.has_lost_partners()) bound.term.offset_m += ride.by_signal_m;
     if (const std::optional<Term> by_sky =
             has_lever ? error_by_sky(longest, weights, reaches.placed_m) : std::nullopt;
         by_sky && !(by_sky->cost_m() >= bound.term.cost_m()))

@@ -151,7 +151,7 @@ void LayoutTracker::note_disputes(const Inputs& inputs, std::span<const Check> c
     desertion = reaches_beyond_antenna(sky_, graph_, kLongS) ? std::max(desertion, Desertion::kPossible)
                                                              : Desertion::kLasting;
   }
-  is_deserted_ = desertion != Desertion::kNone;
+  desertion_ = desertion;
   const SlotSet disputed = disputed_sky(
       sky_, graph_,
       desertion == Desertion::kLasting || (inputs.has_few_sessions && has_left_antenna(sky_, checks)));
@@ -227,7 +227,7 @@ void LayoutTracker::assess() {
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
     // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
-    const bool is_seen_there = !(slot == kSelf && is_deserted_) && confirms(guides_[slot], place);
+    const bool is_seen_there = !(slot == kSelf && is_deserted()) && confirms(guides_[slot], place);
     if (place.placed && (is_seen_there || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
     // A position that the layout has not come back to by itself would only drag it away again.
     if (const std::optional<SkyPlace>& seen = framed_sky_[slot];

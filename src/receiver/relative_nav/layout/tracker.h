@@ -67,7 +67,8 @@ class LayoutTracker {
   // False if the ranges themselves show that the layout is wrong.
   bool fits() const { return fits_; }
   // Whether partners that should be within reach have stopped answering this device.
-  bool is_deserted() const { return is_deserted_; }
+  bool is_deserted() const { return desertion_ != Desertion::kNone; }
+  bool has_lost_partners() const { return desertion_ == Desertion::kLasting; }
   // Whether ranging has lately spoken against a device's sky position.
   bool is_disputed(int slot) const;
   // As in paths.h.
@@ -115,7 +116,7 @@ class LayoutTracker {
   BySlot<LocalNs> disputed_at_{};
   BySlot<int> drifting_epochs_{};  // in a row
   int most_rank_ = 0;              // of the edges in the graph
-  bool is_deserted_ = false;
+  Desertion desertion_ = Desertion::kNone;
   bool new_misfit_ = false;
   bool fits_ = false;
   bool is_guided_ = false;  // sky places count as measurements in this epoch
