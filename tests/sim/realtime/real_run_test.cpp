@@ -269,6 +269,18 @@ TEST_F(RealRun, MachinesCarryMulticastsOverUnicast) {
   EXPECT_THAT(read_text(scratch / "0/outputs/1.jsonl"), HasSubstr("\"2/"));
 }
 
+TEST_F(RealRun, DevicesWithSparseIdsPoolWithAndWithoutAList) {
+  for (const std::string link : {"", "[link]\nmulticast = true\nlisted = false\n"}) {
+    const std::filesystem::path out = scratch / (link.empty() ? "listed" : "unlisted");
+    ASSERT_EQ(
+        run_canopy({"run", scenario("duration_s = 16\nsparse_ids = true\n" + link), "--out", out}).status, 0);
+    std::string outputs;
+    for (const auto& file : std::filesystem::directory_iterator(out / "outputs"))
+      outputs += read_text(file.path());
+    EXPECT_THAT(outputs, HasSubstr(R"("mode":"pooled")")) << link;
+  }
+}
+
 TEST_F(RealRun, StaggeredVenuesKeepThePromisesEachInItsOwnTime) {
   auto shares = two_shares(scratch.write("s.toml", R"(
 duration_s = 14

@@ -19,17 +19,30 @@ constexpr double kSensorTurnS = 0.02;
 // By then every datagram that was sent in a window has been counted at both ends.
 constexpr double kTruthDelayS = 1.5;
 constexpr double kLingerS = 0.1;
-// Device k's address is this plus k: 127.64.0.0 and up. With k = 0 it is the radio's own, for multicasts.
+// 127.64.0.0 is the radio's own address, for multicasts. The devices' follow it in order, since an id may be
+// too large for loopback.
 constexpr std::uint32_t kNeighbourIp = 0x7F400000;
 constexpr int kSenderBufferBytes = 1 << 20;
 
-void feed(frontend::Feeder& feeder, const hal::Readings& readings, std::uint32_t port, LocalNs now) {
+std::uint32_t ip_of(const world::World& world, DeviceId id) {
+  return kNeighbourIp + 1 + static_cast<std::uint32_t>(world.population().index_of(id));
+}
+
+// Zero for a multicast.
+std::optional<DeviceId> addressee(const world::World& world, std::uint32_t ip) {
+  const std::uint32_t place = ip - kNeighbourIp;
+  if (place > world.population().members.size()) return std::nullopt;
+  return place == 0 ? 0 : world.population().members[place - 1].id;
+}
+
+void feed(const world::World& world, frontend::Feeder& feeder, const hal::Readings& readings,
+          std::uint32_t port, LocalNs now) {
   if (readings.navigation) feeder.set_navigation(*readings.navigation);
   if (readings.assistance) feeder.set_assistance(*readings.assistance);
   if (readings.neighbours) {
     std::vector<frontend::Neighbour> neighbours;
     neighbours.reserve(readings.neighbours->size());
-    for (const DeviceId id : *readings.neighbours) neighbours.push_back({id, {kNeighbourIp + id, port}});
+    for (const DeviceId id : *readings.neighbours) neighbours.push_back({id, {ip_of(world, id), port}});
     feeder.set_neighbours(neighbours);
   }
   for (const hal::MotionSample& sample : readings.motion) feeder.push(sample);
@@ -121,7 +134,9 @@ void Relay::collect_sent(Station& station) {
     if (datagram.from.ip >> 24 != IN_LOOPBACKNET) continue;
     const double stamp_s = stage_.clock.time_s(stamps_.monotonic_ns(datagram.wall_ns));
     station.sent_s = std::min(now_s, std::max(station.sent_s, stamp_s));
-    const DeviceId to = datagram.to_ip - kNeighbourIp;
+    const std::optional<DeviceId> known = addressee(stage_.world, datagram.to_ip);
+    if (!known) continue;
+    const DeviceId to = *known;
     ByteReader in(datagram.bytes);
     const hal::GroupId group = to == 0 ? in.get<hal::GroupId>() : 0;
     const ByteView content = in.get_bytes(in.remaining());
@@ -149,7 +164,7 @@ void Relay::deliver(Station& station, double now_s) {
     audit(station, AuditKind::kDelivered, arrival->from, arrival->datagram, now_s);
     Outgoing datagram{os::to_sockaddr(daemon), std::move(arrival->datagram)};
     if (!stage_.world.scenario().link.listed || stage_.world.member(arrival->from).guest)
-      datagram.from_ip = kNeighbourIp + arrival->from;
+      datagram.from_ip = ip_of(stage_.world, arrival->from);
     (datagram.from_ip != 0 ? unlisted : arrived_).push_back(std::move(datagram));
   }
   if (!unlisted.empty()) send_all(station.socket, unlisted);
@@ -172,7 +187,7 @@ void Relay::serve_sensors(Station& station, double now_s) {
   std::erase_if(readings.ranging, [&](const auto& result) {
     return stage_.world.has_device(result.peer) && !router_.hears(result.peer);
   });
-  feed(rig.feeder, readings, station.port, oscillator.local_ns(now_s));
+  feed(stage_.world, rig.feeder, readings, station.port, oscillator.local_ns(now_s));
 }
 
 // A process that ends leaves its groups.
