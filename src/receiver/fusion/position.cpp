@@ -98,8 +98,7 @@ std::optional<RangeRows> consistent_rows(const Sky& sky, const RangeRows& all, c
 
 void allow_for_side_peaks(RangeRows& rows, std::span<const JointImage> images, double doubt) {
   for (std::size_t i = 0; i < rows.ranges.size(); ++i) {
-    const JointImage& image = images[rows.satellites[i]];
-    if (image.shape->has_side_peaks() && !image.is_main_peak)
+    if (gnss::signal_of(rows.ranges[i].system).has_pilot() && !images[rows.satellites[i]].is_main_peak)
       rows.ranges[i].ambiguity_m2 += doubt * integrity::kSidePeakM2;
   }
 }
