@@ -171,6 +171,26 @@ void Solver::add_expected(const View& view, double doubt_m, Measurements& found)
   tidy(view, found);
 }
 
+// A loss of samples in the middle gives every satellite two equal peaks, and a scan takes those for
+// interference. So where too few were found, the test for a loss takes the GPS satellites of the first third.
+Measurements Solver::to_test_for_slip(const View& view, const Measurements& found) {
+  if (found.size() >= device::kLeastSatellites || snapshot_->ms() < 3 * kLeastMs) return found;
+  Snapshot start(*snapshot_, 0, snapshot_->ms() / 3);
+  searcher_.open(start);
+  const double oscillator_hz =
+      knows_clock_rate_ ? 0 : assistance_.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
+  Measurements early;
+  for (const device::Satellite& satellite : view.sky()) {
+    if (satellite.id.system != gnss::System::kGps) break;
+    if (const auto one = searcher_.search(satellite.id, view.expected(satellite).doppler_hz,
+                                          kDopplerDoubtHz + oscillator_hz, kFalseAlarm))
+      early.push_back(*one);
+  }
+  searcher_.open(*snapshot_);
+  drop_cross_correlations(early);
+  return early.size() > found.size() ? early : found;
+}
+
 void Solver::use_learnt_time(const View& view, const Measurements& found, Fit& fit) {
   lates_s_.push_back(fit.guess.late_s);
   if (lates_s_.size() > kMostTimeEstimates) lates_s_.erase(lates_s_.begin());
@@ -247,7 +267,7 @@ Result Solver::find_fix(Snapshot& snapshot, gnss::GpsTime middle_stamp) {
     add_expected(view, kAidedSigmas * loose->bounds.sigma_m.norm(), found);
     fit = fit_of(view, found);
   }
-  if (const std::optional<double> slip_m = find_slip_m(snapshot, found, searcher_))
+  if (const std::optional<double> slip_m = find_slip_m(snapshot, to_test_for_slip(view, found), searcher_))
     return refusal(hal::Reason::kSamplesLost, describe_slip(*slip_m));
   if (have_twins(found, searcher_)) return refusal(hal::Reason::kSatellitesDisagree, std::string(kTwinsHint));
   if (!fit || !is_bounded(fit)) return failure(fit, found.size());

@@ -41,11 +41,12 @@ class Solver {
   void search_all_dopplers(const View& view, Measurements& found);
   void add_expected(const View& view, double doubt_m, Measurements& found);
   void tidy(const View& view, Measurements& found) const;
+  std::vector<Measurement> to_test_for_slip(const View& view, const std::vector<Measurement>& found);
   void use_learnt_time(const View& view, const Measurements& found, Fit& fit);
 
   Assistance assistance_;
   Searcher searcher_;
-  const Snapshot* snapshot_ = nullptr;
+  Snapshot* snapshot_ = nullptr;
   Guess guess_;
   bool knows_clock_rate_ = false;
   Epoch last_epoch_ = 0;

@@ -75,7 +75,8 @@ bool shows_main_peak(const WideTaps& power, double looks) {
     if (k > peak + 1) earlier = std::max(earlier, power[k]);
     if (k < peak - 1) later = std::max(later, power[k]);
   }
-  return std::abs(peak - kMiddle) <= 1 && outshines(power[peak], earlier, kMostEarlierShare, looks) && outshines(power[peak], later, kMostLaterShare, looks);
+  return std::abs(peak - kMiddle) <= 1 && outshines(power[peak], earlier, kMostEarlierShare, looks) &&
+         outshines(power[peak], later, kMostLaterShare, looks);
 }
 
 MainPeaks::MainPeaks(const Reference& reference, const Sky& sky, double from_s, double to_s) {

@@ -14,8 +14,8 @@ WideTaps wide_power(hal::Correlator& correlator, std::span<const hal::Replica> b
 // The advance of the highest peak, in metres.
 double peak_advance_m(const WideTaps& power);
 
-// Whether one of the slice's inner taps outshines all that lie beyond its own peak. `power` is the mean of `looks`
-// blocks, over the noise.
+// Whether one of the slice's inner taps outshines all that lie beyond its own peak. `power` is the mean of
+// `looks` blocks, over the noise.
 bool shows_main_peak(const WideTaps& power, double looks);
 
 class MainPeaks {
