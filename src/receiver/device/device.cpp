@@ -313,7 +313,7 @@ class Device::Core {
                              lead_s() - (settings_.guest ? std::min(kGuestHasteS, tracker.lag_s()) : 0),
                              is_alone(epoch), is_tracking, needs_ranges, link_.counters().multicast,
                              navigator_.has_witnesses(), hurries,
-                             has_lost_start || (shedding.signal && tracker.knows_time())});
+                             has_lost_start || (shedding.signal && tracker.knows_time()), navigator_.sleeps()});
     if (settings_.guest) table_.ranging_s = table_.fuse_s - kGuestRangingLeadS;
     // A device that holds a clear signal needs only an epoch or two of searching for the time.
     const bool lacks_only_time =

@@ -10,7 +10,6 @@ namespace {
 
 // A shorter grid gives its sender too vague a place for the test of repeaters.
 constexpr double kLeastSentBlocks = 10;
-constexpr double kLeastFirstPartS = 0.1;
 // A good fix has 75 m, and about one bound in a hundred is 13 m over the usual.
 constexpr double kWidestUsualBoundM = 62;
 // A bound grows as about this root of the signal's shortness.
@@ -130,11 +129,9 @@ unsigned DutyCycle::request() const {
   return asks ? static_cast<unsigned>(needs_.sent) : 0;
 }
 
-double DutyCycle::gap_s(std::span<const double> sent_s, bool waits_for_signal) const {
+double DutyCycle::gap_s(double first_part_s, bool waits_for_signal) const {
   if (!had_fix_ && !waits_for_signal) return 0;
-  const double most_s =
-      std::min({1 - last_enough_.own * gnss::kBitS, sent_s.back() - last_enough_.sent * gnss::kBitS,
-                sent_s.front() - kLeastFirstPartS});
+  const double most_s = std::min(1 - last_enough_.own * gnss::kBitS, first_part_s - last_enough_.sent * gnss::kBitS);
   return std::max(std::round(most_s / gnss::kBitS), 0.0) * gnss::kBitS;
 }
 

@@ -19,6 +19,8 @@ constexpr double kBurstAboveReachM = 20;
 // back.
 constexpr double kSleepyGapS = 0.2;
 constexpr int kSleepyEpochs = 30;
+// An epoch opens once the last one has been answered, and only then can wake the front end.
+constexpr double kWakingS = 0.22;
 constexpr double kReachMemoryEpochs = 8;
 // With fewer witnesses than this, a device owes the fixes that it would have alone.
 constexpr int kLeastWitnesses = 3;
@@ -77,6 +79,7 @@ void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
 
 void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
                       const hal::Capabilities& capabilities) {
+  const double slept_s = epoch == epoch_ + 1 && sleeps_ahead_ ? std::min(gap_s_, kWakingS) : 0;
   capabilities_ = capabilities;
   if (epoch != epoch_ + 1) last_parted_m_ = integrity::kUnbounded;
   epoch_ = epoch;
@@ -90,11 +93,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
                    capabilities.systems & settings_.systems, timetable.may_search},
                   velocity_m_s);
   const double first_part_s = timetable.sent_s.front();
-  gap_s_ = std::max(timetable.skips_start ? kGapS : 0,
-                    duty_cycle_.gap_s(timetable.sent_s, steering_.is_waiting()));
-  if (steering_.is_searching() && !steering_.is_waiting()) gap_s_ = 0;
-  sleepy_epochs_ =
-      gap_s_ > kSleepyGapS && !timetable.skips_start ? kSleepyEpochs : std::max(sleepy_epochs_ - 1, 0);
+  choose_gap(timetable, slept_s);
   std::optional<Window> window;
   main_peaks_ = {};
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
@@ -105,22 +104,32 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
     if (gap_s_ == 0 && tracker().quiet_epochs() == 0)
       pages_.request(*reference, sky, tracker().time().page_periods());
   }
+  // Only a device that has fixes knows where its next window lies.
+  sleeps_ahead_ = window && duty_cycle_.had_fix() && !steering_.is_searching();
   parts_.begin(std::move(window));
 }
 
-// Only a device that has fixes knows where its next window lies.
+// The front end has already slept for `slept_s`. Empty blocks in a window would leave room for a ride.
+void Navigator::choose_gap(const Timetable& timetable, double slept_s) {
+  const double spare_s = duty_cycle_.gap_s(timetable.sent_s.front(), steering_.is_waiting());
+  sleepy_epochs_ = spare_s > kSleepyGapS ? kSleepyEpochs : std::max(sleepy_epochs_ - 1, 0);
+  const bool needs_all = steering_.is_searching() && !steering_.is_waiting();
+  gap_s_ = needs_all ? 0 : std::max(timetable.skips_start ? kGapS : 0, spare_s);
+  if (slept_s <= timetable.sent_s.front() - kShortestWindowS) gap_s_ = std::max(gap_s_, slept_s);
+}
+
 hal::SleepPlan Navigator::sleep_plan() const {
   if (steering_.is_searching()) return {};
   if (steering_.is_waiting())
     return {{samples_in(tracker().clock(epoch_), 0, parts_.window() != nullptr ? gap_s_ : 1)}};
-  if (parts_.window() == nullptr || !duty_cycle_.had_fix()) return {};
+  if (!sleeps_ahead_) return {};
   const Reference& reference = parts_.window()->reference();
   return {{samples_in(reference, 0, gap_s_), samples_in(reference, end_s_, 1),
            samples_in(reference, 1, 1 + gap_s_)}};
 }
 
 bool Navigator::needs_ranges() const {
-  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleepy_epochs_ > 0);
+  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleeps());
 }
 
 void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait) {
@@ -258,7 +267,7 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
                         relative_nav::Effort effort) {
   effort_ = std::move(effort);
   choose_grids(inbox, durable_parts);
-  if (sleepy_epochs_ > 0) drop_faded(grids_, places_, settings_.id);
+  if (sleeps()) drop_faded(grids_, places_, settings_.id);
   update_monitor(tracker().clock(epoch_), inbox, places_, sample);
   anchors_.prepare(monitor_.witnesses(), own_ride_.felt);
   steering_.prepare(input(), inbox);

@@ -48,6 +48,8 @@ class Navigator {
   bool needs_ranges() const;
   // Whether the last epoch brought grids with signal from several peers, in time or not.
   bool has_witnesses() const { return has_witnesses_; }
+  // Whether it has lately had signal to spare.
+  bool sleeps() const { return sleepy_epochs_ > 0; }
   bool is_searching() const { return steering_.is_searching(); }
   std::uint64_t grids_gated() const { return grids_gated_; }
   std::string_view repeater_test() const { return name_of(monitor_.repeater()); }
@@ -107,6 +109,7 @@ class Navigator {
  private:
   void read_data(std::span<const BlockSeries> tracks, const Grid& grid);
   FusionInput input() const;
+  void choose_gap(const Timetable& timetable, double slept_s);
   void choose_grids(const Inbox& inbox, std::size_t durable_parts);
   std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
@@ -144,6 +147,7 @@ class Navigator {
   double end_s_ = 0;
   double head_start_s_ = 0;
   double gap_s_ = 0;
+  bool sleeps_ahead_ = false;  // the front end may sleep through the same gap of the next epoch
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;

@@ -87,7 +87,7 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 
 Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
-               is_hurried, skips_start] = conditions;
+               is_hurried, skips_start, sleeps] = conditions;
   Timetable table;
   table.fuse_s = fuse_s(conditions);
   table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
@@ -114,7 +114,8 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   };
 
   // The last turn's messages wait for one another, so it starts that much earlier.
-  const double head_start_s = std::max(common_head_start_s(multicasts), hurry_s);
+  // With signal to spare, an earlier end for all costs less than one more part and its sync.
+  const double head_start_s = std::max(common_head_start_s(multicasts || sleeps), hurry_s);
   double last_s =
       end_for(is_alone ? kLatestSendS : kSendByS - head_start_s - (table.takes_turns ? kTurnS / 2 : 0));
   // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that

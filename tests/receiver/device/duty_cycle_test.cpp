@@ -29,14 +29,14 @@ class Sleep : public ::testing::Test {
     }
     return gap_s();
   }
-  double gap_s(bool waits_for_signal = false) const { return cycle_.gap_s(sent_s_, waits_for_signal); }
+  double gap_s(bool waits_for_signal = false) const { return cycle_.gap_s(first_part_s_, waits_for_signal); }
 
   static constexpr double kLongestGapS = 0.66;
   DutyCycle cycle_;
   Fusion fusion_;
   NamedGrid peer_;
   Grid own_;
-  std::vector<double> sent_s_{0.86};
+  double first_part_s_ = 0.86;
   std::vector<unsigned> requests_;
   // With whole windows.
   double deflection_ = 90;
@@ -52,10 +52,10 @@ TEST_F(Sleep, DeepensByStepsAndIsNotEndedByTheNoiseThatItAdds) {
 
 TEST_F(Sleep, LeavesEarlyPartsTheirSignal) {
   gap_after(10);
-  sent_s_ = {0.5};
+  first_part_s_ = 0.5;
   EXPECT_DOUBLE_EQ(gap_s(), 0.3);
-  sent_s_ = {0.3, 0.86};
-  EXPECT_DOUBLE_EQ(gap_s(), 0.2);
+  first_part_s_ = 0.2;
+  EXPECT_EQ(gap_s(), 0);
 }
 
 TEST_F(Sleep, EndsAtOnceWhenTheSignalWeakensAndThePeersAreTold) {
