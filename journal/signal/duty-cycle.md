@@ -1,5 +1,7 @@
 # Sleeping through the middle of the window
 
+A [later design](signal-by-need.md) has replaced these rules.
+
 ## The problem
 
 Three systems were to cost `canopyd` no more than GPS alone did in 0.1. A profile of 60 devices in real time, side by side with 0.1,

@@ -309,11 +309,11 @@ class Device::Core {
     // A guest has no window to limit a ride with, so it needs fresh ranges among its hosts.
     const bool needs_ranges =
         navigator_.needs_ranges() || (tracker.knows_time() && link_.counters().guests > 0);
-    table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(),
-                             lead_s() - (settings_.guest ? std::min(kGuestHasteS, tracker.lag_s()) : 0),
-                             is_alone(epoch), is_tracking, needs_ranges, link_.counters().multicast,
-                             navigator_.has_witnesses(), hurries,
-                             has_lost_start || (shedding.signal && tracker.knows_time()), navigator_.sleeps()});
+    table_ = schedule_.plan(
+        {publisher_.log_lag_s(), link_.round_s(),
+         lead_s() - (settings_.guest ? std::min(kGuestHasteS, tracker.lag_s()) : 0), is_alone(epoch),
+         is_tracking, needs_ranges, link_.counters().multicast, navigator_.has_witnesses(), hurries,
+         has_lost_start || (shedding.signal && tracker.knows_time()), navigator_.sleeps()});
     if (settings_.guest) table_.ranging_s = table_.fuse_s - kGuestRangingLeadS;
     // A device that holds a clear signal needs only an epoch or two of searching for the time.
     const bool lacks_only_time =

@@ -131,7 +131,8 @@ unsigned DutyCycle::request() const {
 
 double DutyCycle::gap_s(double first_part_s, bool waits_for_signal) const {
   if (!had_fix_ && !waits_for_signal) return 0;
-  const double most_s = std::min(1 - last_enough_.own * gnss::kBitS, first_part_s - last_enough_.sent * gnss::kBitS);
+  const double most_s =
+      std::min(1 - last_enough_.own * gnss::kBitS, first_part_s - last_enough_.sent * gnss::kBitS);
   return std::max(std::round(most_s / gnss::kBitS), 0.0) * gnss::kBitS;
 }
 

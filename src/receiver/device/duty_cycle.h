@@ -28,8 +28,8 @@ class DutyCycle {
   // The blocks that this device asks to have in each peer's grid, or 0 if any number will do.
   unsigned request() const;
   bool had_fix() const { return had_fix_; }
-  // Some peers get only the first part, so that must meet every request. A device that `waits_for_signal` has lost it together with
-  // its peers, and keeps the length that was enough before.
+  // Some peers get only the first part, so that must meet every request. A device that `waits_for_signal` has
+  // lost it together with its peers, and keeps the length that was enough before.
   double gap_s(double first_part_s, bool waits_for_signal) const;
 
  private:

@@ -54,7 +54,7 @@ class Schedule {
     bool has_witnesses = true;  // its peers' signal makes up for what it gives up of its own
     bool is_hurried = false;    // its answers are slow for lack of CPU
     bool skips_start = false;   // it has no CPU for the start of its window
-    bool sleeps = false;  // its crowd has signal to spare
+    bool sleeps = false;        // its crowd has signal to spare
   };
   Timetable plan(const Conditions& conditions) const;
 
