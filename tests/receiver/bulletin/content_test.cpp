@@ -105,7 +105,7 @@ TEST(Floors, AreNamedOnlyInOrNearTheirVenue) {
 
 TEST(Floors, ShowTheBarometersOwnBias) {
   const Venues venues{{"Central", {47.6, -122.34, 0}, 100, {{"low", -1}, {"high", 4}}}};
-  const Vec3 sigma_m(3, 3, 1.2);
+  const Vec3 sigma_m(3, 3, 4);  // the most that fixes state beside a reference barometer
   FloorFinder finder;
   const auto stay = [&](double reading_m, int seconds) {
     for (int k = 0; k < seconds; ++k) finder.learn(venues, {47.6, -122.34, reading_m}, sigma_m);
