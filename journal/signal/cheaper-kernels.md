@@ -32,8 +32,8 @@ No ARM processor was at hand. These are millions of instructions for 0.86 s of 1
 |---|---|---|---|
 | Pilots | 124.1 | 107.5 | 43.4 |
 | Chip filter | 63.6 | 42.9 | 25.4 |
-| GPS: half-band filter, fold, wipe and taps | 66.7 | 59.8 | 59.8 |
-| All vector kernels | 264.2 | 219.9 | 138.3 |
+| GPS: half-band filter, fold, wipe and taps | 66.7 | 59.6 | 52.3 |
+| All vector kernels | 264.2 | 219.7 | 130.8 |
 
 ARM multiplies signed bytes, so samples need no bias there, and the old code spent most of its instructions imitating x86's unsigned product.
 Highway 1.0 has neither the dot product nor a target for it. It is one line of assembly, chosen at run time by the kernel's `HWCAP_ASIMDDP`.

@@ -147,10 +147,12 @@ void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, Chip
 
 // The taps are a sinc under a window, and all at even distances but the middle one are zero. A C/A code has a
 // null at the band's edge, so the edge may be soft.
-void halve_rate(const hal::Sample* frame, hal::Sample* out) {
+template <bool Quads>
+HWY_INLINE void halve_band(const hal::Sample* frame, hal::Sample* out) {
   constexpr int kMiddle = 64;
   constexpr int kOdd[] = {4, -11, 39, 39, -11, 4};
   constexpr int kSum = kMiddle + 2 * (kOdd[0] + kOdd[1] + kOdd[2]);
+  constexpr FourWeights kWeights[] = {{kOdd[0], kOdd[1], kOdd[2], kOdd[3]}, {kOdd[4], kOdd[5], kMiddle, 0}};
   // 32768 over the root of the sum of their squares.
   constexpr std::int16_t kGain = 381;
   const Shorts d;
@@ -160,23 +162,32 @@ void halve_rate(const hal::Sample* frame, hal::Sample* out) {
               odd.at(n));
   }
   for (int n = 0; n < kFrame; n += kShorts) {
-    auto low = hn::Set(d, -kSampleBias * kSum);
-    auto high = low;
-    const auto add = [&](hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Shorts> weights) {
-      const auto x = hn::BitCast(Chars(), a);
-      const auto y = hn::BitCast(Chars(), b);
-      low = hn::Add(low, dot_bytes(hn::BitCast(d, hn::InterleaveLower(Chars(), x, y)), weights));
-      high = hn::Add(high, dot_bytes(hn::BitCast(d, hn::InterleaveUpper(Chars(), x, y)), weights));
-    };
     const auto even = hn::ConcatEven(d, load_biased(frame + 2 * n + kShorts), load_biased(frame + 2 * n));
-    add(even, even, byte_pairs(kMiddle, 0));
+    hn::Vec<Shorts> lows[4];
+    hn::Vec<Shorts> highs[4];
 #pragma GCC unroll 4
-    for (int k = 0; k < 6; k += 2)
-      add(load_once(odd.at(n + k - 3)), load_once(odd.at(n + k - 2)), byte_pairs(kOdd[k], kOdd[k + 1]));
+    for (int k = 0; k < 4; ++k) {
+      const auto x = hn::BitCast(Chars(), k < 3 ? load_once(odd.at(n + 2 * k - 3)) : even);
+      const auto y = hn::BitCast(Chars(), k < 3 ? load_once(odd.at(n + 2 * k - 2)) : even);
+      lows[k] = hn::BitCast(d, hn::InterleaveLower(Chars(), x, y));
+      highs[k] = hn::BitCast(d, hn::InterleaveUpper(Chars(), x, y));
+    }
+    LaneSum<Quads> low(-kSampleBias * kSum);
+    LaneSum<Quads> high = low;
+#pragma GCC unroll 2
+    for (int k = 0; k < 2; ++k) {
+      low.add(lows[2 * k], lows[2 * k + 1], kWeights[k]);
+      high.add(highs[2 * k], highs[2 * k + 1], kWeights[k]);
+    }
     const auto gain = hn::Set(d, kGain);
-    hn::StoreU(narrowed_blocks(hn::MulFixedPoint15(low, gain), hn::MulFixedPoint15(high, gain)), Chars(),
-               reinterpret_cast<std::int8_t*>(out + n));
+    hn::StoreU(
+        narrowed_blocks(hn::MulFixedPoint15(low.value(), gain), hn::MulFixedPoint15(high.value(), gain)),
+        Chars(), reinterpret_cast<std::int8_t*>(out + n));
   }
+}
+
+void halve_rate(const hal::Sample* frame, hal::Sample* out) {
+  with_quads([&]<bool Quads>(std::bool_constant<Quads>) { halve_band<Quads>(frame, out); });
 }
 
 }  // namespace canopy::dsp::HWY_NAMESPACE

@@ -16,33 +16,43 @@ HWY_INLINE float total(hn::Vec<Ints> sum) {
   return hn::GetLane(hn::SumOfLanes(Floats(), hn::ConvertTo(Floats(), sum)));
 }
 
-void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
-  const Shorts d;
-  hn::Vec<Shorts> to_re[hal::kMsPerQuarter];
-  hn::Vec<Shorts> to_im[hal::kMsPerQuarter];
-  const hal::Sample* frames[hal::kMsPerQuarter];
-  // The sums start at minus what the samples' bias adds, and may wrap.
-  int re_bias = 0;
-  int im_bias = 0;
-  for (int m = 0; m < hal::kMsPerQuarter; ++m) {
-    frames[m] = terms[m].frame;
-    to_re[m] = byte_pairs(terms[m].cos, terms[m].sin);
-    to_im[m] = byte_pairs(-terms[m].sin, terms[m].cos);
-    re_bias -= kSampleBias * (terms[m].cos + terms[m].sin);
-    im_bias -= kSampleBias * (terms[m].cos - terms[m].sin);
-  }
-  for (int j = from; j < to; j += hn::Lanes(d)) {
-    auto sum_re = hn::Set(d, static_cast<std::int16_t>(re_bias));
-    auto sum_im = hn::Set(d, static_cast<std::int16_t>(im_bias));
-#pragma GCC unroll 8
-    for (int m = 0; m < hal::kMsPerQuarter; ++m) {
-      const auto samples = load_biased(frames[m] + j);
-      sum_re = hn::Add(sum_re, dot_bytes(samples, to_re[m]));
-      sum_im = hn::Add(sum_im, dot_bytes(samples, to_im[m]));
+// The sums start at minus what the samples' bias adds. The fifth term has no partner, and is added last.
+template <bool Quads>
+HWY_INLINE void fold_terms(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
+  struct Part {
+    HWY_INLINE explicit Part(const FoldTerms& t)
+        : first(t[0].cos, t[0].sin, t[1].cos, t[1].sin),
+          second(t[2].cos, t[2].sin, t[3].cos, t[3].sin),
+          last(byte_pairs(t[4].cos, t[4].sin)) {
+      for (const FoldTerm& term : t) start -= kSampleBias * (term.cos + term.sin);
     }
-    hn::Store(sum_re, d, re + j);
-    hn::Store(sum_im, d, im + j);
+    HWY_INLINE hn::Vec<Shorts> of(const hn::Vec<Shorts> (&samples)[hal::kMsPerQuarter]) const {
+      LaneSum<Quads> sum(start);
+      sum.add(samples[0], samples[1], first);
+      sum.add(samples[2], samples[3], second);
+      return hn::Add(sum.value(), dot_bytes(samples[4], last));
+    }
+
+    FourWeights first;
+    FourWeights second;
+    int start = 0;
+    hn::Vec<Shorts> last;
+  };
+  FoldTerms turned = terms;
+  for (FoldTerm& term : turned) term = {term.frame, static_cast<std::int8_t>(-term.sin), term.cos};
+  const Part real(terms);
+  const Part imaginary(turned);
+  for (int j = from; j < to; j += kShorts) {
+    hn::Vec<Shorts> samples[hal::kMsPerQuarter];
+#pragma GCC unroll 8
+    for (int m = 0; m < hal::kMsPerQuarter; ++m) samples[m] = load_biased(turned[m].frame + j);
+    hn::Store(real.of(samples), Shorts(), re + j);
+    hn::Store(imaginary.of(samples), Shorts(), im + j);
   }
+}
+
+void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
+  with_quads([&]<bool Quads>(std::bool_constant<Quads>) { fold_terms<Quads>(terms, from, to, re, im); });
 }
 
 void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier, Folded& out) {
