@@ -193,7 +193,7 @@ void Schedule::close(double late_s, bool is_hurried) {
   head_start_s_ = std::clamp(head_start_s_, 0.0, kSendByS - kShortestWindowS);
   for (double* count : {&timely_, &late_, &just_late_}) *count *= kCountMemory;
   for (auto& [peer, request] : requests_) ++request.age;
-  std::erase_if(requests_, [](const auto& entry) { return entry.second.age > kRequestEpochs; });
+  erase_if(requests_, [](const auto& entry) { return entry.second.age > kRequestEpochs; });
 }
 
 }  // namespace canopy::device

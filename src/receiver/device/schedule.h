@@ -2,10 +2,10 @@
 // lately taken. Times are in seconds from the start of the window.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
+#include "base/flat_map.h"
 #include "base/types.h"
 
 namespace canopy::device {
@@ -76,7 +76,7 @@ class Schedule {
   double fuse_s(const Conditions& conditions) const;
   double common_head_start_s(bool multicasts) const;
 
-  std::map<DeviceId, Request> requests_;
+  FlatMap<DeviceId, Request> requests_;
   double timely_ = 0;
   double late_ = 0;
   double just_late_ = 0;  // of the late ones, those that a slightly shorter window would have saved

@@ -249,7 +249,8 @@ std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
 }  // namespace
 
 std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
-                                                     const Reference& origin, const Sky& sky) {
+                                                     const Reference& origin, const Sky& sky,
+                                                     SkyErrors wanted) {
   std::vector<Fit> fits;
   fits.reserve(grids.size());
   double scale = 0;
@@ -273,10 +274,13 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   remove_shared_errors(located, sky.size());
   const double factor = std::sqrt(variance_factor(located));
 
-  std::vector<std::vector<SkyRange>> ranges;
-  ranges.reserve(located.size());
-  for (const Fit& fit : located) ranges.push_back(ranges_of(fit, sky));
-  const std::vector<std::optional<relative_nav::SkyError>> errors = sky_errors(ranges, venue_limits(sky));
+  std::vector<std::optional<relative_nav::SkyError>> errors;
+  if (wanted == SkyErrors::kStated) {
+    std::vector<std::vector<SkyRange>> ranges;
+    ranges.reserve(located.size());
+    for (const Fit& fit : located) ranges.push_back(ranges_of(fit, sky));
+    errors = sky_errors(ranges, venue_limits(sky));
+  }
 
   std::vector<relative_nav::SkyPosition> positions;
   positions.reserve(located.size());
@@ -286,7 +290,8 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     reference.advance_clock(fit.state.z() / kLightSpeed);
     const Vec3 aim_m = origin.offset_to(reference);
     positions.push_back({fit.named->id.device, fit.state.head<2>() + aim_m.head<2>(), factor * fit.sigma_m(),
-                         reference.middle, errors[i], reference.velocity_m_s, aim_m.z(),
+                         reference.middle, errors.empty() ? std::nullopt : errors[i], reference.velocity_m_s,
+                         aim_m.z(),
                          fit.named->grid.lock_state == LockState::kConfirmed &&
                              (located.size() >= kLeastCrowd || shows_most_of_sky(fit, sky))});
   }

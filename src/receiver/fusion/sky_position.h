@@ -7,9 +7,13 @@
 
 namespace canopy::device {
 
+// A position's error takes as long to bound as the position does to find.
+enum class SkyErrors : std::uint8_t { kStated, kLeftOut };
+
 // East and north of `origin`. Only grids whose senders have found the signal, and that still hold it, give a
 // position.
 std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
-                                                     const Reference& origin, const Sky& sky);
+                                                     const Reference& origin, const Sky& sky,
+                                                     SkyErrors wanted = SkyErrors::kStated);
 
 }  // namespace canopy::device

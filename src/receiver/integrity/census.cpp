@@ -102,8 +102,8 @@ std::size_t Census::count_proven_late(const link::Sample& sample, bool knows_tim
 }
 
 Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool knows_time) {
-  std::erase_if(neighbours_,
-                [](const auto& entry) { return !entry.second.is_listed && !entry.second.record.is_heard(); });
+  erase_if(neighbours_,
+           [](const auto& entry) { return !entry.second.is_listed && !entry.second.record.is_heard(); });
   Witnesses witnesses;
   witnesses.neighbours = neighbours_.size() + (sample.has_stranger ? 1 : 0);
   // The list is up to two seconds old, so it can lack one who has just walked out of reach and back.

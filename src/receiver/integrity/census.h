@@ -1,8 +1,7 @@
 // Who the neighbours are as witnesses: who is heard, and how much signal each has.
 #pragma once
 
-#include <map>
-
+#include "base/flat_map.h"
 #include "base/types.h"
 #include "integrity/draws.h"
 #include "integrity/former_crowds.h"
@@ -77,7 +76,7 @@ class Census {
   int least_timely_messages() const;
   std::size_t count_proven_late(const link::Sample& sample, bool knows_time);
 
-  std::map<DeviceId, Neighbour> neighbours_;
+  FlatMap<DeviceId, Neighbour> neighbours_;
   Draws draws_;
   FormerCrowds former_crowds_;
   Latecomers latecomers_;

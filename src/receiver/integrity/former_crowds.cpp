@@ -39,7 +39,7 @@ void FormerCrowds::forget_oldest() {
   for (const auto& [id, memory] : memories_) epochs.push_back(memory.listed_in);
   const auto oldest_kept = epochs.end() - kRemembered;
   std::ranges::nth_element(epochs, oldest_kept);
-  std::erase_if(memories_, [&](const auto& entry) { return entry.second.listed_in < *oldest_kept; });
+  erase_if(memories_, [&](const auto& entry) { return entry.second.listed_in < *oldest_kept; });
 }
 
 }  // namespace canopy::integrity

@@ -2,9 +2,9 @@
 // still counts. This remembers the largest crowd in which each neighbour has been listed.
 #pragma once
 
-#include <map>
 #include <span>
 
+#include "base/flat_map.h"
 #include "base/types.h"
 
 namespace canopy::integrity {
@@ -24,7 +24,7 @@ class FormerCrowds {
 
   void forget_oldest();
 
-  std::map<DeviceId, Memory> memories_;
+  FlatMap<DeviceId, Memory> memories_;
   std::uint64_t epochs_ = 0;
   std::size_t most_wrong_ = 0;
 };

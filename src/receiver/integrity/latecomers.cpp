@@ -34,7 +34,7 @@ std::size_t Latecomers::count(const link::Sample& sample) {
     if (heard.was_away && !is_excluded) since_arrival_ = 0;
     heard.was_away = is_excluded;
   }
-  std::erase_if(heard_, [](const auto& entry) { return entry.second.quiet_epochs > kMostLost; });
+  erase_if(heard_, [](const auto& entry) { return entry.second.quiet_epochs > kMostLost; });
   // A delay alone can leave one epoch without a datagram.
   const auto has_gap = [&](const auto& entry) {
     return entry.second.quiet_epochs > 1 && entry.second.quiet_epochs <= since_arrival_;

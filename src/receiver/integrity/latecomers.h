@@ -3,8 +3,8 @@
 #pragma once
 
 #include <limits>
-#include <map>
 
+#include "base/flat_map.h"
 #include "integrity/late_spells.h"
 #include "link/sample.h"
 
@@ -21,7 +21,7 @@ class Latecomers {
     LateSpells late;
     bool was_away = true;  // it has been silent or late, and has not been counted as arriving since
   };
-  std::map<DeviceId, Heard> heard_;
+  FlatMap<DeviceId, Heard> heard_;
   int since_arrival_ = std::numeric_limits<int>::max() / 2;  // in epochs
   bool is_steady_ = true;  // none who has been heard since then has lost datagrams
 };

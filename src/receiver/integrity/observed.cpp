@@ -38,9 +38,9 @@ bool agree(const SignalPlace& a, const SignalPlace& b) {
 
 // The place by all satellites includes GPS, so the variance of the difference is the difference of the
 // variances.
-SignalPlace unambiguous(const SignalPlace& by_all, const SignalPlace& by_gps) {
+bool may_be_on_side_peaks(const SignalPlace& by_all, const SignalPlace& by_gps) {
   const double sigma_m = std::sqrt(std::max(square(by_gps.sigma_m) - square(by_all.sigma_m), 0.0));
-  return (by_all.position_m - by_gps.position_m).norm() < tolerance_m(sigma_m) ? by_all : by_gps;
+  return !((by_all.position_m - by_gps.position_m).norm() < tolerance_m(sigma_m));
 }
 
 // Half of the envelope's power, for shadowing and fading.

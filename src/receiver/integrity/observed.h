@@ -21,8 +21,8 @@ double tolerance_m(double sigma_m);
 // Whether they can make these two places of one antenna's signal.
 bool agree(const SignalPlace& a, const SignalPlace& b);
 
-// A grid's place by all satellites, or its place by GPS alone if the pilots may have read their side peaks.
-SignalPlace unambiguous(const SignalPlace& by_all, const SignalPlace& by_gps);
+// Whether a grid's pilots may have read their side peaks, so that only its place by GPS alone holds.
+bool may_be_on_side_peaks(const SignalPlace& by_all, const SignalPlace& by_gps);
 
 // Whether a signal is strong enough for the envelope to let it expose a repeater.
 bool is_strong(double cn0_hz);

@@ -26,9 +26,14 @@ ByCommonSpeed ratios_against(std::span<const Presence> satellites, double speed_
         std::minmax({closing(satellite.direction, sector), closing(satellite.direction, sector + 1)});
     const ByCommonSpeed offsets_hz =
         ((low - common).max(common - high) - kCommonStep / 2) * (speed_m_s / gnss::kWavelengthM) - kHiddenHz;
-    ratios += (offsets_hz >= kMainLobeHz)
-                  .select(satellite.lost_ratio,
-                          (offsets_hz >= satellite.near_hz).cast<double>() * satellite.near_ratio);
+    // The compiler makes vectors of this loop, where Eigen's select() would branch for each speed.
+    const double lost_ratio = satellite.lost_ratio;
+    const double near_ratio = satellite.near_ratio;
+    const double near_hz = satellite.near_hz;
+    for (int k = 0; k < kCommonSpeeds; ++k) {
+      const double if_kept = offsets_hz[k] >= near_hz ? near_ratio : 0;
+      ratios[k] += offsets_hz[k] >= kMainLobeHz ? lost_ratio : if_kept;
+    }
   }
   return ratios;
 }

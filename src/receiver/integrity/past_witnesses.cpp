@@ -153,7 +153,7 @@ void PastWitnesses::forget_before(double time_s) {
   while (epochs_.size() > 1 && epochs_.front().to_s < time_s) epochs_.pop_front();
   for (auto& [id, voices] : voices_)
     std::erase_if(voices, [&](const Voice& voice) { return voice.read_s < time_s; });
-  std::erase_if(voices_, [](const auto& entry) { return entry.second.empty(); });
+  erase_if(voices_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 PastWitnesses::Verdict PastWitnesses::add(const link::Sample& sample, bool is_crowd, bool is_link_wide,

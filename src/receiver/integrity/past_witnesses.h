@@ -4,9 +4,9 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 
+#include "base/flat_map.h"
 #include "link/sample.h"
 
 namespace canopy::integrity {
@@ -44,7 +44,7 @@ class PastWitnesses {
   bool may_have_held_ten(double from_s) const;
   void forget_before(double time_s);
 
-  std::map<DeviceId, std::vector<link::Voice>> voices_;
+  FlatMap<DeviceId, std::vector<link::Voice>> voices_;
   std::deque<Span> epochs_;
   double excluded_s_ = 0;  // no ten witnesses' 4 s began before this age
   bool is_possible_ = false;

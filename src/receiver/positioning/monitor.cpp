@@ -35,11 +35,11 @@ Strength strength_of(const Grid& grid) {
   double weights = 0;
   double gains_s = 0;
   for (const Slice& slice : grid.slices) {
-    const double hz_per_power = 1 / (gnss::kBitS * gnss::signal_of(slice.id).tracked_share());
-    const double weight = slice.looks / square(hz_per_power);
-    sum += weight * std::min(slice.taps[hal::kPromptTap] * hz_per_power, most_hz);
+    const double power_per_hz = gnss::kBitS * gnss::signal_of(slice.id).tracked_share();
+    const double weight = slice.looks * square(power_per_hz);
+    sum += slice.looks * power_per_hz * std::min<double>(slice.taps[hal::kPromptTap], most_hz * power_per_hz);
     weights += weight;
-    gains_s += weight * 2 * (slice.gain - 1) / hz_per_power;
+    gains_s += weight * 2 * (slice.gain - 1) * power_per_hz;
   }
   return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights), gains_s / weights}
                      : Strength{0, most_hz};

@@ -145,7 +145,10 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
   std::erase_if(gps, [](const Satellite& satellite) { return gnss::signal_of(satellite.id).has_pilot(); });
   const bool has_both_kinds = !gps.empty() && gps.size() < sky.size();
   const std::vector<relative_nav::SkyPosition> by_gps =
-      has_both_kinds ? sky_positions(read, origin, gps) : std::vector<relative_nav::SkyPosition>();
+      has_both_kinds ? sky_positions(read, origin, gps, SkyErrors::kLeftOut)
+                     : std::vector<relative_nav::SkyPosition>();
+  // A place by GPS needs its level only in the rare case that it replaces the one by all satellites.
+  std::vector<relative_nav::SkyPosition> with_levels;
 
   for (const NamedGrid* named : read) {
     const DeviceId id = named->id.device;
@@ -158,7 +161,11 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
     if (!device->signal) continue;
     device->by_gps = has_both_kinds ? place_in(by_gps, id) : device->signal;
-    if (device->by_gps) device->signal = integrity::unambiguous(*device->signal, *device->by_gps);
+    if (!has_both_kinds || !device->by_gps ||
+        !integrity::may_be_on_side_peaks(*device->signal, *device->by_gps))
+      continue;
+    if (with_levels.empty()) with_levels = sky_positions(read, origin, gps);
+    device->signal = place_in(with_levels, id);
   }
 }
 

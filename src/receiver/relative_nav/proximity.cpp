@@ -14,7 +14,7 @@ void Proximity::update(const Survey& survey, const LayoutTracker& tracker) {
   for (auto& [id, interval] : intervals_) {
     interval = {std::max(0.0, interval.least_m - kWalkM), interval.most_m + kWalkM, interval.age_epochs + 1};
   }
-  std::erase_if(intervals_, [](const auto& entry) { return entry.second.age_epochs > kMostAgeEpochs; });
+  erase_if(intervals_, [](const auto& entry) { return entry.second.age_epochs > kMostAgeEpochs; });
 
   const BySlot<Place>& places = tracker.layout().places;
   const auto placed_m = [&](int slot) { return (places[slot].position_m - places[kSelf].position_m).norm(); };

@@ -2,8 +2,7 @@
 // them.
 #pragma once
 
-#include <map>
-
+#include "base/flat_map.h"
 #include "relative_nav/layout/tracker.h"
 
 namespace canopy::relative_nav {
@@ -23,7 +22,7 @@ class Proximity {
     int age_epochs = 0;
   };
 
-  std::map<DeviceId, Interval> intervals_;
+  FlatMap<DeviceId, Interval> intervals_;
 };
 
 }  // namespace canopy::relative_nav

@@ -43,8 +43,7 @@ std::optional<ByteReader> take_last(ByteView& state, std::size_t bytes, std::uin
 void LikelyCarrier::note_exchanges(std::span<const hal::RangingResult> results, LocalNs now) {
   if (results.empty()) return;
   has_bare_distances_ = results.back().distance_m.has_value();
-  std::erase_if(pairs_,
-                [&](const auto& each) { return std::abs(now - each.second.heard_at) > kPairLastsNs; });
+  erase_if(pairs_, [&](const auto& each) { return std::abs(now - each.second.heard_at) > kPairLastsNs; });
   for (const hal::RangingResult& result : results) {
     if (result.distance_m || !relative_nav::to_ranging(result)) continue;
     const auto [entry, is_new] = pairs_.try_emplace(result.peer);

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
+#include "base/flat_map.h"
 #include "positioning/fuse.h"
 
 namespace canopy::device {
@@ -56,7 +56,7 @@ class LikelyCarrier {
                                       std::span<const NamedGrid* const> grids) const;
 
   std::optional<Reference> proven_;
-  std::map<DeviceId, Pair> pairs_;
+  FlatMap<DeviceId, Pair> pairs_;
   bool has_bare_distances_ = false;
 };
 

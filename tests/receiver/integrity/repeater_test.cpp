@@ -257,9 +257,9 @@ TEST(OnLayout, PlacesByGpsThatAreDrawnTogetherClearNobody) {
 
 // The first two are of devices under an antenna at (-50, 15), in the second epoch after it began.
 TEST(OnLayout, ThePlaceByGpsStandsWhereThePilotsContradictIt) {
-  EXPECT_EQ(unambiguous({{-100, 62}, 13}, {{-44, 38}, 19}).sigma_m, 19);
-  EXPECT_EQ(unambiguous({{59, 11}, 9}, {{-21, 25}, 26}).sigma_m, 26);
-  EXPECT_EQ(unambiguous({{103, -22}, 8}, {{130, -33}, 19}).sigma_m, 8);
+  EXPECT_TRUE(may_be_on_side_peaks({{-100, 62}, 13}, {{-44, 38}, 19}));
+  EXPECT_TRUE(may_be_on_side_peaks({{59, 11}, 9}, {{-21, 25}, 26}));
+  EXPECT_FALSE(may_be_on_side_peaks({{103, -22}, 8}, {{130, -33}, 19}));
 }
 
 TEST(OnLayout, OddsThatEchoesCanFeignClearNobody) {

@@ -121,24 +121,35 @@ std::vector<SlotSet> hinged_groups(const Problem& problem) {
     rest.set(range.from).set(range.to);
   }
   std::vector<SlotSet> groups;
+  std::vector<int> slots;
+  BySlot<int> degrees{};
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!rest[slot]) continue;
+    slots.push_back(slot);
+    degrees[slot] = static_cast<int>(partners[slot].count());
+  }
   SlotSet own;
+  BySlot<int> inside{};  // of each device's partners
   for (int next = kSelf; rest.count() > 2;) {
     own.set(next);
     rest.reset(next);
+    const SlotSet joined = partners[next];
     std::size_t own_hinges = 0;
     std::size_t other_hinges = 0;
     double most = -1;
-    for (int slot = 0; slot < kSlots; ++slot) {
-      if (own[slot]) own_hinges += (partners[slot] & rest).any() ? 1 : 0;
-      if (!rest[slot]) continue;
-      const auto inside = static_cast<double>((partners[slot] & own).count());
-      other_hinges += inside > 0 ? 1 : 0;
-      const double share = inside / static_cast<double>(partners[slot].count());
+    for (const int slot : slots) {
+      inside[slot] += joined[slot] ? 1 : 0;
+      if (own[slot]) {
+        own_hinges += inside[slot] < degrees[slot] ? 1 : 0;
+        continue;
+      }
+      other_hinges += inside[slot] > 0 ? 1 : 0;
+      const double share = static_cast<double>(inside[slot]) / degrees[slot];
       if (share > most) next = slot;
       most = std::max(most, share);
     }
     // With nobody beyond the hinge, the fold is the whole layout's mirror image.
-    if (own.count() > 1 && other_hinges <= kMostHinges && rest.count() > other_hinges + 1)
+    if (other_hinges <= kMostHinges && own.count() > 1 && rest.count() > other_hinges + 1)
       groups.push_back(own);
     if (own_hinges <= kMostHinges && own.count() > own_hinges + 1) groups.push_back(rest);
   }

@@ -1,5 +1,7 @@
 #include "relative_nav/bound/suspects.h"
 
+#include <numeric>
+
 #include "base/statistics.h"
 
 namespace canopy::relative_nav {
@@ -96,22 +98,25 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
   return result;
 }
 
-// Brings to the front the `count` whose absence would widen the bound most along `direction`. Returns by how
-// much.
-double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& direction, double sigma_m) {
-  for (Influence& influence : influences) {
+// Notes by how much each one's absence would widen the bound along `direction`. Returns the sum for the worst
+// `count`.
+double weigh_along(std::vector<Influence>& influences, std::size_t count, const Vec2& direction,
+                   double sigma_m) {
+  std::vector<double> growths_m(influences.size());
+  for (std::size_t i = 0; Influence & influence : influences) {
+    const double growth_m = -direction.dot(influence.pull_m) +
+                            kSigmas / (2 * sigma_m) * direction.dot(influence.variance_m2 * direction);
     // An excess is never negative, so it can hide the truth on one side only.
-    influence.growth_m = 0;
-    if (direction.dot(influence.gain) > 0) continue;
-    influence.growth_m = -direction.dot(influence.pull_m) +
-                         kSigmas * direction.dot(influence.variance_m2 * direction) / (2 * sigma_m);
+    growths_m[i++] = influence.growth_m = growth_m * static_cast<double>(direction.dot(influence.gain) <= 0);
   }
-  const auto worst = std::span(influences).first(std::min(count, influences.size()));
-  std::partial_sort(influences.begin(), influences.begin() + std::ssize(worst), influences.end(),
-                    [](const Influence& a, const Influence& b) { return a.growth_m > b.growth_m; });
-  double sum_m = 0;
-  for (const Influence& influence : worst) sum_m += influence.growth_m;
-  return sum_m;
+  const std::span worst_m = std::span(growths_m).last(std::min(count, growths_m.size()));
+  select_rank(std::span(growths_m), growths_m.size() - worst_m.size());
+  return std::reduce(worst_m.begin(), worst_m.end());
+}
+
+void bring_worst_to_front(std::vector<Influence>& influences, std::size_t count) {
+  const auto end = influences.begin() + static_cast<std::ptrdiff_t>(std::min(count, influences.size()));
+  std::ranges::partial_sort(influences, end, std::greater(), &Influence::growth_m);
 }
 
 Suspects worst_of(std::span<const Influence> peers, std::span<const Influence> ranked_pairs) {
@@ -148,14 +153,16 @@ std::vector<Suspects> worst_sets(const Problem& problem, const Adjustment::Respo
     const double along_m = sigma_m(direction);
     // A bias is never negative either, so the side that a negative one would open stays as it is without.
     if (direction.dot(own_bias_m) < -kFollowsBias * along_m) return 0.0;
-    return direction.dot(response.step_m) + kSigmas * along_m + rank(of, peers, direction, along_m) +
-           rank(influences.pairs, kWorstPairs, direction, along_m);
+    return direction.dot(response.step_m) + kSigmas * along_m + weigh_along(of, peers, direction, along_m) +
+           weigh_along(influences.pairs, kWorstPairs, direction, along_m);
   };
   // Ranks the pairs too.
   const auto rank_for_worst_direction = [&](std::vector<Influence>& of) {
     std::array<double, kDirections> levels_m{};
     for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(of, direction_of(step));
     level_m(of, direction_of(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin())));
+    bring_worst_to_front(of, peers);
+    bring_worst_to_front(influences.pairs, kWorstPairs);
   };
   rank_for_worst_direction(influences.peers);
   std::vector<Suspects> sets{worst_of(std::span(influences.peers).first(peers), influences.pairs)};

@@ -4,6 +4,7 @@
 
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/layout/fault_tests.h"
+#include "relative_nav/math/all_paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -22,7 +23,8 @@ BySlot<int> rows_of(const RangeGraph& graph) {
 template <typename Length>
 Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& rows, const Length& length_m) {
   const auto size = static_cast<int>(graph.connected().count());
-  Eigen::MatrixXf paths_m = Eigen::MatrixXf::Constant(size, size, kFarM);
+  Eigen::MatrixXf paths_m =
+      Eigen::MatrixXf::Constant((size + kPathLanes - 1) / kPathLanes * Eigen::Index{kPathLanes}, size, kFarM);
   paths_m.diagonal().setZero();
   for (const Range& range : graph.ranges()) {
     if (!graph.connected()[range.from]) continue;
@@ -30,12 +32,8 @@ Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& row
     const int b = rows[range.to];
     paths_m(a, b) = paths_m(b, a) = std::min(paths_m(a, b), static_cast<float>(length_m(range)));
   }
-  for (int via = 0; via < size; ++via) {
-    for (int end = 0; end < size; ++end) {
-      paths_m.col(end) = paths_m.col(end).array().min(paths_m.col(via).array() + paths_m(via, end));
-    }
-  }
-  return paths_m;
+  shorten_to_paths(paths_m);
+  return paths_m.topRows(size);
 }
 
 // The leading eigenvectors, each times the root of its value, by orthogonal iteration.

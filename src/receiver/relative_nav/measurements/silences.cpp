@@ -30,8 +30,8 @@ void Silences::note_request(DeviceId peer, std::optional<double> reach_share, Lo
 }
 
 Desertion Silences::desertion(const ReachShare& reach_share, LocalNs now) {
-  std::erase_if(partners_,
-                [&](const auto& entry) { return std::abs(now - entry.second.answered_at) > kMemoryNs; });
+  erase_if(partners_,
+           [&](const auto& entry) { return std::abs(now - entry.second.answered_at) > kMemoryNs; });
   int within_reach = 0;
   int silent = 0;
   int lost = 0;

@@ -4,6 +4,7 @@
 // no proof of a ride, since a wall can silence a pair too. It is a reason not to take the old place on trust.
 #pragma once
 
+#include "base/flat_map.h"
 #include "relative_nav/measurements/partners.h"
 
 namespace canopy::relative_nav {
@@ -32,7 +33,7 @@ class Silences {
     LocalNs asked_at = 0;
   };
 
-  std::map<DeviceId, Partner> partners_;
+  FlatMap<DeviceId, Partner> partners_;
 };
 
 }  // namespace canopy::relative_nav

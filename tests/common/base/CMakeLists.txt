@@ -1,0 +1,1 @@
+canopy_test(base canopy_base)
