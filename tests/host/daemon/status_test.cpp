@@ -125,6 +125,7 @@ TEST_F(Diagnosing, AGuestThatGetsPassesAndNoGridsWaitsForItsTurnOrForTheTime) {
   status_.guest = true;
   EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes, ++s.health.link.stale; }),
               ElementsAre(Problem::kLinkSlow));
+  EXPECT_THAT(after(12, sound), ElementsAre(Problem::kHostsBusy));
   status_.health.assisted_time_error_s = 0;
   EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes; }), ElementsAre(Problem::kHostsBusy));
 }

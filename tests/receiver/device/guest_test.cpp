@@ -5,6 +5,7 @@
 #include "check/verdict.h"
 #include "device/guest_clock.h"
 #include "device/guest_partners.h"
+#include "support/expected_failure.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -137,6 +138,13 @@ TEST(Guests, KeepTheirBoundsOnARideThatOnlyRangesShow) {
       run(6, 34,
           kMulticast + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
   EXPECT_GT(outcome.guests_fixing(24, 30), 0.5);
+}
+
+TEST(Guests, OpenAmongADozenReceiversNineFixesInTenAreGood) {
+  const Outcome outcome = run(6, 30, kMulticast);
+  EXPECT_GT(outcome.share(true, 20, 30, &check::Second::available), 0.9);
+  const double good_rate = outcome.share(true, 20, 30, &check::Second::good);
+  testing::expect_failure("good_rate", [&] { EXPECT_GT(good_rate, 0.9); });
 }
 
 TEST(Guests, LoseNoLaterGridsToOnePause) {
