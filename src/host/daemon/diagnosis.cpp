@@ -40,7 +40,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
      "the link has room for too few peers: its budget is small, or its channel is crowded and has no "
      "multicast"},
     {kHostsBusy, "hosts_busy",
-     "the receivers have no room for this guest: their links are full, or without multicast guests take turns"},
+     "the receivers have no room for this guest: their links are full, or without multicast guests take "
+     "turns"},
     {kSensorLinesDropped, "sensor_lines_dropped",
      "lines of --sensors are malformed or do not name this run: the daemon's messages say why"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
@@ -136,7 +137,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(is_poor && heard && now.health.places > 0 &&
              now.health.places < std::min(now.health.neighbours, kEnoughPlaces),
          kLinkThin);
-  const bool is_turned_away = full && lacks_time && sent > 0 && !has_passes && (heard || link.stale > before.health.link.stale);
+  const bool is_turned_away =
+      full && lacks_time && sent > 0 && !has_passes && (heard || link.stale > before.health.link.stale);
   add_if((waits_for_turn && !lacks_time) || is_turned_away, kHostsBusy);
   add_if(now.inputs.dropped_sensor_lines > before.inputs.dropped_sensor_lines, kSensorLinesDropped);
   add_if(has_had_neighbours && !ranges_peers && !waits_for_turn, kNoRanging);
