@@ -29,6 +29,8 @@ constexpr double kMostLeakDb = -17;
 constexpr double kLeakReachHz = 80;
 // Any code leaks into a longer one at least 24 dB down, but at any Doppler.
 constexpr double kMostLongLeakDb = -21;
+// Neither noise nor a leak makes a peak of so many deviations at a wrong millisecond of a long code.
+constexpr double kClearDeflection = 20;
 
 bool has_pilot(gnss::SatelliteId satellite) { return gnss::signal_of(satellite).has_pilot(); }
 
@@ -123,11 +125,14 @@ std::optional<Measurement> Searcher::search(gnss::SatelliteId satellite, double 
 std::optional<Measurement> Searcher::confirm(const Signal& expected, Reach reach, double false_alarm) {
   const int period_ms = gnss::signal_of(expected.id).code_period_ms();
   Measurement best;
-  for (int ms = 0; ms < period_ms; ++ms) {
+  int& likely_ms = likely_ms_[gnss::index_of(expected.id.system)];
+  for (int tried = 0; tried < period_ms && best.deflection < kClearDeflection; ++tried) {
+    const int ms = (likely_ms + tried) % period_ms;
     Signal signal = expected;
     signal.code_phase_chips += ms * gnss::kChipsPerMs;
     const Measurement found = measure(*snapshot_, channels(expected.id), signal, reach);
     if (found.excess > best.excess) best = found;
+    if (best.deflection >= kClearDeflection) likely_ms = ms;
   }
   return if_above_noise(*snapshot_, best, period_ms * cells_within(*snapshot_, expected.id, reach),
                         false_alarm);

@@ -44,6 +44,8 @@ class Searcher {
   gnss::CodeBook book_;
   std::unique_ptr<Scanner> scanner_;
   std::map<gnss::SatelliteId, Channels> channels_;
+  // The time's error is common to all satellites, so confirm() starts at the millisecond that was last right.
+  std::array<int, gnss::kSystems.size()> likely_ms_{};
   Snapshot* snapshot_ = nullptr;
   std::map<gnss::System, PilotSearch> pilot_searches_;  // of that snapshot
 };
