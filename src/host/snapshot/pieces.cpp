@@ -1,5 +1,8 @@
 #include "snapshot/pieces.h"
 
+#include <optional>
+#include <utility>
+
 #include "dsp/chip_filter.h"
 #include "dsp/kernels/float_kernels.h"
 
@@ -25,6 +28,29 @@ const Interpolator& interpolator(gnss::Modulation modulation, hal::Band band) {
   return all[2 * static_cast<std::size_t>(modulation) + static_cast<std::size_t>(band)];
 }
 
+// Undoes a frequency at a series of instants. Most are evenly spaced, and then cost no sine.
+class Turn {
+ public:
+  explicit Turn(double hz) : hz_(hz) {}
+
+  std::complex<float> at(double time_s) {
+    constexpr double kSameS = 1e-6;  // 0.003 rad at the largest offset
+    if (std::abs(time_s - time_s_ - step_s_) > kSameS) {
+      step_s_ = time_s - time_s_;
+      step_ = std::polar(1.0F, static_cast<float>(-2 * kPi * hz_ * step_s_));
+    }
+    time_s_ += step_s_;
+    return value_ = dsp::product(value_, step_);
+  }
+
+ private:
+  double hz_;
+  double time_s_ = 0;
+  double step_s_ = 0;
+  std::complex<float> step_ = 1;
+  std::complex<float> value_ = 1;
+};
+
 }  // namespace
 
 Channels channels_of(const gnss::CodeBook& book, gnss::SatelliteId satellite) {
@@ -42,6 +68,9 @@ Pieces::Pieces(std::span<const dsp::ChipFrame> frames, hal::Band band, const Cha
   const Interpolator& interpolate = interpolator(gnss::signal_of(signal.id).modulation, band);
   const dsp::TunedCarrier carrier(signal.doppler_hz);
   const double slip_chips = gnss::kChipsPerMs * signal.doppler_hz / gnss::kCarrierHz;
+  for (std::vector<Piece>& pieces : pieces_) pieces.reserve(2 * frames.size());
+  std::optional<int> first_tap;
+  std::array<std::complex<float>, kLattice> to_taps;
   for (int ms = 0; ms < std::ssize(frames); ++ms) {
     const dsp::ChipFrame& frame = frames[ms];
     if (frame.energy <= 0) continue;
@@ -52,12 +81,15 @@ Pieces::Pieces(std::span<const dsp::ChipFrame> frames, hal::Band band, const Cha
         channels.front());
     const std::pair<int, double> lattice = place.lattice(kLattice);
     const std::complex<float> unturn(carrier.correction * dsp::phasor(-signal.doppler_hz * ms * 1e-3));
+    if (std::exchange(first_tap, lattice.first) != lattice.first) {
+      for (int k = 0; k < kLattice; ++k) to_taps[k] = dsp::unturn_to(lattice.first + k, signal.doppler_hz);
+    }
     for (std::size_t c = 0; c < channels.size(); ++c) {
       const auto correlate = [&](bool flipped) -> Taps {
         auto taps = dsp::correlate_chips<kLattice>(frame, lattice.first,
                                                    channels[c].from(place.chip, flipped), carrier.values);
         for (int k = 0; k < kLattice; ++k)
-          taps[k] = dsp::product(taps[k], dsp::unturn_to(lattice.first + k, signal.doppler_hz));
+          taps[k] = dsp::product(taps[k], to_taps[k]);
         return Taps::Map(interpolate(taps, lattice.second).data()).reverse() * unturn;
       };
       const auto add = [&](int period, float from, float to, const Taps& taps) {
@@ -79,15 +111,18 @@ void Pieces::retune(double offset_hz) {
   totals_.resize(pieces_.size());
   for (std::size_t c = 0; c < pieces_.size(); ++c) {
     std::vector<Total>& totals = totals_[c];
-    totals.assign(1, {});
+    totals.resize(pieces_[c].empty() ? 1 : pieces_[c].back().period + 2);
+    Total total;
+    Turn turn(offset_hz);
+    int done = 0;
     for (const Piece& piece : pieces_[c]) {
-      while (std::ssize(totals) < piece.period + 2) totals.push_back(Total(totals.back()));
-      const std::complex<float> turn =
-          std::polar(1.0F, static_cast<float>(-2 * kPi * offset_hz * piece.middle_s));
-      for (int k = 0; k < kFineTaps; ++k) totals.back().taps[k] += dsp::product(piece.taps[k], turn);
-      totals.back().noise += piece.noise;
-      totals.back().ms += piece.ms;
+      for (; done <= piece.period; ++done) totals[done] = total;
+      const std::complex<float> unturn = turn.at(piece.middle_s);
+      for (int k = 0; k < kFineTaps; ++k) total.taps[k] += dsp::product(piece.taps[k], unturn);
+      total.noise += piece.noise;
+      total.ms += piece.ms;
     }
+    totals.back() = total;
   }
 }
 
