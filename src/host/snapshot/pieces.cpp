@@ -88,8 +88,7 @@ Pieces::Pieces(std::span<const dsp::ChipFrame> frames, hal::Band band, const Cha
       const auto correlate = [&](bool flipped) -> Taps {
         auto taps = dsp::correlate_chips<kLattice>(frame, lattice.first,
                                                    channels[c].from(place.chip, flipped), carrier.values);
-        for (int k = 0; k < kLattice; ++k)
-          taps[k] = dsp::product(taps[k], to_taps[k]);
+        for (int k = 0; k < kLattice; ++k) taps[k] = dsp::product(taps[k], to_taps[k]);
         return Taps::Map(interpolate(taps, lattice.second).data()).reverse() * unturn;
       };
       const auto add = [&](int period, float from, float to, const Taps& taps) {

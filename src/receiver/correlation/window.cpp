@@ -44,15 +44,16 @@ std::complex<float> pilot_turn(const BlockSeries& track) {
   return std::complex(sum.real() / 2, sum.imag() / kPilotTurnGain) / std::max(pairs, 1.0F);
 }
 
-// Only the imaginary part of a pilot's turn is sent, so it reads at most 7 Hz, and has the wrong sign beyond 25 Hz.
-// Without GPS nothing would correct that, and a velocity would run away. So a pilot whose quarters clearly show
-// a larger offset sends the part that gives that offset, up to 23 Hz.
+// Only the imaginary part of a pilot's turn is sent, so it reads at most 7 Hz, and has the wrong sign beyond
+// 25 Hz. Without GPS nothing would correct that, and a velocity would run away. So a pilot whose quarters
+// clearly show a larger offset sends the part that gives that offset, up to 23 Hz.
 std::complex<float> unwrapped_turn(const Slice& slice, const BlockSeries& track) {
   constexpr double kLinearHz = 8;
   constexpr double kMostHz = 23;
   const double hz = std::clamp(common_offset_hz({&track, 1}).value_or(0), -kMostHz, kMostHz);
   if (std::abs(hz) < kLinearHz) return slice.turn;
-  return slice.taps[hal::kPromptTap] / 2 * std::complex(1.0F, static_cast<float>(std::tan(2 * kPi * hz * kHalfBlockS)));
+  return slice.taps[hal::kPromptTap] / 2 *
+         std::complex(1.0F, static_cast<float>(std::tan(2 * kPi * hz * kHalfBlockS)));
 }
 
 // Until the time is known, a bit may change inside a block. That shrinks the product of the halves, or

@@ -101,11 +101,12 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
     if (tracker().knows_time()) message_.predict(records().navigation(), reference->epoch, sky);
     window.emplace(*reference, sky, gap_s_, first_part_s, end_s_);
     main_peaks_ = {*reference, sky, gap_s_, end_s_};
-    if (gap_s_ == 0 && tracker().quiet_epochs() == 0)
+    if (tracker().knows_time() || tracker().quiet_epochs() == 0)
       pages_.request(*reference, sky, tracker().time().page_periods());
   }
-  // Only a device that has fixes knows where its next window lies.
-  sleeps_ahead_ = window && duty_cycle_.had_fix() && !steering_.is_searching();
+  // Only a device that has fixes knows where its next window lies. One whose time rests on Galileo's pages
+  // stays awake for them, since they start in the gap.
+  sleeps_ahead_ = window && duty_cycle_.had_fix() && !steering_.is_searching() && !pages_.is_reading();
   parts_.begin(std::move(window));
 }
 

@@ -24,6 +24,7 @@ class PageReader {
  public:
   // Asks for the first `periods` of this reference's second, unless the sky has GPS.
   void request(const Reference& reference, const Sky& sky, int periods);
+  bool is_reading() const { return !requests_.empty(); }
   void advance(hal::Correlator& correlator);
   // Those that have arrived since the last call.
   std::vector<PageLook> take();
