@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
+#include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
 namespace canopy::device {
@@ -132,6 +133,22 @@ TEST(SleepingCluster, KeepsItsFixesThroughAFadeOnSamples) {
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kSamples}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   EXPECT_EQ(verdict.tally.available.value(), 1);
+}
+
+// Its companions stay in the tunnel, so none of them can find the signal for it.
+TEST(SearchingInTurns, CostsADeviceWhoseSignalReturnsAloneAtMostThreeSeconds) {
+  const world::World world(world::parse_scenario(R"(duration_s = 46
+    venue = [{name = "rest", devices = 12, cn0_dbhz = [22, 24], radius_m = 20, churn_per_min = 0},
+             {name = "one", devices = 1, cn0_dbhz = [22, 24], radius_m = 20, churn_per_min = 0}]
+    event = [{kind = "fade", venue = "rest", at_s = 12, for_s = 99, db = 99},
+             {kind = "fade", venue = "one", at_s = 12, for_s = 25, db = 99}])"));
+  sweep::SecondsByDevice devices;
+  const check::Summary summary =
+      sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}, sweep::keep_in(devices));
+  EXPECT_EQ(summary.tally.breaches(), 0U);
+  // Alone it has a fix in the third window.
+  for (int second = 37 + 2 + 3; second < 45; ++second)
+    EXPECT_TRUE(devices.at(13).at(world.first_epoch() + second).fix) << second;
 }
 
 }  // namespace
