@@ -99,15 +99,6 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
     Sky sky = steering_.sky(*reference);
     if (tracker().knows_time()) message_.predict(records().navigation(), reference->epoch, sky);
-    if (duty_cycle_.had_fix() && has_witnesses_ && !steering_.is_searching()) {
-      // Either each device takes half of the sky, or it takes GPS in one epoch of four.
-      constexpr bool kSharesWholeSky = true;
-      std::erase_if(sky, [&](const Satellite& satellite) {
-        const std::uint64_t draw = (satellite.id.index() + 1) * (settings_.id * 2654435761U | 1);
-        if (kSharesWholeSky) return (draw * 0x9E3779B97F4A7C15ULL >> 40) % 2 != 0;
-        return !gnss::signal_of(satellite.id).has_pilot() && (epoch + settings_.id) % 4 != 0;
-      });
-    }
     window.emplace(*reference, sky, gap_s_, first_part_s, end_s_);
     main_peaks_ = {*reference, sky, gap_s_, end_s_};
     if (tracker().knows_time() || tracker().quiet_epochs() == 0)
