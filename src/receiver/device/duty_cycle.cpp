@@ -66,6 +66,7 @@ double bound_to_mend_m(double bound_m, double deflection) {
 
 double need_of_own(const DutyCycle::Outcome& outcome) {
   if (!outcome.has_fix || outcome.own == nullptr || !(outcome.ride_evidence > 0)) return INFINITY;
+  if (outcome.fusion.fix->bound_h_m > kGoodBoundM) return INFINITY;
   // Without pilots, only whole words and subframes show that the time has stepped.
   if (outcome.own->slices.empty() || !gnss::signal_of(outcome.own->slices.back().id).has_pilot())
     return INFINITY;

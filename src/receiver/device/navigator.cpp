@@ -79,7 +79,7 @@ void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
 
 void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
                       const hal::Capabilities& capabilities) {
-  const double slept_s = epoch == epoch_ + 1 && sleeps_ahead_ ? std::min(gap_s_, kWakingS) : 0;
+  const double slept_s = epoch == epoch_ + 1 ? std::min(next_gap_s_, kWakingS) : 0;
   capabilities_ = capabilities;
   if (epoch != epoch_ + 1) last_parted_m_ = integrity::kUnbounded;
   epoch_ = epoch;
@@ -106,7 +106,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   }
   // Only a device that has fixes knows where its next window lies. One whose time rests on Galileo's pages
   // stays awake for them, since they start in the gap.
-  sleeps_ahead_ = window && duty_cycle_.had_fix() && !steering_.is_searching() && !pages_.is_reading();
+  if (!window || !duty_cycle_.had_fix() || pages_.is_reading()) next_gap_s_ = 0;
   parts_.begin(std::move(window));
 }
 
@@ -115,7 +115,7 @@ void Navigator::choose_gap(const Timetable& timetable, double slept_s) {
   const double spare_s = duty_cycle_.gap_s(timetable.sent_s.front(), steering_.is_waiting());
   sleepy_epochs_ = spare_s > kSleepyGapS ? kSleepyEpochs : std::max(sleepy_epochs_ - 1, 0);
   const bool needs_all = steering_.is_searching() && !steering_.is_waiting();
-  gap_s_ = needs_all ? 0 : std::max(timetable.skips_start ? kGapS : 0, spare_s);
+  gap_s_ = next_gap_s_ = needs_all ? 0 : std::max(timetable.skips_start ? kGapS : 0, spare_s);
   if (slept_s <= timetable.sent_s.front() - kShortestWindowS) gap_s_ = std::max(gap_s_, slept_s);
 }
 
@@ -123,10 +123,10 @@ hal::SleepPlan Navigator::sleep_plan() const {
   if (steering_.is_searching()) return {};
   if (steering_.is_waiting())
     return {{samples_in(tracker().clock(epoch_), 0, parts_.window() != nullptr ? gap_s_ : 1)}};
-  if (!sleeps_ahead_) return {};
+  if (parts_.window() == nullptr || !duty_cycle_.had_fix() || pages_.is_reading()) return {};
   const Reference& reference = parts_.window()->reference();
   return {{samples_in(reference, 0, gap_s_), samples_in(reference, end_s_, 1),
-           samples_in(reference, 1, 1 + gap_s_)}};
+           samples_in(reference, 1, 1 + next_gap_s_)}};
 }
 
 bool Navigator::needs_ranges() const {

@@ -147,7 +147,7 @@ class Navigator {
   double end_s_ = 0;
   double head_start_s_ = 0;
   double gap_s_ = 0;
-  bool sleeps_ahead_ = false;  // the front end may sleep through the same gap of the next epoch
+  double next_gap_s_ = 0;  // through which the front end may sleep in the next epoch, until that opens
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;

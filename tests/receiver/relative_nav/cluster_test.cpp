@@ -52,6 +52,17 @@ TEST(Station, IsAlignedTwoSecondsAfterAColdStart) {
   EXPECT_LT(of_peers(outcomes, &PeerError::rate_ppb, 0.95), 10);
 }
 
+TEST(Ride, ThatEndsBeforeASleepersSignalBeginsIsAllowedFor) {
+  const auto reach_m = [](double unwatched_s) {
+    Outcomes outcomes = run_trial({.scenario = "duration_s = 8\n" + venue(12, "radius_m = 50"),
+                                   .sky_sigma_m = 0,
+                                   .unwatched_s = unwatched_s});
+    std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 5; });
+    return of_fixes(outcomes, &Outcome::peers_ride_m, 0.5);
+  };
+  EXPECT_GE(reach_m(0.4), reach_m(0) + 15);
+}
+
 TEST(Orientation, ComesFromWalkersAlone) {
   EXPECT_LT(of_fixes(run("no_sky", 2, 10), &Outcome::horizontal_m, 0.5), 5);
 }

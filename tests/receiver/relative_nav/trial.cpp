@@ -243,6 +243,7 @@ class Run {
     const auto neighbours = static_cast<int>(world_.neighbours(phone.device.id(), time_s).size());
     const bool own = neighbours >= 10;
     Faults faults{std::min(neighbours, static_cast<int>(phone.peers.size())) / 5, own, own, 100};
+    faults.unwatched_s = trial_.unwatched_s;
     faults.peers = std::max(faults.peers, trial_.least_wrong_peers);
     if (trial_.undated_ride_m) {
       faults.own_ride_m = *trial_.undated_ride_m;
