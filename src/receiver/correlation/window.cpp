@@ -46,7 +46,7 @@ std::complex<float> pilot_turn(const BlockSeries& track) {
 
 // Only the imaginary part of a pilot's turn is sent, so it reads at most 7 Hz, and has the wrong sign beyond
 // 25 Hz. Without GPS nothing would correct that, and a velocity would run away. So a pilot whose quarters
-// clearly show a larger offset sends the part that gives that offset, up to 23 Hz.
+// clearly show a larger offset sends the part that gives that offset, up to about 20 Hz.
 std::complex<float> unwrapped_turn(const Slice& slice, const BlockSeries& track) {
   constexpr double kLinearHz = 8;
   constexpr double kMostHz = 23;

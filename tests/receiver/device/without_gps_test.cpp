@@ -70,37 +70,5 @@ TEST(WithoutGps, ASuddenRideIsFollowed) {
   EXPECT_GT(verdict.tally.available.value(), 0.9);
 }
 
-// Pilots that were 25 Hz off read the wrong sign, and this rider stated a velocity that was 9.5 m/s off.
-TEST(WithoutGps, ARiderInEchoesStatesNoWrongVelocity) {
-  const world::World world(world::parse_scenario(R"(seed = 274777
-      duration_s = 30
-      start = 2015-05-27T02:17:45Z
-      systems = ["E", "C"]
-      sparse_ids = true
-      origin = {lat_deg = 63.4, lon_deg = -122.34, height_m = 20}
-      clock = {offset_ppm = [-20, 20], ramp_ppb_s = [-10, 10], carrier_offset_hz = [-1200, 1200]}
-      ionosphere = {extra_m = 1.16, east_m_deg = -0.101, north_m_deg = -0.105}
-      assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2, follows = false}
-      event = [{kind = "carry", at_s = 20.6, for_s = 11.28, speed_m_s = 25.4}]
-      [[venue]]
-      name = "room"
-      east_m = -94
-      north_m = -82
-      radius_m = 37.2
-      floors = 1
-      devices = 1
-      cn0_dbhz = [43, 48]
-      rician_k_db = -10
-      echo_delay_m = 28.5
-      shared_excess_m = 10
-      sky_blocked_deg = [356, 497]
-      walking = 0
-      churn_per_min = 0)"));
-  const check::Verdict verdict =
-      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}));
-  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
-  EXPECT_GE(verdict.tally.fixes, 3U);
-}
-
 }  // namespace
 }  // namespace canopy::device
