@@ -67,7 +67,7 @@ double peak_advance_m(const WideTaps& power) {
   return (static_cast<double>(peak - kMiddle) + between) * hal::kPilotTapChips * gnss::kChipM;
 }
 
-bool shows_main_peak(const WideTaps& power, double looks) {
+PeakKind peak_kind(const WideTaps& power, double looks) {
   const auto peak = std::ranges::max_element(power) - power.begin();
   float earlier = 0;
   float later = 0;
@@ -75,8 +75,11 @@ bool shows_main_peak(const WideTaps& power, double looks) {
     if (k > peak + 1) earlier = std::max(earlier, power[k]);
     if (k < peak - 1) later = std::max(later, power[k]);
   }
-  return std::abs(peak - kMiddle) <= 1 && outshines(power[peak], earlier, kMostEarlierShare, looks) &&
-         outshines(power[peak], later, kMostLaterShare, looks);
+  if (std::abs(peak - kMiddle) <= 1 && outshines(power[peak], earlier, kMostEarlierShare, looks) &&
+      outshines(power[peak], later, kMostLaterShare, looks))
+    return PeakKind::kMain;
+  const float inside = std::ranges::max(std::span(power).subspan(kMiddle - 1, 3));
+  return outshines(power[peak], inside, kMostLaterShare, looks) ? PeakKind::kOutshone : PeakKind::kUnclear;
 }
 
 MainPeaks::MainPeaks(const Reference& reference, const Sky& sky, double from_s, double to_s) {
@@ -105,7 +108,7 @@ void MainPeaks::advance(hal::Correlator& correlator) {
   }
 }
 
-bool MainPeaks::holds_main_peak(std::span<const BlockSeries> tracks, std::size_t track) const {
+PeakKind MainPeaks::kind_of(std::span<const BlockSeries> tracks, std::size_t track) const {
   const std::vector<Block>& blocks = tracks[track].blocks;
   const auto power_of = [](const Block& block, int k) {
     return std::norm(block.taps[hal::kFirstPilotTap + k]) - block.fill;
@@ -127,16 +130,23 @@ bool MainPeaks::holds_main_peak(std::span<const BlockSeries> tracks, std::size_t
   for (const Block& block : blocks) {
     for (int k = 0; k < hal::kPilotTaps; ++k) whole += power_of(block, k) / static_cast<float>(blocks.size());
   }
-  if (!(looks > 0 && whole <= kMostUnseenRatio * seen / looks)) return false;
+  if (!(looks > 0 && whole <= kMostUnseenRatio * seen / looks)) return PeakKind::kUnclear;
   for (float& tap : power) tap /= looks;
-  return shows_main_peak(power, looks);
+  return peak_kind(power, looks);
 }
 
 void MainPeaks::mark(std::span<const BlockSeries> tracks, Grid& grid) const {
   for (std::size_t track = 0; track < tracks.size() && done_ > 0; ++track) {
     const auto slice = std::ranges::find(grid.slices, tracks[track].id, &Slice::id);
-    if (slice != grid.slices.end()) slice->holds_main_peak = holds_main_peak(tracks, track);
+    if (slice != grid.slices.end()) slice->holds_main_peak = kind_of(tracks, track) == PeakKind::kMain;
   }
+}
+
+bool MainPeaks::is_false_lock(std::span<const BlockSeries> tracks) const {
+  int outshone = 0;
+  for (std::size_t track = 0; track < tracks.size() && done_ > 0; ++track)
+    outshone += kind_of(tracks, track) == PeakKind::kOutshone ? 1 : 0;
+  return 2 * outshone > std::ssize(tracks);
 }
 
 }  // namespace canopy::device

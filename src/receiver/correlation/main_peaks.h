@@ -14,9 +14,13 @@ WideTaps wide_power(hal::Correlator& correlator, std::span<const hal::Replica> b
 // The advance of the highest peak, in metres.
 double peak_advance_m(const WideTaps& power);
 
-// Whether one of the slice's inner taps outshines all that lie beyond its own peak. `power` is the mean of
-// `looks` blocks, over the noise.
-bool shows_main_peak(const WideTaps& power, double looks);
+enum class PeakKind : std::uint8_t {
+  kUnclear,
+  kMain,      // one of the slice's inner taps outshines all that lie beyond its own peak
+  kOutshone,  // a tap outside the slice outshines the whole slice
+};
+// `power` is the mean of `looks` blocks, over the noise.
+PeakKind peak_kind(const WideTaps& power, double looks);
 
 class MainPeaks {
  public:
@@ -27,6 +31,8 @@ class MainPeaks {
   void advance(hal::Correlator& correlator);
   // Sets Slice::holds_main_peak by the window so far. `tracks` are the window's.
   void mark(std::span<const BlockSeries> tracks, Grid& grid) const;
+  // Whether most of the peaks that can be told are side peaks.
+  bool is_false_lock(std::span<const BlockSeries> tracks) const;
 
  private:
   struct Look {
@@ -35,7 +41,7 @@ class MainPeaks {
     WideTaps power{};  // without the slice's own taps
   };
 
-  bool holds_main_peak(std::span<const BlockSeries> tracks, std::size_t track) const;
+  PeakKind kind_of(std::span<const BlockSeries> tracks, std::size_t track) const;
 
   std::vector<Look> looks_;  // in order of time
   std::size_t done_ = 0;

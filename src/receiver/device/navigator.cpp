@@ -144,6 +144,7 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
   if (part == Part::kOwn && parts_.count() == 0) return std::nullopt;
   work::count_us(250);
   return parts_.cut(to_s, part != Part::kOwn, [&](std::span<const BlockSeries> tracks, Grid& grid) {
+    if (main_peaks_.is_false_lock(tracks)) return grid.slices.clear();
     main_peaks_.mark(tracks, grid);
     if (part == Part::kOwn) {
       const Grid& earlier = parts_.sum(parts_.count())->grid;

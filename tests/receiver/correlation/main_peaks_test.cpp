@@ -37,7 +37,9 @@ double share_called_main(hal::Band band, double level, double reach_m, double be
     for (std::size_t k = 0; k < power.size(); ++k)
       power[k] = static_cast<float>(std::norm(sums[k]) +
                                     normal(random) * std::sqrt((1 + 2 * std::norm(sums[k])) / kLooks));
-    if (shows_main_peak(power, kLooks) && std::abs(peak_advance_m(power) - advance_m) >= beyond_m) ++called;
+    if (peak_kind(power, kLooks) == PeakKind::kMain &&
+        std::abs(peak_advance_m(power) - advance_m) >= beyond_m)
+      ++called;
   }
   return static_cast<double>(called) / kTrials;
 }

@@ -12,7 +12,8 @@ double sent_hz(double hz) {
   for (int b = 0; b < 42; ++b) {
     Block& block = track.blocks.emplace_back(Block{b, 1});
     for (int q = 0; q < hal::kQuarters; ++q) {
-      block.quarters[q] = std::polar(3.0, 2 * kPi * hz * (b * hal::kQuarters + q) * hal::kMsPerQuarter * 1e-3);
+      block.quarters[q] =
+          std::polar(3.0, 2 * kPi * hz * (b * hal::kQuarters + q) * hal::kMsPerQuarter * 1e-3);
       block.taps[hal::kPromptTap] += block.quarters[q];
     }
   }
