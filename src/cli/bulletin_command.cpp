@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "bulletin/all_clear.h"
 #include "bulletin/bulletin.h"
 #include "bulletin/orbits.h"
 #include "bulletin/shelf.h"
@@ -65,7 +66,15 @@ void describe(const bulletin::Venue& venue) {
     fmt::print("    floor {} at {:.2f} m\n", floor.name, floor.height_m);
   for (const bulletin::Anchor& anchor : venue.anchors.anchors)
     fmt::print("    anchor {} at {}\n", anchor.id, text_of(gnss::to_geodetic(anchor.ecef)));
-  if (!venue.anchors.anchors.empty()) fmt::print("    {} of the anchors may be wrong\n", venue.anchors.wrong);
+  if (venue.anchors.anchors.empty()) return;
+  fmt::print("    {} of the anchors may be wrong{}\n", venue.anchors.wrong,
+             venue.anchors.wrong < std::ssize(venue.anchors.anchors) ? "" : ", so devices use none");
+}
+
+void describe(const bulletin::AllClear& statement) {
+  fmt::print("  {} within {:.0f} km of {}: {:.1f} m overhead, sloping by {:.2f} m a degree\n",
+             statement.is_clear ? "Calm" : "A warning", statement.radius_m / 1000, text_of(statement.place),
+             statement.plane[0], statement.plane.tail<2>().norm());
 }
 
 void describe(const bulletin::Item& item) {
@@ -77,6 +86,7 @@ void describe(const bulletin::Item& item) {
     if (!content) throw InputError("this release cannot read that item");
     return *content;
   };
+  if (label.kind == bulletin::Kind::kAllClear) describe(readable(bulletin::decode_all_clear(item.content)));
   if (label.kind == bulletin::Kind::kOrbits)
     describe(readable(bulletin::decode_orbits(item.content)), {label.issued, 0});
   if (label.kind != bulletin::Kind::kVenues) return;
@@ -106,15 +116,29 @@ std::uint32_t time_of_issue(const Arguments& arguments) {
       arguments.file.string(), gnss::utc_text({last, 0})));
 }
 
+bulletin::Venues read_venues(const Arguments& arguments) {
+  const std::string file = arguments.venues;
+  bulletin::Venues venues = venue_file::parse(os::read_file(file, venue_file::kMaxBytes), file);
+  if (venues.empty())
+    throw InputError(file + " has no [[venue]]. To withdraw every venue, sign without --venues");
+  // Devices would take their ranges to that member for ranges to a surveyed place.
+  const link::MemberList list = daemon::read_signers_list(arguments.key, arguments.members);
+  for (const bulletin::Venue& venue : venues) {
+    for (const bulletin::Anchor& anchor : venue.anchors.anchors) {
+      if (!std::ranges::binary_search(list.membership().members, anchor.id)) continue;
+      throw InputError(fmt::format("{}: anchor {} of the venue '{}' has the id of a member. Give it another",
+                                   file, anchor.id, venue.name));
+    }
+  }
+  return venues;
+}
+
 void sign(const Arguments& arguments) {
   const link::SigningKey key = daemon::read_signing_key(arguments.key, arguments.members);
   const std::uint32_t issued = time_of_issue(arguments);
   const gnss::NavigationData navigation = gnss::read_navigation(arguments.navigation);
   gnss::require_coverage(gnss::vetted(navigation), {issued, 0}, arguments.navigation, gnss::SystemSet::all());
-  const bulletin::Venues venues =
-      arguments.venues.empty()
-          ? bulletin::Venues()
-          : venue_file::parse(os::read_file(arguments.venues, venue_file::kMaxBytes), arguments.venues);
+  const bulletin::Venues venues = arguments.venues.empty() ? bulletin::Venues() : read_venues(arguments);
   const auto expires = static_cast<std::uint32_t>(issued + std::lround(3600 * arguments.hours));
   const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));

@@ -38,7 +38,7 @@ bulletin::Floor read_floor(Keys& keys, const bulletin::Venue& venue) {
   return floor;
 }
 
-bulletin::Anchor read_anchor(Keys& keys, const bulletin::Venue& venue) {
+bulletin::Anchor read_anchor(Keys& keys, const bulletin::Venue& venue, const bulletin::Venues& earlier) {
   const auto id = required(keys, "id", keys.integer("id", 1, std::numeric_limits<DeviceId>::max()));
   const Vec3 ecef = gnss::to_ecef(required(keys, "place", keys.place("place")));
   keys.finish();
@@ -47,6 +47,12 @@ bulletin::Anchor read_anchor(Keys& keys, const bulletin::Venue& venue) {
       std::abs(offset_m.z()) > kMostAboveOrBelowM) {
     keys.refuse("place", fmt::format("is {:.0f} m from the middle of its venue, whose radius is {} m",
                                      offset_m.norm(), venue.radius_m));
+  }
+  // A device knows an anchor by its id alone, whichever venue lists it.
+  const auto clashes = [&](const bulletin::Anchor& anchor) { return anchor.id == id && anchor.ecef != ecef; };
+  for (const bulletin::Venue& other : earlier) {
+    if (std::ranges::any_of(other.anchors.anchors, clashes))
+      keys.refuse("id", fmt::format("is that of an anchor at another place, in the venue '{}'", other.name));
   }
   return {static_cast<DeviceId>(id), ecef};
 }
@@ -57,7 +63,8 @@ bulletin::Venue read_venue(Keys& keys, const bulletin::Venues& earlier) {
   venue.anchors.wrong = static_cast<int>(
       keys.integer("anchors_wrong", 0, bulletin::kMostAnchors).value_or(venue.anchors.wrong));
   for (Keys& floor : keys.tables("floors")) venue.floors.push_back(read_floor(floor, venue));
-  for (Keys& anchor : keys.tables("anchors")) venue.anchors.anchors.push_back(read_anchor(anchor, venue));
+  for (Keys& anchor : keys.tables("anchors"))
+    venue.anchors.anchors.push_back(read_anchor(anchor, venue, earlier));
   keys.finish();
   if (const std::optional<std::string> fault = bulletin::fault_of(venue))
     keys.refuse("name", "is that of a venue which cannot be signed: " + *fault);

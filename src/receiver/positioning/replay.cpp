@@ -35,7 +35,7 @@ void visit_record(Archive& archive, Record& record) {
   Priors& priors = setting.priors;
   fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
          reference.velocity_m_s, setting.velocity_m_s, setting.travel_m, setting.has_barometer,
-         setting.own_signal_has_gone);
+         setting.own_signal_has_gone, setting.is_guest);
   double up_m = priors.up_m.value_or(NAN);
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites, priors.up_is_learnt,
          priors.up_doubt_m2);

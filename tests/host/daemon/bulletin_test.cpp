@@ -60,6 +60,28 @@ TEST_F(Bulletins, TheCommandSaysWhyItRefusesAndChangesNoFile) {
   expect_refusal(show(), "cut short");
 }
 
+TEST_F(Bulletins, TheCommandRefusesVenuesThatWouldMisleadDevices) {
+  prepare(1, 0.1);
+  const auto venue = [](double lat_deg, int anchor, double anchor_lat_deg) {
+    return fmt::format(
+        "[[venue]]\nname = '{0}'\nplace = [{0}, 8, 20]\nradius_m = 40\n"
+        "anchors = [{{id = {1}, place = [{2}, 8, 20]}}]\n",
+        lat_deg, anchor, anchor_lat_deg);
+  };
+  const auto sign_venues = [&](const std::string& text) {
+    return run_canopy({"bulletin", "sign", dir_ / "bulletin", "--key", key(9), "--navigation",
+                       file(1, ".rnx"), "--venues", dir_.write("venues.toml", text), "--at",
+                       "2024-03-01T07:50:00Z"});
+  };
+  expect_refusal(sign_venues(""), "has no [[venue]]");
+  expect_refusal(sign_venues(venue(47, 2, 47)), "anchor 2 of the venue '47' has the id of a member");
+  expect_refusal(sign_venues(venue(47, 70, 47) + venue(48, 70, 48)),
+                 "venues.toml:10: `id` is that of an anchor at another place, in the venue '47'");
+  // Two venues that overlap may share an anchor.
+  EXPECT_THAT(sign_venues(venue(47, 70, 47) + venue(47.0005, 70, 47)).out,
+              HasSubstr("may be wrong, so devices use none"));
+}
+
 TEST_F(Bulletins, DaemonsWithoutEphemeridesWaitForOneAndPassItOnAndNeverGoBack) {
   prepare(2, 45);
   const std::string start_at = std::to_string(standalone::wall_clock_unix_s() + 0.5);

@@ -56,6 +56,25 @@ TEST_F(Guest, FixesFromReceiversThatDoNotListItAndSaysWhyOnceTheyHaveGone) {
   EXPECT_NE(status(kGuest).value("why_not_good", ""), "");
 }
 
+TEST_F(Guest, ItsFixesReplayFromItsHostsLogs) {
+  const auto scenario = dir_.write("hall.toml",
+                                   "duration_s = 14\nvenue = [{devices = 4, guests = 1, radius_m = 25, "
+                                   "cn0_dbhz = 35, churn_per_min = 0}]\n");
+  const testing::Outcome run = testing::run_canopy(
+      {"run", scenario, "--virtual", "--signal", "correlator", "--audit", "--out", dir_ / "run"});
+  ASSERT_EQ(run.status, 0) << run.out << run.err;
+  int replayed = 0;
+  std::istringstream lines(testing::read_text(dir_ / "run/outputs/5.jsonl"));
+  for (std::string line; std::getline(lines, line);) {
+    const auto output = nlohmann::json::parse(line);
+    if (output["status"] != "fix") continue;
+    EXPECT_THAT(testing::run_canopy({"replay", dir_ / "run", "5", output["epoch"].dump()}).err,
+                ::testing::StartsWith("The same fix"));
+    ++replayed;
+  }
+  EXPECT_GT(replayed, 3);
+}
+
 TEST_F(Guest, IsRefusedWithSamplesWithoutRangingOrWithAnotherKindOfKey) {
   prepare(1);
   const auto refusal = [](const Words& words) {

@@ -241,16 +241,20 @@ link::MemberList parse_member_list(std::string_view bytes, const fs::path& file)
   }
 }
 
+link::MemberList read_signers_list(const std::filesystem::path& key, const std::filesystem::path& members) {
+  std::filesystem::path list = members.empty() ? key.parent_path() / kMemberListName : members;
+  const std::filesystem::path operators = key.parent_path() / ".." / kMemberListName;
+  if (members.empty() && !os::has_content(list) && os::has_content(operators)) list = operators;
+  return read_member_list(list);
+}
+
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members) {
   const KeyFile file = read_key_file(key);
   const auto* const own = std::get_if<DeviceKeys>(&file);
   if (own == nullptr)
     throw InputError(key.string() +
                      " is a whole network's key. Sign with one from `canopy keys certify --role`");
-  std::filesystem::path list = members.empty() ? key.parent_path() / kMemberListName : members;
-  const std::filesystem::path operators = key.parent_path() / ".." / kMemberListName;
-  if (members.empty() && !os::has_content(list) && os::has_content(operators)) list = operators;
-  return read_member_list(list).signing_key(own->keys);
+  return read_signers_list(key, members).signing_key(own->keys);
 }
 
 }  // namespace canopy::daemon

@@ -69,6 +69,7 @@ link::MemberList read_member_list(const std::filesystem::path& file);
 link::MemberList parse_member_list(std::string_view bytes, const std::filesystem::path& file);
 // For a signer of bulletins or all-clears. With no `members` the list is beside the key, or else in the
 // folder above, as in the operator's folder.
+link::MemberList read_signers_list(const std::filesystem::path& key, const std::filesystem::path& members);
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members);
 
 std::string to_hex(const link::Secret& bytes);
