@@ -57,6 +57,12 @@ so it now needs good news: it or its possible fellow riders must lately have ran
 **The regression then failed again,** by 1.04 times, after an unrelated change had redrawn its noise. The old ranges and the guides were gone, but the rebuilds took three more epochs to leave the wrong minimum.
 Removing false evidence had made the truth findable, and had not made the bound hold until it was found. While partners stay lost the layout is known to be wrong, so the lever now includes the ride's reach for that long.
 
+**On seeds that no design had seen,** the final code kept every lever: 80 seeds of `hidden_hop` from 301 (worst 0.93), and 30 with `--partners 6` from 61 (worst 0.70). Each earlier version had also passed the seeds that it was made on,
+so this is evidence and no proof.
+
+**Cost without a fault,** on correlator signal with the whole receiver: the regression's crowd without its events falls from 86.3 to 83.9% good on one seed, and from 89.7 to 87.9% on another. That is more than the bench had shown,
+probably because partners near the limit of the reach pass for lost. Where ranging reaches everyone, 36 devices with five liars 70 m off lose nothing: 90.2% either way at 15 to 20 dB-Hz, and 9.6% at 10 to 15.
+
 **Cost under a fault:** A range cannot say which of its ends is wrong, so the riders' sound partners lose their guides and old ranges too. In the regression's scenario the crowd's good fixes fall from 85% to about 72% while the repeater lasts.
 Acquitting the end that the layout confirms was not tried: it is the riders whom a bent layout confirms.
 
