@@ -2,6 +2,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "support/program.h"
 
@@ -63,6 +64,22 @@ TEST_F(VirtualRun, ASlowCpuMissesTheSameDeadlinesWhateverTheThreads) {
   }
   EXPECT_EQ(missing, 2);
   EXPECT_TRUE(one == run(kSlow, {"--signal", "correlator", "--audit", "--jobs", "3"}));
+}
+
+TEST_F(VirtualRun, AStrongCrowdSleepsAndTakesWholeWindowsAgainInAFade) {
+  run(R"(duration_s = 22
+    venue = [{devices = 12, cn0_dbhz = [26, 30], radius_m = 50, churn_per_min = 0}]
+    event = [{kind = "fade", at_s = 18, for_s = 9, db = 15}])",
+      {"--signal", "correlator", "--jobs", "1"});
+  std::istringstream log(run_canopy({"log", scratch / "out/devices/1"}).out);
+  std::vector<int> gaps_ms;
+  for (std::string line; std::getline(log, line);) {
+    const auto grid = nlohmann::json::parse(line);
+    if (grid["grid"].get<std::string>().ends_with("/a")) gaps_ms.push_back(grid["span_ms"][0]);
+  }
+  ASSERT_GT(gaps_ms.size(), 15U);
+  EXPECT_GE(std::ranges::max(gaps_ms), 400);
+  EXPECT_EQ(gaps_ms.back(), 0);
 }
 
 TEST_F(VirtualRun, TheSeedOptionReplacesTheScenarios) {
