@@ -10,6 +10,8 @@ namespace {
 
 // A shorter grid gives its sender too vague a place for the test of repeaters.
 constexpr double kLeastSentBlocks = 10;
+// Each 10 ms of a gap past the geometry's instant add a metre to the reach of a ride.
+constexpr double kLongestGapS = 0.66;
 // A good fix has 75 m, and about one bound in a hundred is 13 m over the usual.
 constexpr double kWidestUsualBoundM = 62;
 // A bound grows as about this root of the signal's shortness.
@@ -134,7 +136,7 @@ double DutyCycle::gap_s(double first_part_s, bool waits_for_signal) const {
   if (!had_fix_ && !waits_for_signal) return 0;
   const double most_s =
       std::min(1 - last_enough_.own * gnss::kBitS, first_part_s - last_enough_.sent * gnss::kBitS);
-  return std::max(std::round(most_s / gnss::kBitS), 0.0) * gnss::kBitS;
+  return std::max(std::round(std::min(most_s, kLongestGapS) / gnss::kBitS), 0.0) * gnss::kBitS;
 }
 
 }  // namespace canopy::device

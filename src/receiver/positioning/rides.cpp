@@ -93,8 +93,6 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
     }
   }
   integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s(), grid.reference.velocity_m_s);
-  // A ride that is too slow to see has been going on since the geometry's instant.
-  ride.reach_m = std::max(ride.reach_m, integrity::kSlowestSeenMS * kMiddleToFixS);
   ride.clock_rate = grid.reference.clock_rate;
   ride.carrier_offset_hz = grid.reference.carrier_offset_hz;
   return ride;
@@ -108,9 +106,11 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   const double felt_m = window.felt.reach_m(setting.velocity_m_s);
-  return {any_ride_m(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
+  // The reach counts from the geometry's instant, and a window that begins later shows nothing of the time between.
+  const double within_m = window.reach_m + integrity::most_change_m_s(window.velocity_m_s) * std::max(window.from_s - kMiddleS, 0.0);
+  return {any_ride_m(within_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
           older_m_s <= integrity::kDatingSpeedMS,
-          window.reach_m + apart_m,
+          within_m + apart_m,
           window.from_s,
           apart_m,
           felt_m};

@@ -135,6 +135,15 @@ TEST(SleepingCluster, KeepsItsFixesThroughAFadeOnSamples) {
   EXPECT_EQ(verdict.tally.available.value(), 1);
 }
 
+TEST(SleepingCluster, AllowsForAHopThatLiesWhollyInTheGap) {
+  const world::World world(world::parse_scenario(R"(duration_s = 22
+    venue = [{devices = 12, cn0_dbhz = [26, 30], radius_m = 50, churn_per_min = 0}]
+    event = [{kind = "carry", at_s = 19.44, for_s = 0.2, share = 0.1, speed_m_s = 100}])"));
+  const check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+}
+
 // Its companions stay in the tunnel, so none of them can find the signal for it.
 TEST(SearchingInTurns, CostsADeviceWhoseSignalReturnsAloneAtMostThreeSeconds) {
   const world::World world(world::parse_scenario(R"(duration_s = 46
