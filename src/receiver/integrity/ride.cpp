@@ -67,7 +67,7 @@ double most_change_m_s(const Vec2& velocity_m_s) {
 }
 
 double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids,
-                   const Vec2& velocity_m_s) {
+                   const Vec2& velocity_m_s, double since_s) {
   const double change_m_s = most_change_m_s(velocity_m_s);
   double squared_shares = 0;
   for (const Span& grid : grids) squared_shares += square(grid.share);
@@ -87,7 +87,11 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   for (double step_s = 0.5; step_s > 1e-3; step_s /= 2) {
     if (taken_by(start_s + step_s) < before) start_s += step_s;
   }
-  return std::max(change_m_s * (1 - start_s), kSlowestSeenMS);
+  // A ride may as well have taken the first of the signal, and then all of the gaps before it.
+  double ended_s = 0;
+  for (const Span& grid : grids)
+    ended_s += grid.share * std::lerp(grid.to_s, grid.from_s, std::max(before, 0.0));
+  return std::max(change_m_s * std::max(1 - start_s, ended_s - since_s), kSlowestSeenMS);
 }
 
 double older_pool_ride_m_s(std::span<const Power> powers, std::span<const Vec2> directions) {

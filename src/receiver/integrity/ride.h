@@ -79,8 +79,9 @@ struct Span {
 
 // How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the
 // share of its signal that came before the ride. Until then the pool had `velocity_m_s`.
+// A ride that has ended counts from `since_s` into the epoch.
 double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids,
-                   const Vec2& velocity_m_s = Vec2::Zero());
+                   const Vec2& velocity_m_s = Vec2::Zero(), double since_s = 1);
 
 // The highest speed of a ride of the whole pool that began before the window. Its power cannot show such a
 // ride, since the expected power has sunk to what the ride leaves. `directions` has one for each power.

@@ -106,8 +106,10 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   const double felt_m = window.felt.reach_m(setting.velocity_m_s);
-  // The reach counts from the geometry's instant, and a window that begins later shows nothing of the time between.
-  const double within_m = window.reach_m + integrity::most_change_m_s(window.velocity_m_s) * std::max(window.from_s - kMiddleS, 0.0);
+  // The reach counts from the geometry's instant, and a window that begins later shows nothing of the time
+  // between.
+  const double within_m = window.reach_m + integrity::most_change_m_s(window.velocity_m_s) *
+                                               std::max(window.from_s - kMiddleS, 0.0);
   return {any_ride_m(within_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
           older_m_s <= integrity::kDatingSpeedMS,
           within_m + apart_m,
@@ -127,9 +129,10 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
     spans.push_back({pool.joint.shares[i], grid.from_s,
                      std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
-  const double reach_m = any_ride_m(
-      integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans, setting.velocity_m_s),
-      older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s), setting.own_ride.felt_m);
+  const double reach_m = any_ride_m(integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans,
+                                                           setting.velocity_m_s, kMiddleS),
+                                    older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s),
+                                    setting.own_ride.felt_m);
   // The own grid's power cannot show more than the blocks that it is made of.
   return std::max(reach_m, own_share * setting.own_ride.reach_m);
 }
