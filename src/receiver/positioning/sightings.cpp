@@ -83,6 +83,8 @@ bool shows_most(const Grid& grid) {
   });
 }
 
+bool holds_its_levels(const Grid& grid) { return shows_most(grid) && share_of_levels(grid) > 0.5; }
+
 std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,
                                                const Reference& origin, double link_range_m,
                                                std::size_t wrong) {

@@ -15,6 +15,8 @@ inline constexpr double kLockedM = 1.5 * gnss::kChipM;
 // Whether most satellites are in the Doppler cells where the sender looked, with more than a sidelobe's
 // power.
 bool shows_most(const Grid& grid);
+// The same, with over half of the power that its levels expect.
+bool holds_its_levels(const Grid& grid);
 bool is_strong(const NamedGrid& named);
 
 // A place that the link's range keeps this device near, though any `wrong` of these peers are wrong. None if

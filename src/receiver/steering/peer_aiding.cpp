@@ -5,6 +5,7 @@
 #include "base/statistics.h"
 #include "steering/own_lock.h"
 #include "timing/timestamp_check.h"
+#include "positioning/sightings.h"
 
 namespace canopy::device {
 namespace {
@@ -51,6 +52,20 @@ std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid
 
 }  // namespace
 
+// A weak rider often has no place of its own, and a layout that has missed its ride would then shift the own
+// slices out of its fix.
+std::optional<Vec2> own_ride_against(const FusionInput& input, const Vec2& carried_m_s) {
+  // A window that looks further than this from the device's velocity keeps under half of its satellites' power.
+  constexpr double kShownWithinMS = 8;
+  const auto own =
+      std::ranges::find(input.grids, input.self, [](const NamedGrid* named) { return named->id.device; });
+  if (own == input.grids.end() || !input.monitor.steers_as_alone()) return std::nullopt;
+  const Grid& grid = (*own)->grid;
+  const Vec2 own_m_s = grid.reference.velocity_m_s - input.neighbourhood.own_motion().velocity_m_s;
+  if ((own_m_s - carried_m_s).norm() <= kShownWithinMS || !holds_its_levels(grid)) return std::nullopt;
+  return own_m_s;
+}
+
 // After an abrupt start or stop, each device follows its own carriers an epoch before a solution could. And
 // when a train leaves its platform behind, the layout comes to take the train for being at rest.
 std::optional<Vec2> find_carried_m_s(const FusionInput& input,
@@ -86,9 +101,11 @@ std::optional<Vec2> find_carried_m_s(const FusionInput& input,
       sum_m_s += other_m_s;
       ++agreeing;
     }
-    if (2 * agreeing > voters) return sum_m_s / static_cast<double>(agreeing);
+    if (2 * agreeing <= voters) continue;
+    const Vec2 voted_m_s = sum_m_s / static_cast<double>(agreeing);
+    return own_ride_against(input, voted_m_s).value_or(voted_m_s);
   }
-  return std::nullopt;
+  return own_ride_against(input, input.carried_m_s);
 }
 
 bool has_clear_find(const Grid& grid) {
