@@ -8,9 +8,10 @@ namespace {
 
 // Above this level plain blocks keep six sevenths of the information, and echoes err more than noise does.
 constexpr float kMostLevel = 6;
-// Pilots above this level, about 15 dB-Hz in all, keep four fifths of their information without the ramp, and
-// GPS's bits would add a twentieth. Leaving both out halves the work.
+// A device whose pool has signal to spare takes a short window. If its pilots are also above this level,
+// about 15 dB-Hz in all, the ramp and GPS's bits add little, and leaving both out halves the work.
 constexpr float kStrongPilotLevel = 0.35F;
+constexpr std::size_t kShortWindowBlocks = 36;
 // Fewer known bits in a window gain little.
 constexpr float kLeastKnownBlocks = 6;
 // People stop and start every few seconds.
@@ -115,7 +116,7 @@ void CoherentIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& gr
   std::vector<Channel> channels;
   channels.reserve(grid.slices.size());
   const float pilot_level = median_level(grid, true);
-  const bool is_strong = pilot_level > kStrongPilotLevel;
+  const bool is_strong = pilot_level > kStrongPilotLevel && tracks.front().blocks.size() < kShortWindowBlocks;
   const Expectation of_gps =
       is_strong ? Expectation{} : gather(tracks, grid, false, median_level(grid, false), channels);
   const Expectation of_pilots = gather(tracks, grid, true, pilot_level, channels);

@@ -80,8 +80,8 @@ class Monitor {
     const integrity::OwnSignal::Hypothesis moved = hypothesis(own_);
     return !moved.is_open || (moved.before_jump && !may_be_repeated());
   }
-  // Whether the own signal should say where to look, even in an epoch that cannot exclude a jump. A device with
-  // under three witnesses owes the fixes that it would have alone.
+  // Whether the own signal should say where to look, even in an epoch that cannot exclude a jump. A device
+  // with under three witnesses owes the fixes that it would have alone.
   bool steers_as_alone() const {
     return has_nothing_against_own_signal() ||
            (witnesses_.known < 3 && !may_be_repeated() && !hypothesis(own_).is_displaced);

@@ -3,9 +3,9 @@
 #include <numeric>
 
 #include "base/statistics.h"
+#include "positioning/sightings.h"
 #include "steering/own_lock.h"
 #include "timing/timestamp_check.h"
-#include "positioning/sightings.h"
 
 namespace canopy::device {
 namespace {
@@ -55,7 +55,8 @@ std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid
 // A weak rider often has no place of its own, and a layout that has missed its ride would then shift the own
 // slices out of its fix.
 std::optional<Vec2> own_ride_against(const FusionInput& input, const Vec2& carried_m_s) {
-  // A window that looks further than this from the device's velocity keeps under half of its satellites' power.
+  // A window that looks further than this from the device's velocity keeps under half of its satellites'
+  // power.
   constexpr double kShownWithinMS = 8;
   const auto own =
       std::ranges::find(input.grids, input.self, [](const NamedGrid* named) { return named->id.device; });

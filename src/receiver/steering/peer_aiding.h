@@ -38,7 +38,8 @@ std::optional<Reference> find_place(const FusionInput& input, std::span<const Na
 // it.
 std::optional<Vec2> find_carried_m_s(const FusionInput& input,
                                      std::span<const relative_nav::SkyPosition> places);
-// The ride at which the own window holds its signal, if that rules out this one and the device steers as alone.
+// The ride at which the own window holds its signal, if that rules out this one and the device steers as
+// alone.
 std::optional<Vec2> own_ride_against(const FusionInput& input, const Vec2& carried_m_s);
 
 // How far apart two references look along the code axis, with Doppler counted at 4 m for each hertz. Whole

@@ -150,7 +150,8 @@ void Steering::prepare(const FusionInput& input, const Inbox& inbox) {
   if (aid && tracker_.time().ignores_peer(
                  aid->reference.since_middle_s(tracker_.clock(aid->reference.epoch).middle)))
     aid.reset();
-  if (aid && (searches_.rules_out(aid->carried_m_s) || own_ride_against(input, aid->carried_m_s))) aid.reset();
+  if (aid && (searches_.rules_out(aid->carried_m_s) || own_ride_against(input, aid->carried_m_s)))
+    aid.reset();
   aid_ = aid && aid->lock_state == LockState::kConfirmed ? Aid::kGiven : expected_aid(input, inbox);
   const bool differs = aid && (!tracker_.reference() ||
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
