@@ -31,7 +31,7 @@ class Anchoring {
   std::vector<DeviceId> take_round(int most);
 
   // Before the epoch's fix.
-  void prepare(const integrity::Witnesses& witnesses, const integrity::FeltRide& felt);
+  void prepare(const integrity::Witnesses& witnesses, bool has_own_place, const integrity::FeltRide& felt);
   // The device takes `fix_at` for the fix's instant, and may be `doubt_s` off.
   AnchorEvidence evidence(LocalNs fix_at, double doubt_s) const;
   // If the epoch has a fix.

@@ -271,7 +271,7 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
   choose_grids(inbox, durable_parts);
   if (sleeps()) drop_faded(grids_, places_, settings_.id);
   update_monitor(tracker().clock(epoch_), inbox, places_, sample);
-  anchors_.prepare(monitor_.witnesses(), own_ride_.felt);
+  anchors_.prepare(monitor_.witnesses(), monitor_.has_own_place(), own_ride_.felt);
   steering_.prepare(input(), inbox);
 }
 

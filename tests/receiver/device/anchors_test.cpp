@@ -172,6 +172,17 @@ TEST(AnchoredTwins, BeaconsListOnlyTheLiars) {
   EXPECT_GT(run(with_anchors("open/beacons_list_only_the_liars", 6)).covered_errors_over(80), 0);
 }
 
+TEST(AnchoredTwins, BeaconsListOnlyACrowdOfLiarsWhoseMoveTheAnchorsCannotShow) {
+  world::Scenario scenario = with_anchors("open/beacons_list_only_the_liars", 6);
+  scenario.duration_s = 16;
+  scenario.venues[0].radius_m = 50;
+  scenario.venues[1].devices = {11, 11};
+  scenario.venues[2].devices = {44, 44};
+  scenario.venues[2].cn0_dbhz = {30, 35};
+  scenario.events.front().offset_m = 60;
+  EXPECT_GT(run(scenario).covered_errors_over(50), 0);
+}
+
 TEST(AnchoredTwins, NeighboursOnALateLinkAreTimelyByChance) {
   world::Scenario scenario = with_anchors("open/timely_by_chance_other_systems", 200);
   scenario.venues.front().anchor_layout = world::AnchorLayout::kFloor;
