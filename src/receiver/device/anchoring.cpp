@@ -100,8 +100,10 @@ std::vector<DeviceId> Anchoring::take_round(int most) {
   return std::exchange(round_, {});
 }
 
-// A solo device knows of no neighbour, and beacons list none whose datagrams are all lost. So all whom it hears may be a crowd's wrong fifth. Only ten neighbours and a signal of its own make that far-fetched.
-void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_place, const integrity::FeltRide& felt) {
+// A solo device knows of no neighbour, and beacons list none whose datagrams are all lost. So all whom it
+// hears may be a crowd's wrong fifth. Only ten neighbours and a signal of its own make that far-fetched.
+void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_place,
+                        const integrity::FeltRide& felt) {
   const auto crowd = static_cast<double>(integrity::kEnvelope.sound_neighbours);
   may_miss_crowd_ = solo_ || (witnesses.is_discovered && (witnesses.heard() < crowd || !has_own_place));
   speed_.feel(epoch_, felt);
