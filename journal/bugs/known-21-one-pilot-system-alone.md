@@ -1,6 +1,6 @@
 # Galileo alone mostly gives no fix, and BeiDou alone loses a third
 
-**Found by** the journal of the start without GPS. It is still open.
+**Found by** the journal of the start without GPS. Both causes [have since been mended](../signal/one-pilot-system.md). The two tests still fail, on the geometry of their sky.
 
 **How it shows.** Of twelve lone devices at 40 to 45 dB-Hz, under two seeds, none had a fix in 45 s with Galileo alone. With BeiDou alone 67% of the seconds had one.
 

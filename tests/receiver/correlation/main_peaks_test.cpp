@@ -52,6 +52,16 @@ TEST(MainPeaks, AreToldFromSidePeaksUnderTheEnvelopesEchoes) {
   }
 }
 
+TEST(MainPeaks, OutshineASliceThatIsCentredOnASidePeak) {
+  const Shape& shape = shape_of(gnss::System::kGalileo, hal::Band::kWide);
+  for (const double advance_m : {-160, 160}) {
+    WideTaps power;
+    for (int k = 0; k < std::ssize(power); ++k)
+      power[k] = static_cast<float>(100 * square(shape.amplitude((k - 7) * kPilotTapM - advance_m)));
+    EXPECT_EQ(peak_kind(power, kLooks), PeakKind::kOutshone);
+  }
+}
+
 Grid grid_with_peak(double advance_m, bool is_main) {
   Grid grid{some_reference(), LockState::kConfirmed, {}, 42, {}, hal::Band::kWide};
   Slice& slice = grid.slices.emplace_back();
