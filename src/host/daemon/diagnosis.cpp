@@ -126,7 +126,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(link.certified && has_ranged && is_silent, kClientIsolation);
   add_if(has_had_neighbours && is_silent, kPeersSilent);
   add_if(link.unlisted > before.health.link.unlisted, kPeerUnlisted);
-  add_if(is_poor && found.empty() && before.health.neighbours + now.health.neighbours == 0, kNoNeighbours);
+  const bool is_alone = now.health.neighbours == 0 && (now.guest || before.health.neighbours == 0);
+  add_if(is_poor && found.empty() && is_alone, kNoNeighbours);
   const bool are_most_late =
       2 * (now.health.grids_late - before.health.grids_late) > link.accepted - before.health.link.accepted;
   // A guest that has no sure time refuses every message as stale.
@@ -139,7 +140,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
          kLinkThin);
   const bool is_turned_away =
       full && lacks_time && sent > 0 && !has_passes && (heard || link.stale > before.health.link.stale);
-  add_if((waits_for_turn && !lacks_time) || is_turned_away, kHostsBusy);
+  add_if(!is_alone && ((waits_for_turn && !lacks_time) || is_turned_away), kHostsBusy);
   add_if(now.inputs.dropped_sensor_lines > before.inputs.dropped_sensor_lines, kSensorLinesDropped);
   add_if(has_had_neighbours && !ranges_peers && !waits_for_turn, kNoRanging);
   add_if(full && 2 * (now.health.undated_rangings - before.health.undated_rangings) > rangings,

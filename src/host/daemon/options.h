@@ -36,7 +36,7 @@ struct Options {
   // Needs no key and sends nothing. It is off because pooling is the product: a station has 11% good fixes
   // alone. Turn it on for a lone receiver, or as a baseline. See journal/position/fusion-limit-results.md.
   bool solo = false;
-  // It has no front end, and fixes from its neighbours' grids: about 90% good fixes in a station with
+  // It has no front end, and fixes from its neighbours' grids: about 80% good fixes in a station with
   // multicast. It is off because a guest adds nothing to its crowd and has no fix without one. Turn it on for
   // a phone that cannot take samples. See journal/system/guests.md.
   bool guest = false;

@@ -128,6 +128,8 @@ TEST_F(Diagnosing, AGuestThatGetsPassesAndNoGridsWaitsForItsTurnOrForTheTime) {
   EXPECT_THAT(after(12, sound), ElementsAre(Problem::kHostsBusy));
   status_.health.assisted_time_error_s = 0;
   EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.passes; }), ElementsAre(Problem::kHostsBusy));
+  status_.health.neighbours = 0;
+  EXPECT_THAT(after(1, [](Status&) {}), ElementsAre(Problem::kNoNeighbours));
 }
 
 TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {

@@ -190,7 +190,7 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
   if (role_of(membership.roles, id_) == link::Role::kGuest) {
     loaded.needs_saying = true;
     loaded.description +=
-        fmt::format(". There device {} has the role guest, and so has peers only with --guest", id_);
+        fmt::format(". There device {} has the role guest, which is the role for --guest", id_);
   }
   if (role_of(membership.roles, id_) > link::Role::kGuest) {
     loaded.description =
