@@ -21,10 +21,8 @@ constexpr double kLeastDeflection = 16;
 // A window that leaves an older ride open widens its bound by some 40 m. Its evidence varies from one epoch
 // to the next, so it should usually have this many times what it takes.
 constexpr double kLeastRideEvidence = 4;
-// Unless the peers have this much of the fix's weight, the own window sets its accuracy. That is then as long
-// as a lone device's, which keeps the noise of a range near the errors of its orbit and the atmosphere.
+// Unless the peers have this much of the fix's weight, a shorter window would give a worse fix than alone.
 constexpr double kLeastPeersWeight = 0.5;
-constexpr double kMostOwnNoiseM = 1.5;
 
 constexpr double kGoodBoundM = 75;
 constexpr double kMostLostShare = 0.004;
@@ -72,10 +70,8 @@ double need_of_own(const DutyCycle::Outcome& outcome) {
   // Without pilots, only whole words and subframes show that the time has stepped.
   if (outcome.own->slices.empty() || !gnss::signal_of(outcome.own->slices.back().id).has_pilot())
     return INFINITY;
-  const Fusion& fusion = outcome.fusion;
-  const double noise =
-      fusion.peers_weight < kLeastPeersWeight ? fusion.own_noise_m2 / square(kMostOwnNoiseM) : 0;
-  return outcome.own->looks * std::max(kLeastRideEvidence / outcome.ride_evidence, noise);
+  if (outcome.fusion.peers_weight < kLeastPeersWeight) return INFINITY;
+  return outcome.own->looks * kLeastRideEvidence / outcome.ride_evidence;
 }
 
 }  // namespace
@@ -83,14 +79,12 @@ double need_of_own(const DutyCycle::Outcome& outcome) {
 // Single wide bounds come from the ranges, so the median of three counts.
 double DutyCycle::need_of_pool(const Outcome& outcome) {
   const Fusion& fusion = outcome.fusion;
-  const bool is_alone =
-      outcome.has_fix && outcome.own != nullptr && outcome.grids.size() == 1 && fusion.fix->peers == 0;
   const bool has_pool = !fusion.findings.ranges.empty() && !outcome.grids.empty();
   const double deflection = has_pool ? usual_deflection(fusion.findings.ranges) : 0;
   std::shift_right(bounds_m_.begin(), bounds_m_.end(), 1);
   bounds_m_.front() = outcome.has_fix ? bound_to_mend_m(fusion.fix->bound_h_m, deflection) : INFINITY;
   if (joining_epochs_ > 0) bounds_m_.fill(bounds_m_.front());
-  if (!has_pool) return is_alone ? 0 : INFINITY;
+  if (!has_pool) return INFINITY;
   std::array bounds_m = bounds_m_;
   return usual_blocks(outcome.grids) *
          std::max(std::pow(ranked(bounds_m, 1) / kWidestUsualBoundM, kBoundRoot),

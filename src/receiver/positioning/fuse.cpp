@@ -80,12 +80,6 @@ double peers_share(const Sum& pool, DeviceId self) {
   return share;
 }
 
-double noise_m2(std::span<const integrity::Pseudorange> ranges) {
-  double information = 0;
-  for (const integrity::Pseudorange& range : ranges) information += 1 / std::max(range.noise_m2, 1e-6);
-  return information > 0 ? static_cast<double>(ranges.size()) / information : integrity::kUnbounded;
-}
-
 bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
@@ -296,7 +290,6 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     lasting_m = std::sqrt(square(lasting_m) + setting.geometry().expected_up_m2);
   }
   if (sums.pool) fusion.peers_weight = verdict.pool_weight * peers_share(*sums.pool, input.self);
-  if (sums.own) fusion.own_noise_m2 = noise_m2(sums.own->solution.ranges);
   fusion.proves_lock = proves_lock(sum);
 
   fusion.supported = is_supported;

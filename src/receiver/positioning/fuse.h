@@ -38,7 +38,6 @@ struct Fusion {
   bool is_disputed = false;                 // the own grid puts the device elsewhere
   double parted_m = integrity::kUnbounded;  // how far a ride can have taken the device from its pool, unseen
   double peers_weight = 0;                  // of their grids in the fix, from 0 to 1
-  double own_noise_m2 = integrity::kUnbounded;  // the harmonic mean over the own grid's ranges
   std::size_t gated = 0;
 
   Monitor::Findings findings{};

@@ -82,12 +82,9 @@ TEST_F(Sleep, OfAFaintDeviceEndsWithoutWakingItsPeers) {
   EXPECT_EQ(cycle_.request(), 0U);
 }
 
-TEST_F(Sleep, NeedsPeersThatCarryTheFixOrElseLittleNoiseOfItsOwn) {
+TEST_F(Sleep, NeedsPeersThatCarryTheFix) {
   fusion_.peers_weight = 0.3;
-  fusion_.own_noise_m2 = 9;
   EXPECT_EQ(gap_after(20), 0);
-  fusion_.own_noise_m2 = 1;
-  EXPECT_DOUBLE_EQ(gap_after(20), kLongestGapS);
 }
 
 TEST_F(Sleep, NeedsPilotsToWatchTheTime) {
