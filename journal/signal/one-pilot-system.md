@@ -54,3 +54,4 @@ With both changes, twelve pooling devices with Galileo at the defaults went from
 
 `canopy hunt --systems pilots` ran 99 scenarios with 78,672 fixes, no violation and no false claim. Four seeds had [wrong velocities](../bugs/pilots-01-doppler-wraps-without-gps.md). One of those, a deaf rider
 that states its crowd's velocity, happens with GPS too.
+After the fix, 75 new scenarios with 43,828 fixes broke no promise. The largest error was 0.40 of its bound.
