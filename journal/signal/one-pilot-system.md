@@ -12,7 +12,7 @@ on correlator signal and with `--audit`. "Defaults" are the daemon's: 3 km, 0.2 
 | Before, at the defaults | 2%, 0% | 34%, 0% | 36%, 25% |
 | Those two, and the tuner's offset from the scans' centroids | 70%, 61% | 89%, 78% | 86%, 84% |
 | With the pull-in on main peaks (kept) | 100%, 91% | 98%, 87% | 100%, 99% |
-| The same under skies 17 to 32, which no choice had seen | 93%, 73% | 99%, 82% | 100%, 94% |
+| The same under skies 17 to 32 | 93%, 73% | 99%, 82% | 100%, 94% |
 
 GPS alone has 89% under the first skies and 99.5% under the others. What is left is geometry: with no doubt of side peaks at all, Galileo gains two points and BeiDou none. The default sky
 has six usable Galileo satellites, so the two old tests remain expected failures. Twelve devices that pool have 99.9% and 100% under skies 1 to 16.
