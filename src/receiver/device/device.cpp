@@ -123,6 +123,8 @@ class Device::Core {
     health.neighbours = static_cast<int>(navigator_.neighbours());
     health.grids_gated = navigator_.grids_gated();
     health.repeater_test = navigator_.repeater_test();
+    health.uses_all_clear = navigator_.ionosphere() && navigator_.ionosphere()->is_clear;
+    health.uses_storm_warning = navigator_.ionosphere() && !health.uses_all_clear;
     health.bound_cause = navigator_.bound_cause();
     health.anchors = navigator_.anchors().state();
     health.anchor_rangings = navigator_.anchors().results();

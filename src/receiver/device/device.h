@@ -66,8 +66,11 @@ struct Health {
   relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
   std::uint64_t undated_rangings = 0;
   std::string_view repeater_test = "no_five_apart";  // the outcome of the latest test for a wide repeater
-  BoundCause bound_cause = BoundCause::kNarrow;      // of the latest fix
-  AnchorState anchors = AnchorState::kNone;          // likewise
+  // Whether the latest epoch rested on a surveyed receiver's statement of either kind.
+  bool uses_all_clear = false;
+  bool uses_storm_warning = false;
+  BoundCause bound_cause = BoundCause::kNarrow;  // of the latest fix
+  AnchorState anchors = AnchorState::kNone;      // likewise
   int anchors_answering = 0;
   std::uint64_t anchor_rangings = 0;
   link::LinkCounters link;

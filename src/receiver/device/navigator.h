@@ -53,6 +53,7 @@ class Navigator {
   bool is_searching() const { return steering_.is_searching(); }
   std::uint64_t grids_gated() const { return grids_gated_; }
   std::string_view repeater_test() const { return name_of(monitor_.repeater()); }
+  const std::optional<integrity::MeasuredIonosphere>& ionosphere() const { return ionosphere_; }
   BoundCause bound_cause() const { return monitor_.bound_cause(); }
   Anchoring& anchors() { return anchors_; }
   const Anchoring& anchors() const { return anchors_; }

@@ -82,6 +82,20 @@ bool is_calm(const Subset& subset) {
          sigmas.tail<2>().norm() <= kCalmSigmas;
 }
 
+// A wrong survey mostly passes for a level and slopes, and the chi-square hardly shows the rest. A fit that
+// may also move the antenna shows it far better.
+bool is_misplaced(std::span<const Excess> excesses) {
+  constexpr double kFreeM = 100;
+  constexpr double kMostSigmas = 3.5;
+  std::vector<Pseudorange> delays;
+  for (const Excess& excess : excesses)
+    delays.emplace_back(as_range(excess)).ionosphere_errors_m = kFreeM * excess.direction;
+  const integrity::NormalEquations::Solved solved = integrity::NormalEquations(delays, 0).solve();
+  const Mat3 covariance = solved.ionosphere_covariance();
+  const Vec3 move = covariance * solved.products.bottomLeftCorner<3, 1>();
+  return (move.array().square() > square(kMostSigmas) * covariance.diagonal().array()).any();
+}
+
 // If no more than `wrong` satellites keep the sky from being calm, this leaves them out and returns their
 // number.
 int drop_outliers(std::vector<Pseudorange>& delays, int wrong) {
@@ -142,7 +156,8 @@ std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesse
   // The edge of a storm may have reached only the satellites that are left out, so they too forbid an
   // all-clear.
   bulletin::AllClear statement;
-  statement.is_clear = drop_outliers(delays, wrong) == 0 && has_all && is_calm(fit_of(delays).all());
+  statement.is_clear = drop_outliers(delays, wrong) == 0 && has_all && !is_misplaced(excesses) &&
+                       is_calm(fit_of(delays).all());
   statement.bend_m_deg = allow_for_bend(delays);
   const Downdates fit = fit_of(delays);
   if (!fits(fit.all(), kFitSigmas)) return std::nullopt;
@@ -161,6 +176,8 @@ std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, 
   statement->place = place;
   statement->radius_m = kRegionM;
   statement->plane += gnss::model_plane(navigation.ionosphere, place, time);
+  // No delay is negative, but a surveyed height that is too great makes it seem so.
+  if (statement->plane[0] < -2 * statement->sigma[0]) statement->is_clear = false;
   return statement;
 }
 

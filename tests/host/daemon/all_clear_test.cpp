@@ -54,6 +54,7 @@ TEST_F(SurveyedDaemon, SignsStatementsThatARidersBoundsThenRestOn) {
     client_.poll(0);
     return testing::read_text(file(1, ".claims.jsonl")).find("ionosphere_error_m") != std::string::npos;
   })) << rider.printed();
+  EXPECT_THAT(status(1).dump(), HasSubstr("\"all_clear\":1"));
   EXPECT_THAT(testing::run_canopy({"bulletin", "show", dir_ / "all-clear"}).out, HasSubstr("m overhead"));
 }
 
