@@ -40,6 +40,18 @@ It was not built, because it can gain no more than the row "calm model" below. T
 
 So safety costs two points. What is left is the pool without its worst fifth, and rides.
 
+## The targets
+
+No run had a violation or a false claim. They are of commit 99b75df4.
+
+| Case | Skies | Target | Measured |
+|---|---|---|---|
+| `concrete`, good fixes | 1 to 16 | 95% | 88.7%, and 68% on the worst sky. Skies 201 to 212 gave 94.6% over 70 s on an earlier commit |
+| `station`, vertical bound, over 60 s | 1 to 16 | 70 m | 74.9 m |
+| `abyss`, good fixes from 45 to 65 s | 1 to 4 | 85% | 73.9%. A ride sets nearly all the wider bounds, and with accelerometers it is 92.8% |
+
+A statement has 57 bytes of content. Passing one on every 2 s cost each of 16 devices 7.2 kbit/s. That run took 3.1 s of CPU without statements, and 3.4 s with them and the simulated roof.
+
 ## Storms that rise
 
 `storm_bench 20000` draws a storm at any phase between two extremes, a statement up to 30 s old, and in half of the skies reflections at the device and often at the roof. Of 160,000 skies, 57 break a bound without the statement, by up to 1.44 times,
@@ -64,6 +76,7 @@ The hunt ran only 28 scenarios with the threats `storm` and `all_clear`. None fa
 | A strong range is good to 1.5 m | Pilots are good to 1.2 m. GPS has 2.9 m with tails to 15 m, on samples too, and a tenth of the statements were false warnings. A roof with GPS alone now knows a slope too vaguely for most all-clears. A mean over epochs might mend that. |
 | The fix need not move, since the bound allows for the plane | The first hunt had errors of 62 m at a confidence of 0.6, under statements that described the storm. The fix now moves horizontally by what stands two deviations out of a statement. The height does not, since the barometer's bias is learnt from the signal's. |
 | The simulated roof can start with the run | In `storm_that_a_roof_measures` the crowd had its first fixes a second before the first statement, and nine sound bounds broke. The roof now starts 20 s earlier, as a fixed one would have. A real device that has no statement yet is still exposed. |
+| The fit shows any survey that is wrong by more than a few metres | A tester, a model, gave a height 20 m too great and got all-clears throughout. One second's ranges give the height to 8 m beside a free level, and the place to 1.4 m. An all-clear now also needs a level that is usual, and a place that fits. In the tropics such a height can still pass. |
 | An all-clear is never worse than none | In a mild venue one that is 20 s old gives the plain horizontal bound, and one of 30 s gave 4 m more. A device now ignores one that leaves more open than the storm's hypothesis. |
 
 Under a warning the bound still covers the plain hypotheses too, so a large storm leaves few good fixes although their errors are small. Dropping those, and fitting the bend, is the next thing to try.

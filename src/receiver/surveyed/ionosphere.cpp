@@ -175,9 +175,12 @@ std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, 
   if (!statement) return std::nullopt;
   statement->place = place;
   statement->radius_m = kRegionM;
+  // Each metre by which the surveyed height is wrong passes for half a metre of level, so an all-clear needs
+  // a level that is usual for the place and the hour.
+  const double usual_m = gnss::ionosphere_errors_m(navigation.ionosphere, place, Vec3::UnitZ(), time)[0];
+  if (std::abs(statement->plane[0]) > kFitSigmas * std::hypot(usual_m, statement->sigma[0]))
+    statement->is_clear = false;
   statement->plane += gnss::model_plane(navigation.ionosphere, place, time);
-  // No delay is negative, but a surveyed height that is too great makes it seem so.
-  if (statement->plane[0] < -2 * statement->sigma[0]) statement->is_clear = false;
   return statement;
 }
 

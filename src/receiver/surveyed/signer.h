@@ -6,8 +6,8 @@
 
 namespace canopy::surveyed {
 
-// Each second of a statement's age widens a bound by about half a metre, and each statement costs a device
-// some hundred bytes of its link.
+// Each second of a statement's age widens a bound by about 0.3 m, and each statement costs a device
+// up to 2 kB of its link.
 inline constexpr int kStatementEveryS = 2;
 constexpr bool is_due(Epoch epoch) { return epoch % kStatementEveryS == 0; }
 

@@ -78,8 +78,8 @@ struct BulletinSettings {
   // ephemerides, and carry floors and anchors. It is 0 because they are optional equipment, whose figures are
   // given apart. Raise it for a network that has an operator. See journal/system/bulletins.md.
   double reach = 0;
-  // A surveyed receiver measures the ionosphere, which takes `concrete` from 56% good fixes to over 90. It is
-  // off because it is optional equipment. Turn it on, with a `reach`, where a roof has one. See
+  // A surveyed receiver measures the ionosphere, which takes `concrete` from 56% good fixes to about 90. It
+  // is off because it is optional equipment. Turn it on, with a `reach`, where a roof has one. See
   // journal/position/all-clear.md.
   bool all_clear = false;
   int every_s = 1800;  // the operator signs one at the start, and then so often

@@ -32,11 +32,11 @@ class SurveyedDaemon : public Daemons {
   }
 
   std::string key(int id) const { return dir_ / fmt::format("metro/devices/{}.key", id); }
-  Words roof(const std::string& key_file, const std::string& out) const {
+  Words roof(const std::string& key_file, const std::string& out, double too_high_m = 0) const {
     const std::string lines = testing::read_text(file(1, ".truth.jsonl"));
     const auto truth = nlohmann::json::parse(lines.substr(0, lines.find('\n')));
-    const std::string place =
-        truth["lat_deg"].dump() + "," + truth["lon_deg"].dump() + "," + truth["height_m"].dump();
+    const std::string place = truth["lat_deg"].dump() + "," + truth["lon_deg"].dump() + "," +
+                              std::to_string(truth["height_m"].get<double>() + too_high_m);
     return bare(2) + Words{"--key", key_file, "--surveyed", place, "--all-clear", out};
   }
 };
@@ -56,6 +56,16 @@ TEST_F(SurveyedDaemon, SignsStatementsThatARidersBoundsThenRestOn) {
   })) << rider.printed();
   EXPECT_THAT(status(1).dump(), HasSubstr("\"all_clear\":1"));
   EXPECT_THAT(testing::run_canopy({"bulletin", "show", dir_ / "all-clear"}).out, HasSubstr("m overhead"));
+}
+
+TEST_F(SurveyedDaemon, SignsWarningsIfItsHeightIsOffByTheGeoid) {
+  prepare(24);
+  for (const double too_high_m : {20, -20}) {
+    std::filesystem::remove_all(file(2, ".data"));
+    const Running surveyed(roof(key(2), dir_ / "all-clear", too_high_m));
+    EXPECT_TRUE(surveyed.prints("signing warnings")) << surveyed.printed();
+    EXPECT_THAT(surveyed.printed(), ::testing::Not(HasSubstr("signing all-clears")));
+  }
 }
 
 TEST_F(SurveyedDaemon, RefusesARidersKeyAndAFileOfAnotherKind) {

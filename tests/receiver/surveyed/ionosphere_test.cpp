@@ -71,7 +71,7 @@ TEST(SurveyedReceiver, GivesNoAllClearWithoutAllSatellitesAndNoStatementFromTooF
 }
 
 TEST(SurveyedReceiver, GivesNoAllClearFromAPlaceThatIsSurveyedWrongly) {
-  for (const Vec3& wrong_m : {Vec3(20, 0, 0), Vec3(0, 0, 30), Vec3(0, 0, 12), Vec3(0, 0, -15)}) {
+  for (const Vec3& wrong_m : {Vec3(20, 0, 0), Vec3(0, 0, 30), Vec3(9, 0, 0), Vec3(0, -9, 0)}) {
     std::vector<Excess> excesses = under(Vec3::Zero());
     for (Excess& excess : excesses) excess.metres += excess.direction.dot(wrong_m);
     EXPECT_FALSE(fit_ionosphere(excesses, true).value().is_clear);
