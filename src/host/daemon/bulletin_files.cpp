@@ -9,6 +9,8 @@ namespace {
 
 // An all-clear loses its worth by the second.
 constexpr std::int64_t kLookPeriodNs = 200 * kNsPerMs;
+// A full disk may have room again long before the next bulletin comes.
+constexpr std::int64_t kRetryNs = 5 * kNsPerSecond;
 
 template <typename T>
 bool is_busy(const std::future<T>& work) {
@@ -62,7 +64,7 @@ void BulletinFiles::offer_again() {
 }
 
 void BulletinFiles::poll(std::int64_t now_ns) {
-  keep();
+  keep(now_ns);
   if (is_busy(looking_)) return;
   if (looking_.valid()) {
     std::vector<File> found = looking_.get();
@@ -76,27 +78,39 @@ void BulletinFiles::poll(std::int64_t now_ns) {
   looking_ = std::async(std::launch::async, read, dropped_);
 }
 
-void BulletinFiles::keep() {
+void BulletinFiles::keep(std::int64_t now_ns) {
+  if (is_busy(writing_)) return;
+  if (writing_.valid()) {
+    const bool was_failing = std::exchange(retry_at_ns_, std::nullopt).has_value();
+    for (const File& file : writing_.get()) {
+      (file.path == kept_.path ? kept_ : heads_).is_unwritten = !file.error.empty();
+      if (file.error.empty()) continue;
+      if (!was_failing) note_(file.error + ". The bulletin is used all the same");
+      retry_at_ns_ = now_ns + kRetryNs;
+    }
+  }
   const bulletin::Shelf& shelf = device_.bulletins();
-  if (is_busy(writing_) || std::exchange(kept_edition_, shelf.edition()) == shelf.edition()) return;
+  const bool is_new = std::exchange(kept_edition_, shelf.edition()) != shelf.edition();
+  if (!is_new && !(retry_at_ns_ && now_ns >= *retry_at_ns_)) return;
   std::vector<File> changed;
   for (const auto& [file, bytes] :
        {std::pair(&heads_, shelf.lasting_heads()), {&kept_, shelf.lasting_items()}}) {
     const std::string content(bytes.begin(), bytes.end());
-    if (std::exchange(file->content, content) != content) changed.push_back(*file);
+    if (std::exchange(file->content, content) != content || file->is_unwritten)
+      changed.push_back({file->path, content});
   }
-  if (!changed.empty())
-    writing_ = std::async(std::launch::async, &BulletinFiles::write, this, std::move(changed));
+  if (!changed.empty()) writing_ = std::async(std::launch::async, write, std::move(changed));
 }
 
-void BulletinFiles::write(const std::vector<File>& files) const {
-  for (const File& file : files) {
+std::vector<BulletinFiles::File> BulletinFiles::write(std::vector<File> files) {
+  for (File& file : files) {
     try {
       os::replace_file(file.path, file.content);
     } catch (const InputError& error) {
-      note_(fmt::format("{}. The bulletin is used all the same", error.what()));
+      file.error = error.what();
     }
   }
+  return files;
 }
 
 }  // namespace canopy::daemon

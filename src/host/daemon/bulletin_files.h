@@ -28,14 +28,15 @@ class BulletinFiles {
   struct File {
     std::filesystem::path path;
     std::string content{};
-    std::string error{};      // why it could not be read
+    std::string error{};      // why it could not be read, or written
     std::string complaint{};  // the last about it that was reported
+    bool is_unwritten = false;
   };
 
   static std::vector<File> read(std::vector<File> files);
   void offer(File& file);
-  void keep();
-  void write(const std::vector<File>& files) const;
+  void keep(std::int64_t now_ns);
+  static std::vector<File> write(std::vector<File> files);
 
   device::Device& device_;
   const Note note_;
@@ -44,8 +45,9 @@ class BulletinFiles {
   std::vector<File> dropped_;
   std::int64_t looked_ns_ = 0;
   std::uint64_t kept_edition_ = 0;
+  std::optional<std::int64_t> retry_at_ns_;  // while writes fail
   std::future<std::vector<File>> looking_;
-  std::future<void> writing_;  // last, since its thread reads the members above
+  std::future<std::vector<File>> writing_;
 };
 
 }  // namespace canopy::daemon

@@ -80,6 +80,7 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
       complaint_.clear();
     } catch (const InputError& error) {
       if (std::exchange(complaint_, error.what()) != error.what()) throw;
+      if (file_.ephemerides.empty()) return;
     }
   }
   if (chosen_for_ && std::abs(time - *chosen_for_) < kChoiceLastsS) return;

@@ -82,6 +82,23 @@ TEST_F(Bulletins, TheCommandRefusesVenuesThatWouldMisleadDevices) {
               HasSubstr("may be wrong, so devices use none"));
 }
 
+TEST_F(Bulletins, OneThatCouldNotBeWrittenIsKeptLater) {
+  prepare(1, 30);
+  const Running daemon(playing(1) + Words{"--solo", "--key", key(1), "--bulletin", dir_ / "bulletin",
+                                          "--navigation", dir_ / "absent.rnx"});
+  ASSERT_TRUE(daemon.prints("too few satellites have a valid ephemeris")) << daemon.printed();
+  const std::filesystem::path kept = dir_ / "1.data/bulletin";
+  std::filesystem::create_directories(kept / "in the way");
+  ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);
+  ASSERT_TRUE(daemon.prints("The bulletin is used all the same")) << daemon.printed();
+  std::filesystem::remove_all(kept);
+  EXPECT_TRUE(eventually([&] { return std::filesystem::exists(kept); }, 15));
+
+  // By then it has looked for its navigation file again.
+  ASSERT_TRUE(eventually([&] { return status(1).value("fixes_total", 0) >= 12; }));
+  EXPECT_THAT(daemon.printed(), ::testing::Not(HasSubstr("holds no sound ephemeris")));
+}
+
 TEST_F(Bulletins, DaemonsWithoutEphemeridesWaitForOneAndPassItOnAndNeverGoBack) {
   prepare(2, 45);
   const std::string start_at = std::to_string(standalone::wall_clock_unix_s() + 0.5);
