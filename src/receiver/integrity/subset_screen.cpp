@@ -25,6 +25,9 @@ struct Measurements {
 
 // What the screen needs of one Subset in each lane.
 struct Subsets {
+  // An implicit constructor would not be compiled for the instruction set.
+  HWY_INLINE Subsets() {}  // NOLINT(modernize-use-equals-default)
+
   Vector states[3][4];  // by axis: the position, and the three shifts by the ionosphere
   Vector variances[3];
 };
