@@ -62,15 +62,33 @@ These were rejected on paper:
 The smaller of two bounds is false if either is, so taking the smaller mends no twin. Always stating the anchors' level would mend them all. But by the Monte Carlo, eight anchors would
 then take a crowded station from nearly all good fixes to about two thirds, and a crowd that merely hears the next venue's anchors to none. So the level stands alone in two cases:
 
-- The device is solo, or hears under ten by beacons. These twins work at any offset, and such a device seldom has a narrow bound to lose.
+- The device is solo, or uses beacons and either hears under ten or is too faint for a place of its own. These twins work at any offset, and such a device seldom has a narrow bound to lose.
 - The fix is outside the region. The twin of ten under a liar needs a jump of 400 m, which any region narrower than that shows.
 
 A crowd with a narrow bound therefore keeps watch, with three exchanges in every third second, and in every second while it has no fix. On `life/station`, cut to 70 s
 under four skies, that took the any-age rate from 86.9 to 84.8%. **What remains:** ten or more that are moved together by less than the region's width, and are a fifth of a crowd
-that none of them hears.
+that none of them hears. `open/crowd_of_liars_within_the_anchors_region` shows it. A bound no narrower than the smaller of the anchors' level and the own grid's would
+mend it, for every device that uses beacons. That was not built, since it would widen every crowd's bound to about a lone device's.
+
+Faint devices were first exempt among ten, and eleven liars then gave false claims under three skies of three. Next a device counted as faint in any second without a place
+of its own. That cost `life/station` 5 points under one sky, because such a second finds only the watch's old ranges.
 
 The level is applied to the output alone, after the fusion. So steering, sleep and refusals are as they were. The price is that anchors give no fix where the satellites bound none,
 which is 1 to 3% of a lone device's seconds at 15 to 20 dB-Hz.
+
+## What it gives
+
+Over 16 skies on correlator signal, with no violation and no false claim:
+
+| Case | Good fixes | Worst sky |
+|---|---|---|
+| `equipment/anchors`: one used device | 83.7%, and 85.6% with that day's later changes to the signal | 52% |
+| The same with distances alone; with an accelerometer | 83.1%; 88.6% | 49%; 66% |
+| Three; five | 88.8%; 91.6% | 67%; 68% |
+| The strong devices of `mixed/street`, with 4 anchors | 98.9% | 97.5% |
+| `radios/short-ranging`, with 24 | 63.3% | 48% |
+
+The code takes 0.09 ms of CPU a second on a lone device that makes all eight exchanges, which are 6.4 kbit/s.
 
 ## Short ranging
 

@@ -13,6 +13,9 @@ constexpr int kWideEpochs = 5;
 constexpr int kDisputedEpochs = 4;
 // A device with a narrow bound still asks this often, so that it always has ranges that would show a jump.
 constexpr int kWatchEpochs = 3;
+// A device counts as faint once its own signal has given no place for this many fixes. Single ones often lack
+// it.
+constexpr int kOwnPlaceFixes = 8;
 // A fix says where to find anchors for this long.
 constexpr int kFixLifeEpochs = 5;
 // The turns that peers keep. A small group has few pairs to range. A crowd's layout needs more, and so does a
@@ -105,7 +108,9 @@ std::vector<DeviceId> Anchoring::take_round(int most) {
 void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_place,
                         const integrity::FeltRide& felt) {
   const auto crowd = static_cast<double>(integrity::kEnvelope.sound_neighbours);
-  may_miss_crowd_ = solo_ || (witnesses.is_discovered && (witnesses.heard() < crowd || !has_own_place));
+  if (has_own_place) own_place_fixes_ = kOwnPlaceFixes;
+  may_miss_crowd_ =
+      solo_ || (witnesses.is_discovered && (witnesses.heard() < crowd || own_place_fixes_ == 0));
   speed_.feel(epoch_, felt);
 }
 
@@ -119,6 +124,7 @@ void Anchoring::note(const hal::Fix& fix, const AnchorFinding& finding) {
   state_ = finding.state;
   fix_ecef_ = gnss::to_ecef(fix.position);
   epochs_since_fix_ = 0;
+  own_place_fixes_ = std::max(own_place_fixes_ - 1, 0);
   if (finding.plain_bound_m > kWideBoundM) wide_epochs_ = kWideEpochs + 1;
   if (state_ == AnchorState::kDisagree || state_ == AnchorState::kSignalMoved)
     disputed_epochs_ = kDisputedEpochs;

@@ -67,6 +67,7 @@ class Anchoring {
   // Each counts down from the last fix that was so.
   int wide_epochs_ = 0;
   int disputed_epochs_ = 0;
+  int own_place_fixes_ = 0;
 };
 
 }  // namespace canopy::device
