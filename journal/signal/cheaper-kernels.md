@@ -43,6 +43,7 @@ Highway 1.0 has neither the dot product nor a target for it. It is one line of a
 | Idea | Result |
 |---|---|
 | Huge pages for the heap | 22.0 against 22.1 ms |
+| All code for x86-64-v3, with LTO and `-fno-plt` | 25.3 against 26.3 ms on the `district`, in three runs each on an idle AVX2 machine. Not kept, since the programs would then need AVX2 |
 | mimalloc | It took the same 0.7 ms as glibc's allocator. The cost is the first touch of cold memory |
 | A static libstdc++ | 0.2 ms, within the noise, and it would keep security updates out |
 | A benchmark on samples from far memory | It is 27% slower than the warm one, but ranks no prefetch above another. It stays as `three_cold` |
