@@ -16,6 +16,9 @@ struct Options {
   std::filesystem::path key;
   std::filesystem::path members;
   std::filesystem::path key_record;
+  // Give the device and its peers ephemerides, floors, anchors and the all-clear. There are none by default,
+  // because an operator must sign and deliver them. Name them on the devices that can reach the operator. See
+  // journal/system/bulletins.md.
   std::vector<std::filesystem::path> bulletins;
   // Lets `canopy replay` recompute each fix, and gains no accuracy. It is off because it writes some
   // kilobytes before each fix goes out, so a stalled disk delays fixes. Its CPU was not measured. Turn it on
@@ -30,6 +33,9 @@ struct Options {
   MulticastSettings multicast;
   std::string listen = client::kDefaultEndpoint;
   std::string nmea;
+  // The sound bound stays narrow where the strict one reaches kilometres, as in a small group after a tunnel.
+  // It is off because it fails under a repeater or beside a liar, and NMEA cannot say which bound it carries.
+  // Choose it for a reader that would trust an ordinary receiver. See journal/position/sound-bound.md.
   formats::StatedBound nmea_bound = formats::StatedBound::kStrict;
   Admission readers;  // of `listen` and `nmea`
   std::string metrics;

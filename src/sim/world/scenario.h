@@ -69,6 +69,9 @@ struct RangingSettings {
 
 struct DeviceSettings {
   double used = 0;  // the share that enter with the data folder of an earlier day
+  // Devices feel a ride begin. That takes the sound rate of `abyss` from 54% to 72, and gains little on a
+  // stronger signal. It is off because it is optional equipment, whose figures are given apart. Turn it on
+  // for devices that report their acceleration. See journal/position/accelerometer.md.
   bool accelerometer = false;
   double ephemerides = 1;  // the share that enter with valid ones. The others have yesterday's
 };
@@ -135,7 +138,10 @@ struct Venue {
   double radius_m = 120;
   int floors = 2;
   Interval devices{40, 40};  // whole numbers, both included
-  int guests = 0;            // further devices, which have no front end
+  // Further devices, which have no front end and fix from their neighbours' grids. There are none by default,
+  // because they add no signal and their figures are given apart. Add them, with `link.multicast`, where
+  // phones cannot take samples. See journal/system/guests.md.
+  int guests = 0;
   int copies = 1;
   double spacing_m = 1000;
   Interval cn0_dbhz{15, 20};
@@ -145,7 +151,10 @@ struct Venue {
   Interval sky_blocked_deg{0, 0};  // clockwise from `low` to `high`, which may be the smaller
   double walking = 0.6;
   double churn_per_min = 0.1;
-  bool reference_pressure = false;  // whether it broadcasts the reading of a surveyed barometer
+  // It broadcasts the reading of a surveyed barometer, which takes the right floor from 64% of fixes to 98.
+  // It is off because an operator must install one. Turn it on where floors matter. See
+  // journal/position/likely-floor.md.
+  bool reference_pressure = false;
   OwnFile navigation{};
   // Fixed ranging responders, which give small groups a narrow bound. There are none by default, because an
   // operator must install them. Add them where crowds are rare, with a `bulletin.reach` that brings their
