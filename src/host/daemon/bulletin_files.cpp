@@ -36,6 +36,9 @@ std::vector<BulletinFiles::File> BulletinFiles::read(std::vector<File> files) {
   for (File& file : files) {
     file.content = file.error = "";
     try {
+      // Reading one would wait for a writer, perhaps for ever.
+      if (std::error_code ignored; std::filesystem::is_fifo(file.path, ignored))
+        throw InputError(file.path.string() + " is a pipe, and a bulletin must be a file");
       file.content = os::read_file(file.path, bulletin::kMaxFileBytes);
     } catch (const InputError& error) {
       file.error = error.what();

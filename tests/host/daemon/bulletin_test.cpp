@@ -1,4 +1,6 @@
 // Bulletins as an operator meets them: `canopy bulletin`, and daemons that are started by hand.
+#include <sys/stat.h>
+
 #include "standalone/assistant.h"
 #include "support.h"
 
@@ -97,6 +99,14 @@ TEST_F(Bulletins, OneThatCouldNotBeWrittenIsKeptLater) {
   // By then it has looked for its navigation file again.
   ASSERT_TRUE(eventually([&] { return status(1).value("fixes_total", 0) >= 12; }));
   EXPECT_THAT(daemon.printed(), ::testing::Not(HasSubstr("holds no sound ephemeris")));
+}
+
+TEST_F(Bulletins, APipeInPlaceOfOneDoesNotHoldUpTheDaemon) {
+  prepare(1, 1);
+  ASSERT_EQ(::mkfifo((dir_ / "pipe").c_str(), 0600), 0);
+  Running daemon(playing(1) + Words{"--solo", "--key", key(1), "--bulletin", dir_ / "pipe"});
+  EXPECT_EQ(daemon.ending(), "exit code 0");
+  EXPECT_THAT(daemon.printed(), HasSubstr("is a pipe"));
 }
 
 TEST_F(Bulletins, DaemonsWithoutEphemeridesWaitForOneAndPassItOnAndNeverGoBack) {
