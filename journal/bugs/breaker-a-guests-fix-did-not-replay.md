@@ -4,7 +4,7 @@
 
 **How it showed:** `canopy replay` said "not reproduced". Its fix had a velocity, and the guest's had none. Positions and bounds were the same.
 
-**Cause:** A guest states a velocity more seldom than a receiver does. The flag for that was added to the fix's `Setting`, but not to the record of its alignment, and no test replayed a guest.
+**Cause:** A guest states no velocity. The flag for that was added to the fix's `Setting`, but not to the record of its alignment, and no test replayed a guest.
 
 **Fix:** The record holds the flag. To look for others of the kind, ten fixes of each of about a hundred random scenarios with optional equipment were replayed. The only other differences were in runs with forgers, whose logs do not hold what they sent.
 
