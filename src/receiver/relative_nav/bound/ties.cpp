@@ -169,7 +169,7 @@ void Ties::follow(const Allowance& allowance) {
       const Tie& tie = ties_[i];
       if ((i < followed_ && !before[tie.from] && !before[tie.to]) || tie.least_m >= widest_m_[tie.to])
         continue;
-      work::count_us(0.02);
+      work::count_us(0.05);
       if (const float widest_m = tighten_through(tie, partings_m_[tie.from], partings_m_[tie.to]);
           widest_m >= 0) {
         widest_m_[tie.to] = widest_m;

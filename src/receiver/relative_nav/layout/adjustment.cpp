@@ -53,7 +53,7 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     : columns_(assign_columns(layout, hypothesis != nullptr)),
       normals_(columns_.excess + 1),
       rows_(graph.ranges().size()) {
-  work::count_us(0.03, rows_.size());
+  work::count_us(0.04, rows_.size());
   work::count_us(2e-5 * std::pow(columns_.excess, 3));
   const double scale = hypothesis != nullptr ? 1 / kRangeOverbound : 1;
   for (std::size_t i = 0; i < rows_.size(); ++i) {
