@@ -19,13 +19,15 @@ HWY_INLINE Vector all(double value) { return hn::Set(Doubles(), value); }
 
 // One measurement in each lane, as a row of Downdates::terms().
 struct Measurements {
+  // An implicit constructor would not be compiled for the instruction set.
+  HWY_INLINE Measurements() {}  // NOLINT(modernize-use-equals-default)
+
   Vector terms[Downdates::kTerms];
   Vector variance;
 };
 
 // What the screen needs of one Subset in each lane.
 struct Subsets {
-  // An implicit constructor would not be compiled for the instruction set.
   HWY_INLINE Subsets() {}  // NOLINT(modernize-use-equals-default)
 
   Vector states[3][4];  // by axis: the position, and the three shifts by the ionosphere
