@@ -63,6 +63,13 @@ Place SignalTrack::sharpest() const {
   return {ecef + reckoned_m_, across.level_m, up.vertical_m};
 }
 
+// A window that has a jump in it excuses nothing, so the last second counts in full.
+Place SignalTrack::reach() const {
+  const Place place = sharpest();
+  const double ride_m = unseen_ride_m(std::max(unseen_s_ - excused_s_, 0.0) + 1);
+  return {place.ecef, place.level_m + ride_m, place.vertical_m + ride_m};
+}
+
 void SignalTrack::glimpse(const Vec2& velocity_m_s) {
   excused_s_ += 1 - kGlimpsedMS / kEnvelope.ride_m_s;
   velocity_m_s_ = velocity_m_s;

@@ -41,6 +41,8 @@ class SignalTrack {
 
   // The same by its sharpest sighting alone, which no jump can have left on the track.
   Place sharpest() const;
+  // That place, widened by any ride since the last sighting.
+  Place reach() const;
 
   // Starts an epoch.
   void advance(const Stride& stride);

@@ -78,7 +78,7 @@ class Monitor {
   // Whether it is, but for a jump that its places are too vague to exclude.
   bool has_nothing_against_own_signal() const {
     const integrity::OwnSignal::Hypothesis moved = hypothesis(own_);
-    return !moved.is_open || (moved.before_jump && !may_be_repeated());
+    return !moved.is_open || (own_ && moved.before_jump && !may_be_repeated());
   }
   // Whether the own signal should say where to look, even in an epoch that cannot exclude a jump. A device
   // with under three witnesses owes the fixes that it would have alone.
