@@ -66,10 +66,13 @@ Bound bound(const Evidence& evidence) {
   const Separation by_peers = doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true})
                                             : Separation{none, evidence.fix_m, none};
 
-  // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
-  const bool is_implied = by_peers.levels.is_bounded();
+  // The own signal is sound. Levels that do without it, and without as many peers, hold then too. They
+  // save a second separation, unless a remembered region is so much narrower that they would set the bound.
+  const ProtectionLevels remembered = doubt.levels_about(evidence.fix_m);
+  const bool is_implied =
+      by_peers.levels.is_bounded() && by_peers.levels.horizontal.metres < 2 * remembered.horizontal.metres;
   Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels};
-  result.parts = {alone, result.levels, by_peers.levels, doubt.levels_about(evidence.fix_m)};
+  result.parts = {alone, result.levels, by_peers.levels, remembered};
   result.if_sound = all;
   result.if_sound.narrow(alone);
   if (evidence.pool && evidence.sound_margin)

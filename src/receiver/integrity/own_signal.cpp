@@ -333,8 +333,8 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
     hypothesis.before_jump = track_.sharpest();
   }
   // A jump is also the only case if nothing but this epoch's lack of a sure place opens it.
-  if (hypothesis.is_open && !(own && input_.sighting) && !track_.empty() && latch_ == Latch::kClear && strikes_ == 0 &&
-      !may_be_moved(hypothesis, false, is_at_edge))
+  if (hypothesis.is_open && !(own && input_.sighting) && !track_.empty() && latch_ == Latch::kClear &&
+      strikes_ == 0 && !may_be_moved(hypothesis, false, is_at_edge))
     hypothesis.before_jump = track_.reach();
   return hypothesis;
 }
