@@ -298,8 +298,10 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m,
                                 bound.by_peers_vertical_m,
                                 integrity::horizontal_level_m(setting.geometry().allowance)};
-  if (leaves_peaks_unexplained(sum, sky)) {
-    fusion.supported = false;
+  if (const int unexplained = unexplained_peaks(sum, sky); unexplained > sum.solution.wrong_satellites) {
+    // Harsh echoes carry a few peaks off for seconds. That must not cost a lock on which the rest agree.
+    constexpr int kMostOneIn = 5;
+    fusion.supported = is_supported && kMostOneIn * unexplained <= std::ssize(sum.solution.used);
     fusion.reason = hal::Reason::kSatellitesDisagree;
     return fusion;
   }

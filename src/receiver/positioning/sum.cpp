@@ -64,7 +64,7 @@ bool proves_lock(const Sum& sum) {
          log_odds_over_noise(std::span(deflections).subspan(kFitted)) > std::log(integrity::kTrueLockOdds);
 }
 
-bool leaves_peaks_unexplained(const Sum& sum, const Sky& sky) {
+int unexplained_peaks(const Sum& sum, const Sky& sky) {
   int count = 0;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     const JointImage& image = sum.joint.images[s];
@@ -74,7 +74,7 @@ bool leaves_peaks_unexplained(const Sum& sum, const Sky& sky) {
         std::abs(expected_m) < reach_m / 2)
       ++count;
   }
-  return count > sum.solution.wrong_satellites;
+  return count;
 }
 
 integrity::Influence influence_on(const Sum& sum, Contributions others) {

@@ -22,9 +22,9 @@ bool has_signal(const Joint& joint);
 // Whether a search could not have lined these peaks up at a false place.
 bool proves_lock(const Sum& sum);
 
-// Whether more clear peaks lie at the ends of their taps, where the solution does not put them, than may be
-// wrong. The peaks that it rests on are then likely to be side peaks.
-bool leaves_peaks_unexplained(const Sum& sum, const Sky& sky);
+// The clear peaks that lie at the ends of their taps, where the solution does not put them. If they are more
+// than may be wrong, the peaks that it rests on may be side peaks.
+int unexplained_peaks(const Sum& sum, const Sky& sky);
 
 // Each device's part in the sum's peaks, and then the part that each of `others` would have. The devices'
 // standing is left to the caller.
