@@ -36,6 +36,12 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Searching around the last fix](signal/search-after-a-loss.md)
 - [Holding the time through a tunnel (rejected)](signal/time-through-a-tunnel.md)
 - [Searching every place within the limit](signal/wide-search.md)
+- [Cheaper kernels, for the same correlations](signal/cheaper-kernels.md)
+- [Predicting the GPS message](signal/gps-message.md)
+- [Ordinary fixes with Galileo alone or BeiDou alone](signal/one-pilot-system.md)
+- [Searching a tunnel in turns](signal/searching-in-turns.md)
+- [Only as much signal as the crowd needs](signal/signal-by-need.md)
+- [Integrating the whole window, with GPS's bits wiped off](signal/whole-window.md)
 
 ## Geometry, fusion and the bounds
 
@@ -92,6 +98,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Remembering a proven shape](position/proven-shape.md)
 - [A fallback that an app can use](position/sound-bound.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
+- [The ionosphere's all-clear](position/all-clear.md)
+- [Anchors](position/anchors.md)
+- [The likely floor](position/likely-floor.md)
 
 ## The link, the daemon and the source
 
@@ -120,6 +129,10 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)
 - [Finding a fair draw of any crowd: the roll call](system/roll-call.md)
+- [Bulletins: signed items that any device passes on](system/bulletins.md)
+- [Guests](system/guests.md)
+- [Less work between the last grid and the answer](system/less-work-after-the-grids.md)
+- [Timing each command on a small and a large input](system/timing-the-commands.md)
 
 ## The simulator and the checks
 
