@@ -60,6 +60,14 @@ Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
          rotation.covariance_m2(problem.lever_m);
 }
 
+// To fix each of n devices by three others takes 3n - 6 pairs. With fewer, layouts that differ in many places
+// at once fit alike, and the searches for other minima, which move one device or fold one group, miss them.
+// Such a layout is believed only once this device has kept its place through another epoch's ranges.
+bool is_untested(const LayoutTracker& tracker) {
+  const RangeGraph& graph = tracker.graph();
+  return graph.pairs() + 6 < 3 * graph.connected().count() && !tracker.quality(kSelf).continuous;
+}
+
 }  // namespace
 
 std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
@@ -76,7 +84,8 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   const Problem whole = problem_of(weights, ladder.back());
   const bool has_lever = layout.places[kSelf].placed && whole.lever.coefficients[kSelf] > 0;
   std::optional<LayoutBound> by_layout;
-  if (has_lever && tracker.fits() && !effort.is_out_of_time()) by_layout.emplace(whole);
+  if (has_lever && tracker.fits() && !is_untested(tracker) && !effort.is_out_of_time())
+    by_layout.emplace(whole);
   const UnseenRide ride = has_lever ? unseen_ride(whole, link_range_m, effort) : UnseenRide{};
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
   const Reaches reaches = reaches_of(weights, ladder.back(), estimates);
