@@ -48,9 +48,14 @@ double mean_clock_m(const Clocks& clocks_m, const Clocks& logs) {
   return (odds * clocks_m).sum() / odds.sum();
 }
 
+// The clock around which the own one is tried. A place far above or below the reference shifts all peaks
+// alike, and the pool's clock makes up for that. Trials around zero would then miss the own peaks, and the
+// time would take up the rest of the shift.
+double central_clock_m(const Solution& pool) { return std::abs(pool.clock_m) > kReachM ? pool.clock_m : 0; }
+
 // The time error that best fits the own GPS peaks, with the place fixed and the clock free. Peers' grids say
 // nothing of it, as each is on its own time.
-void solve_own_time(std::span<const OwnImage> images, const Sky& sky, Solution& solution) {
+void solve_own_time(std::span<const OwnImage> images, const Sky& sky, double central_m, Solution& solution) {
   constexpr double kStepM = 25;
   constexpr int kClockSteps = 8;
   constexpr int kPeakSteps = 10;
@@ -60,7 +65,7 @@ void solve_own_time(std::span<const OwnImage> images, const Sky& sky, Solution& 
   Table logs = Table::Zero();
   for (std::size_t s = 0; s < sky.size() && sky[s].id.system == gnss::System::kGps; ++s) {
     std::array<double, 2 * kPeakSteps + 1> at{};
-    const double origin_m = sky[s].direction.dot(solution.position_m);
+    const double origin_m = sky[s].direction.dot(solution.position_m) + central_m;
     for (int k = -kPeakSteps; k <= kPeakSteps; ++k)
       at[k + kPeakSteps] = gps_shape().value_weights(k * kStepM).dot(images[s].taps);
     for (int t = -kTimeSteps; t <= kTimeSteps; ++t) {
@@ -97,19 +102,21 @@ void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, bo
   std::vector<OwnImage> images;
   for (std::size_t s = 0; s < sky.size(); ++s)
     images.push_back(sum_known(grids, s, joint.scatter_m2.expected));
+  const double central_m = central_clock_m(solution);
   for (const std::size_t s : solution.used) {
     const OwnImage& own = images[s];
     variance += own.variance;
     const JointImage& image = joint.images[s];
+    const double origin_m = image.advance_m - solution.clock_m + central_m;
     for (int k = 0; k < kSteps; ++k)
-      logs[k] += image.shape->value_weights(image.advance_m - solution.clock_m + clocks_m[k]).dot(own.taps);
+      logs[k] += image.shape->value_weights(origin_m + clocks_m[k]).dot(own.taps);
     const double moving_hz = sky[s].direction.head<2>().dot(solution.velocity_m_s) / gnss::kWavelengthM;
     turn += own.turn * std::polar(1.0, -kRadPerHz * moving_hz);
     turn_variance += own.turn_variance;
   }
   solution.own_signal_sigmas = variance > 0 ? logs.maxCoeff() / std::sqrt(variance) : 0;
-  solve_own_time(images, sky, solution);
-  solution.clock_m = mean_clock_m(clocks_m, logs);
+  solve_own_time(images, sky, central_m, solution);
+  solution.clock_m = central_m + mean_clock_m(clocks_m, logs);
   solution.clock_rate = 0;
   if (!(std::norm(turn) > square(kLeastTurnSigmas) * turn_variance)) return;
   const double variance_hz2 = turn_variance / std::norm(turn) / square(kRadPerHz);

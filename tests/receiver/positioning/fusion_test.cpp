@@ -41,6 +41,26 @@ TEST(Fusion, WithoutPeersClocksTheOwnGridSetsTheClockAndThePoolThePosition) {
   }
 }
 
+TEST(Fusion, TheOwnClockAndTimeAreReadAtAPlaceFarAboveOrBelowTheReference) {
+  for (const double up_m : {-400.0, 400.0}) {
+    Cluster cluster(4);
+    // At one elevation, a height and a clock can cancel in every range.
+    constexpr double kSine = 0.8;
+    for (Satellite& satellite : cluster.sky)
+      satellite.direction << 0.6 * satellite.direction.head<2>().normalized(), kSine;
+    cluster.add(8);
+    cluster.clock_known = false;
+    cluster.add_scattered(10, 1);
+    Sum sum = cluster.sums(cluster.all()).pool.value_or(Sum{});
+    sum.solution.position_m.z() = up_m;
+    sum.solution.clock_m = -kSine * up_m;
+    solve_own_clock(cluster.all(), sum.joint, cluster.sky, true, sum.solution);
+    EXPECT_NEAR(sum.solution.clock_m, -kSine * up_m, 10);
+    EXPECT_GT(sum.solution.own_signal_sigmas.value_or(0), 10);
+    EXPECT_NEAR(sum.solution.free_time_s, 0, 0.05);
+  }
+}
+
 TEST(Fusion, FewerPeersWidenTheBoundAndLowerTheConfidence) {
   Cluster cluster(3);
   cluster.add_scattered(40, 1);
