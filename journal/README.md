@@ -165,6 +165,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Changed tests, from b367a66 to 303875db](testing/fourth-review-of-changed-tests.md)
 - [The known bugs' reproducers, after the redesigns](testing/reproducers-after-the-redesigns.md)
 - [Changed tests, from 08e03ce5 to 8ea807cc](testing/fifth-review-of-changed-tests.md)
+- [Changed tests, from 33e5f69e to bb56f374](testing/sixth-review-of-changed-tests.md)
 - [Trying to break a rider's day](testing/breaking-the-riders-day.md)
 - [A rider's day and large crowds, with all redesigns together](testing/riders-day-results.md)
 - [Trying to break the optional equipment](testing/breaking-the-equipment.md)
