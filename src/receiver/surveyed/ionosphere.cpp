@@ -176,9 +176,11 @@ std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, 
   statement->place = place;
   statement->radius_m = kRegionM;
   // Each metre by which the surveyed height is wrong passes for half a metre of level, so an all-clear needs
-  // a level that is usual for the place and the hour.
+  // a level that is usual for the place and the hour. One calm day in 80 is not, and 20 m give over 3
+  // deviations.
+  constexpr double kUsualSigmas = 2.5;
   const double usual_m = gnss::ionosphere_errors_m(navigation.ionosphere, place, Vec3::UnitZ(), time)[0];
-  if (std::abs(statement->plane[0]) > kFitSigmas * std::hypot(usual_m, statement->sigma[0]))
+  if (std::abs(statement->plane[0]) > kUsualSigmas * std::hypot(usual_m, statement->sigma[0]))
     statement->is_clear = false;
   statement->plane += gnss::model_plane(navigation.ionosphere, place, time);
   return statement;
