@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -76,7 +77,9 @@ class PageTest(unittest.TestCase):
         return self.browser.execute_script(text, *arguments)
 
     def wait(self, condition: Any) -> None:
-        WebDriverWait(self.browser, 60, poll_frequency=0.05).until(lambda _: condition())
+        # A page that is being drawn again can replace an element between two calls.
+        WebDriverWait(self.browser, 60, poll_frequency=0.05,
+                      ignored_exceptions=[StaleElementReferenceException]).until(lambda _: condition())
 
     def wait_for_text(self, selector: str, text: str) -> None:
         self.wait(lambda: text in self.find(selector).text)
