@@ -14,43 +14,58 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from audit import __doc__ as checks_text
 from audit.claims import check_claims
 from audit.clients import check_clients
+from audit.equipment import check_equipment, read_bulletins
 from audit.faults import check_faults
 from audit.live import SEEN, run_live
 from audit.outputs import check_outputs
+from audit.pooling import check_pooling
 from audit.provenance import check_provenance, check_replays
 from audit.records import read_run
+from audit.status import check_statuses
 from audit.verdict import Verdict
 
 TOOLS = Path(__file__).resolve().parent
 SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml"
              for name in ("machine", "crashes", "lies", "radios", "wrong-time", "restarts", "near-peers",
-                          "rotation", "instants")]
+                          "rotation", "instants", "field-crashes", "field-equipment", "field-anchors",
+                          "field-lies")]
 CORES_FOR_A_RUN = 5
 
 
 def judge(canopy: Path, folder: Path) -> Verdict:
-    run, verdict = read_run(canopy, folder), Verdict()
     seen = json.loads((folder / SEEN).read_text()) if (folder / SEEN).exists() else None
+    run, verdict = read_run(canopy, folder, seen.get("rotted", []) if seen else []), Verdict()
     verdict.figures["seed, commit"] = f"{run.manifest['seed']}, {run.manifest['commit']}"
     check_outputs(run, verdict)
     logged = check_provenance(run, verdict)
     check_replays(canopy, run, verdict)
-    check_claims(canopy, run, verdict)
+    check_claims(canopy, run, seen.get("revoked", []) if seen else [], verdict)
     check_faults(run, seen["outside"] if seen else [], verdict)
     needed = ["bounds", "synced_before_sent", "replay", "no_claim_is_false"]
     if seen:
         check_clients(run, seen, logged, verdict)
-        verdict.figures["exit code of `canopy run`"] = str(seen["exit_code"])
+        verdict.figures["exit code of the runner"] = str(seen["exit_code"])
         needed += ["clients_agree", "watch_is_never_stale", "nmea_is_never_stale"]
+    if seen and run.by_hand:
+        check_statuses(run, seen["statuses"], verdict)
+        check_equipment(run, seen, read_bulletins(run), verdict)
+        check_pooling(run, seen, verdict)
+        late = sum(map(len, run.manifest["machine"]["late_radio_seconds"].values()))
+        verdict.figures["samples later than stated"] = f"in {late:,} device-seconds"
+        needed += ["gpsd_agrees", "status_agrees", "crowd_finds_itself"]
+        if run.manifest["scenario"]["bulletin"]["reach"] > 0:
+            needed += ["bulletin_is_the_operators"]
     for promise in needed:
         verdict.hold("was_tested", verdict.cases[promise] > 0, "no case of", promise)
     return verdict
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, epilog=checks_text,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("targets", nargs="*", type=Path, default=SCENARIOS, metavar="SCENARIO_OR_RUN",
                         help="scenarios to run, or folders of finished runs (default: the audit's own)")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")

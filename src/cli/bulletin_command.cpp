@@ -121,13 +121,18 @@ bulletin::Venues read_venues(const Arguments& arguments) {
   bulletin::Venues venues = venue_file::parse(os::read_file(file, venue_file::kMaxBytes), file);
   if (venues.empty())
     throw InputError(file + " has no [[venue]]. To withdraw every venue, sign without --venues");
-  // Devices would take their ranges to that member for ranges to a surveyed place.
+  // Devices would take their ranges to a device with an anchor's id for ranges to a surveyed place. A role
+  // never changes, so no device can get such an id later.
   const link::MemberList list = daemon::read_signers_list(arguments.key, arguments.members);
   for (const bulletin::Venue& venue : venues) {
     for (const bulletin::Anchor& anchor : venue.anchors.anchors) {
-      if (!std::ranges::binary_search(list.membership().members, anchor.id)) continue;
-      throw InputError(fmt::format("{}: anchor {} of the venue '{}' has the id of a member. Give it another",
-                                   file, anchor.id, venue.name));
+      const auto role = list.membership().roles.find(anchor.id);
+      if (role != list.membership().roles.end() && role->second == link::Role::kAnchor) continue;
+      const bool is_taken = std::ranges::binary_search(list.membership().members, anchor.id);
+      throw InputError(fmt::format(
+          "{}: anchor {} of the venue '{}' {}", file, anchor.id, venue.name,
+          is_taken ? "has the id of a member. Give it another"
+                   : "is not in the member list. Reserve its id with `canopy keys certify --role anchor`"));
     }
   }
   return venues;

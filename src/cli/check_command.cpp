@@ -14,8 +14,13 @@ struct CheckOptions {
   std::vector<std::filesystem::path> paths;
   bool json = false;
   std::filesystem::path summary;
+  // Lets the merge trace every grid, where a crowd's summaries would keep a small sample. It is off because a
+  // summary then has no limit on its size, in place of 50 kB. Turn it on when machines fail in a crowd. See
+  // journal/testing/checker.md.
+  bool all_evidence = false;
   check::Span span;
   std::vector<std::pair<double, double>> faults;
+  check::FailedMachines failed;
 };
 
 check::Summary read_machine(const std::filesystem::path& path, const CheckOptions& options) {
@@ -38,7 +43,7 @@ bool run_check(const CheckOptions& options) {
   std::vector<check::EventInfo> faults;
   for (const auto& [at_s, for_s] : options.faults) faults.push_back({"fault", at_s, for_s, "", {}, 0});
 
-  check::Verdict verdict = check::conclude(machines, faults);
+  check::Verdict verdict = check::conclude(machines, faults, options.failed);
   if (!options.summary.empty()) {
     try {
       if (os::has_content(options.summary)) check::read_summary(options.summary);
@@ -46,7 +51,8 @@ bool run_check(const CheckOptions& options) {
       throw InputError(options.summary.string() +
                        " is not an earlier summary, and would be lost. Choose another name");
     }
-    check::write_summary(machines.front(), options.summary);
+    check::write_summary(machines.front(), options.summary,
+                         options.all_evidence ? SIZE_MAX : check::kMaxSummaryBytes);
     verdict.missing_machines.clear();  // they are called when the summaries are merged
   } else if (verdict.passed() && verdict.tally.device_seconds == 0) {
     throw InputError("the run has not recorded a second of any device, so there is nothing to check");
@@ -75,13 +81,24 @@ void add_check_command(CLI::App& app) {
   command->add_option("DIR", options->paths, "A run's folder, or the folders or summaries of its machines")
       ->required();
   command->add_flag("--json", options->json, "Print the figures as JSON");
-  command->add_option("--summary", options->summary,
-                      "Judge this machine's share alone, and write its summary");
+  CLI::Option* summary = command->add_option("--summary", options->summary,
+                                             "Judge this machine's share alone, and write its summary");
+  command
+      ->add_flag("--all-evidence", options->all_evidence,
+                 "Let that summary pass 50 KB, so that every grid can be traced")
+      ->needs(summary);
   add_span_options(*command, options->span);
   command->add_option("--fault", options->faults, "A fault from outside the scenario, to give figures for")
       ->delimiter(':')
       ->allow_extra_args(false)
       ->type_name("AT_S:FOR_S");
+  const auto add_machines = [&](const char* name, std::vector<int>& indices, const char* help) {
+    command->add_option(name, indices, help)->delimiter(',')->allow_extra_args(false)->type_name("INDEX,...");
+  };
+  add_machines("--hindered", options->failed.hindered,
+               "Machines that were frozen or slowed, to give the others' deadlines apart");
+  add_machines("--emptied", options->failed.emptied,
+               "Machines that lost their folder, so their earlier grids cannot be traced");
   command->callback([options] {
     if (!run_check(*options)) throw CLI::RuntimeError(1);
   });

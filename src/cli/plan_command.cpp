@@ -21,6 +21,8 @@ struct Arguments {
   std::optional<int> print_sky;
   std::filesystem::path out;
   bool no_solo = false;
+  // Gains only a little CPU, and loses weak signal. Turn it on to see what long integration gives. See
+  // journal/signal/whole-window.md.
   bool noncoherent = false;
   bool json = false;
   bool quiet = false;

@@ -16,14 +16,35 @@ struct Arguments {
   std::filesystem::path scenario;
   std::filesystem::path out;
   std::optional<std::uint64_t> seed;
+  std::vector<std::string> sets;
+  double scale = 1;
   std::string signal = "samples";
   run::Options options;
   realtime::Share share;
+  // Gains only a little CPU, and loses weak signal. Turn it on to see what long integration gives. See
+  // journal/signal/whole-window.md.
   bool noncoherent = false;
   bool virtual_time = false;
   bool quiet = false;
   int jobs = static_cast<int>(std::max(1U, std::thread::hardware_concurrency()));
 };
+
+world::Scenario scenario_of(const Arguments& arguments) {
+  std::vector<world::Change> changes;
+  for (const std::string& set : arguments.sets) {
+    const std::vector<world::Change> values = world::parse_changes(set);
+    if (values.size() > 1)
+      throw InputError(fmt::format("--set {}: a run takes one value, and canopy plan several", set));
+    changes.push_back(values.front());
+  }
+  world::Scenario scenario = world::load_scenario(arguments.scenario, changes);
+  scenario.seed = arguments.seed.value_or(scenario.seed);
+  if (!(arguments.scale > 0 && arguments.scale <= 1))
+    throw InputError("--scale must be over 0, and at most 1");
+  for (world::Venue& venue : scenario.venues)
+    venue.copies = std::max(1, static_cast<int>(std::lround(arguments.scale * venue.copies)));
+  return scenario;
+}
 
 void run_virtually(const world::World& world, const Arguments& arguments, run::Manifest& manifest,
                    run::Folder& folder, run::Progress& progress) {
@@ -53,9 +74,7 @@ void run_scenario(Arguments& arguments) {
   arguments.options.signal = arguments.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
   arguments.options.coherent = !arguments.noncoherent;
   realtime::validate(arguments.share);
-  world::Scenario scenario = world::load_scenario(arguments.scenario);
-  scenario.seed = arguments.seed.value_or(scenario.seed);
-  const world::World world(std::move(scenario));
+  const world::World world(scenario_of(arguments));
   if (arguments.virtual_time) simulation::require_memory(world, arguments.options);
   run::Manifest manifest(world, arguments.options, arguments.scenario.stem(), built_commit());
   run::Folder folder(arguments.out);
@@ -102,6 +121,13 @@ void add_run_command(CLI::App& app) {
       ->required();
   command->add_option("--seed", arguments->seed, "Replaces the scenario's seed")
       ->check(CLI::NonNegativeNumber);
+  command
+      ->add_option("--set", arguments->sets,
+                   "Replaces a key's value, as in venue.hall.devices=200; may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("KEY=VALUE");
+  command->add_option("--scale", arguments->scale,
+                      "Keeps this share of each venue's copies, and at least one");
   command->add_flag("--solo", arguments->options.solo, "No peer links: the baseline");
   command->add_flag("--audit", arguments->options.audit,
                     "Record and check each fix's claims and each grid's way, and keep what replay needs");

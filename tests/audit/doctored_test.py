@@ -1,6 +1,7 @@
 """The audit passes an honest run, and names the promise when a record of it is doctored."""
 import copy
 import json
+import math
 import re
 import selectors
 import shutil
@@ -18,6 +19,7 @@ from unittest import mock
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 import audit_promises  # noqa: E402
 from audit import claims, clients, faults, geodesy, outputs, provenance, records, witness  # noqa: E402
+from audit.documents import status_names  # noqa: E402
 from audit.verdict import Verdict  # noqa: E402
 
 CANOPY = Path(sys.argv.pop(1))
@@ -40,11 +42,11 @@ def client_of(kind, run, device):
     return {"kind": kind, "device": device, "dropped": False, "lines": lines, "held_s": [0] * 100}
 
 
-def gga_of(line):
+def gga_of(line, widest_m=1708):
     """The GGA sentence of an output, in the northern and western hemispheres."""
     minutes, seconds = divmod((line["epoch"] + 1 - 18) % 86400, 60)
     place = ",,,,0,00,,,M,"
-    if line["status"] == "fix":
+    if line["status"] == "fix" and math.hypot(line["bound_h_m"], line["bound_v_m"]) <= widest_m:
         north, west = (int(x) * 100 + x % 1 * 60 for x in (line["lat_deg"], -line["lon_deg"]))
         altitude_m = line.get("height_msl_m", line["height_m"])
         place = f"{north:.5f},N,{west:.5f},W,1,12,1.0,{altitude_m},M,{line['height_m'] - altitude_m:.1f}"
@@ -252,6 +254,7 @@ class Doctored(unittest.TestCase):
 
         self.expect(
             ("nmea_checksum", garble),
+            ("nmea_drops_a_wide_fix", lambda: setattr(self, "write_nmea", lambda line: gga_of(line, 1e9))),
             ("nmea_order", lambda: self.nmea["lines"].reverse()),
             ("nmea_is_never_stale", delay),
             ("nmea_agrees", lambda: self.nmea["lines"][20][1].update(height_m=999)),
@@ -267,6 +270,25 @@ class Doctored(unittest.TestCase):
         self.fix.update(latency_ms=1200)
         self.lines.insert(20, self.lines[0])
         self.assertLessEqual({"order", "deadline"}, self.broken())
+
+    def test_a_revocation_excuses_no_other_devices_census(self):
+        folder = shutil.copytree(self.honest.folder, self.scratch / "revoked")
+        stated = folder / "audit" / f"{self.sound}.claims.jsonl"
+        lines = claims.read_records(stated)
+        limits = next(line for line in lines if line["epoch"] == self.fix["epoch"])["claims"]["limits"]
+        limits.append({"if": {}, "kind": "witnesses", "quantity": "witnesses", "most": -1})
+        stated.write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+        self.records.folder = folder
+        others = list(self.records.outputs.keys() - {self.sound})
+        for devices, at_s, excused in ([self.sound], 0, True), ([self.sound], 28, False), (others, 0, False):
+            verdict = Verdict()
+            claims.check_true(CANOPY, self.records, [{"devices": devices, "at_s": at_s}], verdict)
+            self.assertEqual(set(verdict.broken), set() if excused else {"no_claim_is_false"})
+
+    def test_each_field_of_the_status_has_its_own_names(self):
+        names = {"problems": "nothing_found", "bound_cause": "weak_signal", "anchors": "inconsistent"}
+        for field, name in names.items():
+            self.assertEqual(status_names(field) & {*names.values(), "hint", "places"}, {name})
 
     def test_the_command_fails_on_an_altered_fix_a_false_claim_and_a_lost_archive(self):
         folder = shutil.copytree(self.honest.folder, self.scratch / "doctored")

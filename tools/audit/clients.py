@@ -5,6 +5,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from .faults import check_not_held_up
+from .gpsd import check_gpsd
 from .nmea import check_nmea, reports_of
 from .outputs import check_line
 from .provenance import check_grids_of_fix
@@ -84,6 +85,8 @@ def check_clients(run: Run, seen: Json, logged: dict[str, Json], verdict: Verdic
             check_watcher(run, client, verdict)
         elif client["kind"] == "nmea":
             check_nmea(run, client, fixes_sent, verdict)
+        elif client["kind"] == "gpsd":
+            check_gpsd(run, client, fixes_sent, verdict)
         elif client["kind"].startswith("deaf"):
             check_backlog(run, client, verdict)
     deaf = [client for client in seen["clients"] if client["kind"] == "deaf"]

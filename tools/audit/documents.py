@@ -17,3 +17,11 @@ def reason_codes() -> set[str]:
 def hypotheses() -> set[str]:
     """The names that head a row of a table on the page about integrity."""
     return set(re.findall(r"^\| `(\w+)` \|", (DOCS / "integrity.md").read_text(), re.MULTILINE))
+
+
+@cache
+def status_names(field: str) -> set[str]:
+    """The values that the manual lists for `problems`, `bound_cause` or `anchors`."""
+    lead = {"problems": "| Problem |", "bound_cause": "| Cause |", "anchors": "`anchors` gives"}[field]
+    passage = (DOCS / "daemon.md").read_text().split(lead)[1].split("\n\n")[0]
+    return set(re.findall(r"`(\w+)`" if field == "anchors" else r"^\| `(\w+)`", passage, re.MULTILINE))

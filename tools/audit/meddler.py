@@ -3,15 +3,18 @@
 kill           SIGKILL to a share of the daemons. The runner does not restart them.
 stop           SIGSTOP to a share of the daemons, then SIGCONT.
 stutter        A share of the daemons stop for 5 ms to 1.5 s, over and over, each by itself.
-starve         The runner and every daemon are confined to one core.
+starve         Every daemon is confined to one core, and so is the runner unless `spare_world` is set.
 stop_world     SIGSTOP to the runner: no samples, no datagrams and no recorder.
 stop_watchers  SIGSTOP to each `canopy watch`.
 twin           A second daemon is started on the folders of a share of the daemons.
+rot            Bytes change in every file of each device that is down, and some files are cut short.
+revoke         The operator of hand-started daemons revokes a share of them.
 """
 import contextlib
 import heapq
 import os
 import random
+import shutil
 import signal
 import subprocess
 from collections.abc import Callable, Iterator
@@ -29,10 +32,13 @@ class Meddler:
         self.runner, self.daemons, self.witness, self.now_s = runner, daemons, witness, now_s
         self.random = random.Random(seed)
         self.applied: list[Json] = []
+        self.revoked: list[Json] = []
+        self.rotted: list[str] = []
         self.twins: list[tuple[Daemon, subprocess.Popen[bytes]]] = []
         self.agenda: list[tuple[float, int, Steps]] = []
         kinds = {"kill": self.kill, "stop": self.stop, "stutter": self.stutter, "starve": self.starve,
-                 "stop_world": self.stop_world, "stop_watchers": self.stop_watchers, "twin": self.twin}
+                 "stop_world": self.stop_world, "stop_watchers": self.stop_watchers, "twin": self.twin,
+                 "rot": self.rot, "revoke": self.revoke}
         for fault in faults:
             self.plan(fault["at_s"], kinds[fault["kind"]](fault))
 
@@ -78,9 +84,10 @@ class Meddler:
             yield 0.005 * 300 ** self.random.random()
             daemon.signal(signal.SIGCONT)
 
-    def confine(self, cores: set[int]) -> None:
+    def confine(self, cores: set[int], fault: Json) -> None:
         # The runner first, since new daemons inherit its cores.
-        self.confine_process(self.runner.pid, cores)
+        if not fault.get("spare_world"):
+            self.confine_process(self.runner.pid, cores)
         for daemon in self.daemons.discover():
             self.witness.follow(daemon)
         for daemon in self.daemons.living():
@@ -94,9 +101,9 @@ class Meddler:
 
     def starve(self, fault: Json) -> Steps:
         cores = os.sched_getaffinity(0)
-        self.confine({max(cores)})
+        self.confine({max(cores)}, fault)
         yield fault["for_s"]
-        self.confine(cores)
+        self.confine(cores, fault)
 
     def stop_world(self, fault: Json) -> Steps:
         return self.stop_children([self.runner], fault["for_s"])
@@ -119,6 +126,33 @@ class Meddler:
                 del words[words.index("--nmea"):]
             self.twins.append((daemon, subprocess.Popen(words, stderr=subprocess.DEVNULL)))
         yield 0
+
+    def rot(self, _: Json) -> Steps:
+        in_use = {daemon.data for daemon in self.daemons.living()}
+        for folder in sorted({daemon.data for daemon in self.daemons.known.values()} - in_use):
+            if not folder.is_dir():
+                continue
+            archive = folder.parents[1] / "archive" / folder.name
+            last = max((int(copy.name) for copy in archive.glob("*")), default=-1)
+            shutil.copytree(folder, archive / str(last + 1))
+            self.rotted.append(folder.name)
+            for file in sorted(folder.iterdir()):
+                content = bytearray(file.read_bytes())
+                used = len(content.rstrip(b"\0"))
+                for at in self.random.sample(range(used), min(used, 1 + used // 200)):
+                    content[at] ^= self.random.randrange(1, 256)
+                file.write_bytes(content[:self.random.choice([used // 2, len(content), len(content)])])
+            yield 0
+
+    def revoke(self, fault: Json) -> Steps:
+        drawn = self.draw(fault)
+        keys = os.path.dirname(drawn[0].words[drawn[0].words.index("--members") + 1])
+        devices = [daemon.device for daemon in drawn]
+        command = subprocess.Popen([self.witness.canopy, "keys", "revoke", keys, *devices],
+                                   stdout=subprocess.DEVNULL)
+        while command.poll() is None:
+            yield 0.02
+        self.revoked.append({"at_s": self.now_s(), "devices": devices})
 
     def end_twins(self) -> list[Json]:
         for _, twin in self.twins:

@@ -1,4 +1,5 @@
 """Promises to readers of NMEA, which carries no deadline and so relies on its port."""
+import math
 from dataclasses import dataclass
 from functools import reduce
 from itertools import pairwise
@@ -9,6 +10,7 @@ from .records import DEADLINE_S, GPS_MINUS_UTC_S, Json, Run
 from .verdict import Verdict
 
 DAY_S = 86400
+WIDEST_M = 1708
 SAME_PLACE_M = 0.25  # NMEA has fewer digits than JSON
 # The port tests the deadline before it writes, and may lose the CPU in between.
 WRITE_ALLOWANCE_S = 0.05
@@ -69,6 +71,8 @@ def check_nmea(run: Run, client: Json, fixes_sent: dict[tuple[str, int], Json], 
             sea_level_m = fix.get("height_msl_m", fix["height_m"])
             apart_m = max(*errors_m(report.place, fix), abs(report.place["height_msl_m"] - sea_level_m))
             verdict.hold("nmea_agrees", apart_m <= SAME_PLACE_M, device, report.epoch, f"{apart_m:.2f} m")
+            both_m = math.hypot(fix["bound_h_m"], fix["bound_v_m"])
+            verdict.hold("nmea_drops_a_wide_fix", both_m < WIDEST_M + 1, device, report.epoch, both_m)
     check_pauses(run, device, reports, verdict)
 
 

@@ -1,28 +1,39 @@
 """Finds the daemons of one run, and signals them through handles that no other process can inherit."""
 import contextlib
+import ctypes
 import ipaddress
 import os
 import select
 import shlex
 import shutil
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 
 SHELL = "/bin/sh"
 NMEA_EVERY = 5  # devices
 FIRST_NMEA_PORT = 20000
+CLONE_NEWNET = 0x40000000
 
 
 def with_nmea(canopy: Path, folder: Path) -> Path:
-    """A copy of the runner in `folder`, whose daemons are the real ones. Some also serve NMEA over TCP."""
+    """A copy of the runner in `folder`, whose daemons are the real ones. Some also serve NMEA over TCP.
+
+    Ids may take all 32 bits, so a device's port follows from its first line in a file of the ids that came.
+    """
     programs = canopy.resolve().parent
     (folder / "bin").mkdir()
     (folder / "lib").symlink_to(programs.parent / "lib")
     address = ipaddress.IPv4Address("127.64.0.0") + os.getpid()  # so that audits can run side by side
-    daemon = shlex.quote(str(programs / "canopyd"))
+    daemon, ids = (shlex.quote(str(path)) for path in (programs / "canopyd", folder / "ids"))
     (folder / "bin" / "canopyd").write_text(f"""#!{SHELL}
 for word; do [ "$last" = --id ] && id=$word; last=$word; done
-[ $((id % {NMEA_EVERY})) = 0 ] && set -- "$@" --nmea {address}:$(({FIRST_NMEA_PORT} + id))
+if [ $((id % {NMEA_EVERY})) = 0 ]; then
+  echo $id >>{ids}
+  port={FIRST_NMEA_PORT}
+  while read -r other && [ $other != $id ]; do port=$((port + 1)); done <{ids}
+  set -- "$@" --nmea {address}:$port
+fi
 exec {daemon} "$@"
 """)
     (folder / "bin" / "canopyd").chmod(0o755)
@@ -34,15 +45,30 @@ class Daemon:
         self.pid = pid
         self.words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
         self.device, self.endpoint = (self.words[self.words.index(name) + 1] for name in ("--id", "--listen"))
-        if self.words[0] == SHELL:
-            raise ValueError("not yet a daemon")
+        if self.words[0] == SHELL or "--all-clear" in self.words:
+            raise ValueError("not yet a daemon, or no rider's")
         self.nmea = self.words[self.words.index("--nmea") + 1] if "--nmea" in self.words else None
+        self.data = Path(self.words[self.words.index("--data") + 1])
         self.handle = os.pidfd_open(pid)
 
     def alive(self) -> bool:
         waiter = select.poll()
         waiter.register(self.handle, select.POLLIN)
         return not waiter.poll(0)
+
+    @contextlib.contextmanager
+    def its_network(self) -> Iterator[None]:
+        """A socket that is made meanwhile belongs to the daemon's network namespace."""
+        def enter(handle: int) -> None:
+            if ctypes.CDLL(None, use_errno=True).setns(handle, CLONE_NEWNET) != 0:
+                raise OSError(ctypes.get_errno(), "cannot enter a network namespace")
+
+        with open("/proc/thread-self/ns/net", "rb") as own:
+            enter(self.handle)
+            try:
+                yield
+            finally:
+                enter(own.fileno())
 
     def signal(self, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):

@@ -3,8 +3,10 @@ import json
 import math
 import subprocess
 from collections import defaultdict
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -49,6 +51,23 @@ class Run:
         return [asked | drawn | {"devices": [device for device in drawn["devices"] if device in self.outputs]}
                 for asked, drawn in pairs if drawn["kind"] in kinds]
 
+    @property
+    def by_hand(self) -> bool:
+        """Whether bench/host/field made the run."""
+        return "by_hand" in self.manifest.get("machine", {})
+
+    def forgeries(self) -> list[Json]:
+        """Those that alter messages. By hand, one that cheats with bulletins does nothing else."""
+        return [event for event in self.events("forge") if not self.by_hand or event["bulletins"] == "honest"]
+
+    def all_fixes(self) -> list[Json]:
+        return [fix for lines in self.outputs.values() for fix in fixes(lines)]
+
+    @cached_property
+    def guests(self) -> set[str]:
+        return {device for device, truth in self.truth.items()
+                if any("guest" in true for true in truth.values())}
+
     def misled_in_time(self) -> set[str]:
         """The devices whose assistance gave a wrong time."""
         return {device for event in self.events("bad_assist") if event.get("time_s")
@@ -57,14 +76,14 @@ class Run:
     @cached_property
     def all_sound_until_s(self) -> float:
         """When an event first makes a device's signal, ranges or messages wrong."""
-        events = self.events("liar", "repeater", "bad_ranging", "forge")
+        events = self.events("liar", "repeater", "bad_ranging") + self.forgeries()
         return min((float(event["at_s"]) for event in events), default=math.inf)
 
     @cached_property
     def forged_s(self) -> dict[str, list[tuple[float, float]]]:
         """When each forger's datagrams were altered."""
         spans = defaultdict(list)
-        for event in self.events("forge"):
+        for event in self.forgeries():
             for device in event["devices"]:
                 spans[device].append((event["at_s"], event["at_s"] + event["for_s"]))
         return dict(spans)
@@ -78,6 +97,10 @@ class Run:
         """The lines whose window and deadline lie wholly between these times."""
         return [line for line in self.outputs.get(device, [])
                 if from_s <= self.second(line["epoch"]) <= to_s - DEADLINE_S]
+
+
+def gps_second(utc: datetime) -> int:
+    return round((utc - datetime(1980, 1, 6, tzinfo=UTC)).total_seconds()) + GPS_MINUS_UTC_S
 
 
 def fixes(lines: list[Json]) -> list[Json]:
@@ -100,9 +123,11 @@ def copies_of_log(folder: Path, device: str) -> list[Path]:
     return [folder / "devices" / device, *sorted((folder / "archive" / device).glob("*"))]
 
 
-def read_logs(canopy: Path, folder: Path, device: str) -> list[list[Json]]:
-    return [parse_lines(subprocess.check_output([canopy, "log", copy], text=True, stderr=subprocess.DEVNULL))
-            for copy in copies_of_log(folder, device) if copy.is_dir()]
+def read_logs(canopy: Path, folder: Path, device: str, has_rotted: bool) -> list[list[Json]]:
+    texts = [subprocess.check_output([canopy, "log", copy], text=True, stderr=subprocess.DEVNULL)
+             for copy in copies_of_log(folder, device) if copy.is_dir()]
+    # A log that has lost all its headers has `?` for its device's id. Only `rot` may do that.
+    return [parse_lines(text.replace('"?/', f'"{device}/') if has_rotted else text) for text in texts]
 
 
 def read_traffic(path: Path) -> Traffic:
@@ -114,7 +139,7 @@ def read_traffic(path: Path) -> Traffic:
     return traffic
 
 
-def read_run(canopy: Path, folder: Path) -> Run:
+def read_run(canopy: Path, folder: Path, rotted: Collection[str] = ()) -> Run:
     manifest = json.loads((folder / "run.json").read_text())
     if not manifest["options"]["audit"] or manifest["hosts"]:
         raise ValueError(f"{folder} is not a run on one machine with --audit")
@@ -122,7 +147,8 @@ def read_run(canopy: Path, folder: Path) -> Run:
                       for name in ("outputs", "truth"))
     devices = sorted(outputs.keys() | truth.keys(), key=int)
     with ThreadPoolExecutor(WORKERS) as pool:
-        logs = dict(zip(devices, pool.map(lambda device: read_logs(canopy, folder, device), devices)))
+        copies = pool.map(lambda device: read_logs(canopy, folder, device, device in rotted), devices)
+        logs = dict(zip(devices, copies))
     return Run(folder, manifest,
                {device: outputs.get(device, []) for device in devices},
                {device: {line["epoch"]: line for line in truth.get(device, [])} for device in devices},

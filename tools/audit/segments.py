@@ -1,4 +1,4 @@
-"""Tells from a log's files which process wrote each grid. docs/log-format.md gives the bytes."""
+"""Tells from a log's files which process wrote each grid. docs/formats.md gives the bytes."""
 import struct
 import zlib
 from pathlib import Path

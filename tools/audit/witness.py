@@ -5,8 +5,13 @@ watch      Reads what `canopy watch` prints, for some.
 nmea       Reads NMEA over TCP, from the daemons that serve it.
 deaf       Reads no JSON line until the run has ended.
 deaf_nmea  The same for NMEA.
+
+Hand-started daemons send their NMEA to gpsd, by UDP. There `nmea` overhears it, and there is also:
+
+gpsd       Reads the reports of each device's gpsd.
 """
 import contextlib
+import re
 import select
 import selectors
 import socket
@@ -20,10 +25,13 @@ from .processes import Daemon
 from .records import Json
 
 WATCH_EVERY = 20  # devices
+LEAST_WATCHERS = 3
 DEAF_EVERY = 7
 CONNECT_S = 0.02
 SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("ll")
+GPSD = "127.0.0.1:2947"  # in a device's own network namespace
+IP_AND_UDP_HEADERS = 28
 
 
 @dataclass
@@ -49,7 +57,7 @@ class Client:
 def connect(endpoint: str) -> socket.socket | None:
     stream = socket.socket(socket.AF_UNIX)
     stream.setblocking(False)
-    if stream.connect_ex("\0" + endpoint.removeprefix("@")) == 0:
+    if stream.connect_ex(re.sub("^@", "\0", endpoint)) == 0:
         return stream
     stream.close()
     return None
@@ -75,7 +83,7 @@ def receive(stream: socket.socket) -> tuple[int, bytes]:
         for _, _, stamp in stamps:
             seconds, nanoseconds = TIMESPEC.unpack(stamp)
             now_ns -= time.time_ns() - (seconds * 10**9 + nanoseconds)
-        return now_ns, chunk
+        return now_ns, chunk[IP_AND_UDP_HEADERS if stream.type == socket.SOCK_RAW else 0:]
     return 0, b""
 
 
@@ -92,10 +100,36 @@ class Witness:
         self.waiting.append(Client("socket", daemon))
         if int(daemon.device) % DEAF_EVERY == 0:
             self.waiting.append(Client("deaf", daemon))
-        if daemon.nmea:
+        if daemon.nmea and daemon.nmea.startswith("udp://"):
+            with contextlib.suppress(ProcessLookupError):
+                self.join_gpsd(daemon)
+        elif daemon.nmea:
             self.waiting += [Client("nmea", daemon), Client("deaf_nmea", daemon)]
-        if int(daemon.device) % WATCH_EVERY == 0 and daemon.device not in self.watchers:
+        is_drawn = int(daemon.device) % WATCH_EVERY == 0 or len(self.watchers) < LEAST_WATCHERS
+        if is_drawn and daemon.device not in self.watchers:
             self.watch(daemon)
+
+    def join_gpsd(self, daemon: Daemon) -> None:
+        """Both clients outlive the daemon, as gpsd does."""
+        if any(client.kind == "gpsd" and client.daemon.device == daemon.device for client in self.clients):
+            return
+        with daemon.its_network():
+            tap, gpsd = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_UDP), connect_tcp(GPSD)
+        if not gpsd:
+            raise ValueError(f"the gpsd of device {daemon.device} does not answer")
+        tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        tap.bind(("127.0.0.1", 0))
+        tap.setblocking(False)
+        while receive(tap)[1]:  # before it was bound, it got the peers' datagrams too
+            pass
+        gpsd.send(b'?WATCH={"enable":true,"json":true}\n')
+        for client in Client("nmea", daemon, tap), Client("gpsd", daemon, gpsd):
+            self.listen(client)
+
+    def listen(self, client: Client) -> None:
+        self.clients.append(client)
+        if client.stream and not client.kind.startswith("deaf"):
+            self.selector.register(client.stream, selectors.EVENT_READ, client)
 
     def watch(self, daemon: Daemon) -> None:
         # Unlike a pipe, this has the kernel stamp each write, so the audit's own delays do not count.
@@ -104,8 +138,7 @@ class Witness:
         with theirs:
             self.watchers[daemon.device] = subprocess.Popen([self.canopy, "watch", daemon.endpoint],
                                                             stdout=theirs.fileno(), stderr=subprocess.DEVNULL)
-        self.clients.append(Client("watch", daemon, ours))
-        self.selector.register(ours, selectors.EVENT_READ, self.clients[-1])
+        self.listen(Client("watch", daemon, ours))
 
     def tend(self) -> None:
         """Connects to daemons that have opened their port, and notes which deaf clients were dropped."""
@@ -114,9 +147,7 @@ class Witness:
                 nmea = client.daemon.nmea if client.kind.endswith("nmea") else None
                 client.stream = connect_tcp(nmea) if nmea else connect(client.daemon.endpoint)
             if client.stream:
-                self.clients.append(client)
-                if not client.kind.startswith("deaf"):
-                    self.selector.register(client.stream, selectors.EVENT_READ, client)
+                self.listen(client)
         self.waiting = [client for client in self.waiting if not client.stream and client.daemon.alive()]
         for client in self.clients:
             if client.kind == "deaf" and client.stream and not client.dropped:

@@ -21,12 +21,13 @@ class Air {
 
  private:
   struct Flight {
+    DeviceId from = 0;
     Handheld* to = nullptr;
     Bytes packet;
   };
 
-  void send(Handheld& from, const Bytes& packet, double now_s);
-  void launch(Handheld& to, const world::Transit& transit, const Bytes& packet);
+  void send(Handheld& from, Bytes packet, double now_s);
+  void launch(DeviceId from, Handheld& to, const world::Transit& transit, const Bytes& packet);
 
   std::deque<Handheld>& hosts_;
   std::vector<std::vector<std::uint32_t>> groups_;  // of each host

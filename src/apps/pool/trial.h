@@ -1,4 +1,4 @@
-// A field trial: several receivers' recordings, and what is known of where they stood. docs/trial.md
+// A field trial: several receivers' recordings, and what is known of where they stood. docs/recordings.md
 // describes the file.
 #pragma once
 

@@ -69,12 +69,16 @@ constexpr WeilTable kSecondaryWeil = {
      {1043, 2884}, {24, 1823},   {120, 75},    {134, 11},    {136, 63},    {158, 1937},  {214, 22},
      {335, 1768},  {340, 1526},  {661, 1402},  {889, 1445},  {929, 1680},  {1002, 1290}, {1149, 1245}}};
 
-Code weil_code(int prime, Weil weil, int chips) {
-  std::vector<std::uint8_t> is_square(prime);
-  for (int root = 1; root <= prime / 2; ++root) is_square[root * root % prime] = 1;
+template <int Prime>
+Code weil_code(Weil weil, int chips) {
+  static const auto kIsSquare = [] {
+    std::array<bool, Prime> is_square{};
+    for (int root = 1; root <= Prime / 2; ++root) is_square[root * root % Prime] = true;
+    return is_square;
+  }();
   return {chips, [&](int chip) {
             const int k = chip + weil.truncation_point - 1;
-            return is_square[k % prime] != is_square[(k + weil.phase_difference) % prime];
+            return kIsSquare[k % Prime] != kIsSquare[(k + weil.phase_difference) % Prime];
           }};
 }
 
@@ -107,8 +111,8 @@ Code CodeBook::primary(SatelliteId satellite, Component component) const {
   if (satellite.system == System::kGps) return data ? gold_code(satellite.prn) : Code();
   if (satellite.system == System::kGalileo)
     return (data ? galileo_->data : galileo_->pilot).at(satellite.prn - 1);
-  return weil_code(kPrimaryWeilChips, (data ? kDataWeil : kPilotWeil)[satellite.prn - 1],
-                   signal_of(satellite).code_chips);
+  return weil_code<kPrimaryWeilChips>((data ? kDataWeil : kPilotWeil)[satellite.prn - 1],
+                                      signal_of(satellite).code_chips);
 }
 
 Code CodeBook::secondary(SatelliteId satellite) const {
@@ -118,7 +122,7 @@ Code CodeBook::secondary(SatelliteId satellite) const {
   if (satellite.system == System::kGalileo) {
     return {chips, [&](int chip) { return (kGalileoSecondary >> (chips - 1 - chip) & 1) != 0; }};
   }
-  return weil_code(kSecondaryWeilChips, kSecondaryWeil[satellite.prn - 1], chips);
+  return weil_code<kSecondaryWeilChips>(kSecondaryWeil[satellite.prn - 1], chips);
 }
 
 Code page_sync_code() {

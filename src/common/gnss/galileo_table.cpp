@@ -13,6 +13,15 @@ namespace {
 constexpr const Signal& kSignal = signal_of(System::kGalileo);
 constexpr std::size_t kMaxTableBytes = 1 << 20;  // a table takes a tenth of this
 constexpr std::string_view kDigits = "0123456789ABCDEF";
+constexpr std::uint8_t kNoDigit = 16;
+constexpr auto kDigitValues = [] {
+  std::array<std::uint8_t, 256> values{};
+  for (std::size_t letter = 0; letter < values.size(); ++letter)
+    values[letter] = std::min<std::size_t>(kDigits.find(static_cast<char>(letter)), kNoDigit);
+  return values;
+}();
+
+unsigned digit_value(unsigned char letter) { return kDigitValues[letter]; }
 
 std::string hex_text(const Code& code) {
   std::string text;
@@ -44,13 +53,13 @@ void read_line(const std::string& line, GalileoTable& table) {
   }
   if (prn < 1 || prn > kSignal.max_prn)
     throw InputError(fmt::format("the PRN is {}, outside 1 to {}", prn, kSignal.max_prn));
-  if (std::ssize(hex) != kSignal.code_chips / 4 || hex.find_first_not_of(kDigits) != std::string::npos) {
+  if (std::ssize(hex) != kSignal.code_chips / 4 || std::ranges::count(hex, kNoDigit, digit_value) > 0) {
     throw InputError(fmt::format("a code is {} hexadecimal digits", kSignal.code_chips / 4));
   }
   Code& code = (component == "E1B" ? table.data : table.pilot)[prn - 1];
   if (code.size() != 0) throw InputError(fmt::format("{} {} is given twice", component, prn));
   code =
-      Code(kSignal.code_chips, [&](int chip) { return (kDigits.find(hex[chip / 4]) & 8U >> chip % 4) != 0; });
+      Code(kSignal.code_chips, [&](int chip) { return (digit_value(hex[chip / 4]) & 8U >> chip % 4) != 0; });
 }
 
 }  // namespace

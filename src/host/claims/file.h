@@ -1,4 +1,12 @@
-// The audit file of a device's claims, with one line of JSON for each fix.
+// The audit file of a device's claims, with one line of JSON for each fix. A line has `epoch`, `deadline_ns`
+// and `claims`, whose members follow hal::Claims:
+//
+// - `peers` and `fix_instant`.
+// - `regions`, each with `kind`, its premise `if`, `ecef_m`, `horizontal_m`, `vertical_m`, and `places` as
+//   [device, weight, at_s, of_signal]. With `of_offsets`, each place ends with its offset.
+// - `limits`, each with `kind`, `if`, `quantity`, `least`, `most`, `risk`, `for_s` and `ring_distance`.
+//
+// An absent distance or limit is infinite. file.cpp has the names of the quantities and premises.
 #pragma once
 
 #include <filesystem>

@@ -22,7 +22,7 @@ void read_output_lines(const std::filesystem::path& file,
   std::size_t number = 1;
   for (; in.getline(buffer.data(), std::ssize(buffer)); ++number) {
     const std::string_view text(buffer.data(), in.gcount() - (in.eof() ? 0 : 1));
-    if (text.empty() || text == "\r") continue;
+    if (text.find_first_not_of(" \t\r") == std::string_view::npos) continue;
     Line line;
     try {
       line = parse_json(os::without_byte_order_mark(text));

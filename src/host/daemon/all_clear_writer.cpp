@@ -27,11 +27,14 @@ void require_statement_or_nothing(const std::filesystem::path& file) {
   }
 }
 
+std::string apart_in_words(const hal::Fix& fix, const gnss::Geodetic& place) {
+  return fmt::format(". The fix is {:.1f} m from the surveyed place",
+                     (gnss::to_ecef(fix.position) - gnss::to_ecef(place)).norm());
+}
+
 std::string in_words(const bulletin::AllClear& statement, const hal::Fix& fix) {
-  return fmt::format(
-      ": {:.1f} m overhead, sloping by {:.2f} m a degree. The fix is {:.1f} m from the surveyed place",
-      statement.plane[0], statement.plane.tail<2>().norm(),
-      (gnss::to_ecef(fix.position) - gnss::to_ecef(statement.place)).norm());
+  return fmt::format(": {:.1f} m overhead, sloping by {:.2f} m a degree{}", statement.plane[0],
+                     statement.plane.tail<2>().norm(), apart_in_words(fix, statement.place));
 }
 
 }  // namespace
@@ -65,6 +68,11 @@ void AllClearWriter::emit(const hal::Output& output, LocalNs due) {
 void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData& navigation) try {
   const std::optional<bulletin::AllClear> statement =
       surveyed::measure_ionosphere(output, *options_.surveyed, navigation);
+  if (!statement && output.status == hal::Status::kFix) {
+    return report(
+        "signing nothing, for too few strong satellites, a reflection, a storm's edge or a wrong --surveyed",
+        apart_in_words(output.fix, *options_.surveyed));
+  }
   if (!statement)
     return report("signing no all-clear: that takes a fix from enough satellites under the open sky");
   if (std::abs(output.epoch - key_read_in_) >= kKeyEveryS) {

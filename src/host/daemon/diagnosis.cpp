@@ -151,7 +151,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(std::abs(time_error_s(now).value_or(0)) >
              now.inputs.time_limit_s + kTimeReadingErrorS + (now.guest ? now.health.deadline_lead_s : 0),
          kTimeWrong);
-  add_if(!now.guest && now.health.deadline_lead_s > kHarmlessLeadS && now.health.neighbours > 0,
+  // Most radios have such a delay, and it is no problem while the fixes are good.
+  add_if(is_poor && !now.guest && now.health.deadline_lead_s > kHarmlessLeadS && now.health.neighbours > 0,
          kDeadlineEarly);
   add_if(!history_.empty() && history_.back().first > kLongSearchS && !now.has_locked && !time_error_s(now) &&
              why_no_fix(now) == hal::Reason::kSearching,

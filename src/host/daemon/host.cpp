@@ -19,6 +19,7 @@
 #include "frontend/remote_correlator.h"
 #include "hal/no_signal.h"
 #include "link/identity/sealer.h"
+#include "os/bell.h"
 #include "standalone/front_end.h"
 #include "store/folder_disk.h"
 #include "store/threaded_log.h"
@@ -87,7 +88,7 @@ class Host {
   const Options& options_;
   Signals signals_{SIGINT, SIGTERM, SIGHUP};
   Poller poller_;
-  Bell log_settled_;
+  os::Bell log_settled_;
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
   std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
   NoteWriter notes_;
@@ -159,6 +160,7 @@ Host::Host(const Options& options)
 void Host::run() {
   while (!is_over()) {
     const LocalNs next = device_.step();
+    if (inputs_.take_has_requested() && standalone_) standalone_->send_requests();
     network_.flush();
     publisher_.flush();
     inputs_.follow(device_.bulletins().held());

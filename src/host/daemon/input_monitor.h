@@ -2,6 +2,8 @@
 // delivered.
 #pragma once
 
+#include <utility>
+
 #include "bulletin/orbit_source.h"
 #include "daemon/status.h"
 #include "daemon/time_check.h"
@@ -26,7 +28,10 @@ class InputMonitor final : public hal::Hardware {
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override {
     front_end_.request_ranging(peer, token);
+    has_requested_ = true;
   }
+  // Whether the device has asked for ranging since the last call.
+  bool take_has_requested() { return std::exchange(has_requested_, false); }
 
   // Call these two after each step of the device.
   void follow(const bulletin::Held& held);
@@ -46,6 +51,7 @@ class InputMonitor final : public hal::Hardware {
   std::int64_t frame_seen_ns_ = os::monotonic_ns();
   std::uint64_t lost_frames_ = 0;
   std::uint64_t rangings_ = 0;
+  bool has_requested_ = false;
   std::optional<hal::Assistance> assistance_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::shared_ptr<const gnss::NavigationData> own_navigation_;

@@ -228,20 +228,23 @@ void require_guest_inputs(const Typed& typed, const Options& options) {
 }
 
 // The config file may have been spoilt since the daemon started, and a fix must be taken back all the same.
-std::optional<Options> retraction_in(int argc, const char* const* argv) {
+std::optional<Options> retraction_in(int argc, const char* const* argv, const InputError& error) {
   Options options;
   CLI::App app;
   app.allow_extras()->set_help_flag();
   app.add_flag("--retract", options.retract);
   app.add_option("--data", options.data);
   app.add_option("--nmea", options.nmea);
+  const CLI::Option* config = app.add_option("--config");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError&) {
     return std::nullopt;
   }
-  return options.retract && !(options.data.empty() && options.nmea.empty()) ? std::optional(options)
-                                                                            : std::nullopt;
+  if (!options.retract || (options.data.empty() && options.nmea.empty())) return std::nullopt;
+  // Without a config file, the error concerns only options that a retraction does not need.
+  if (config->count() > 0) note(error.what());
+  return options;
 }
 
 std::optional<Options> parse_all(int argc, const char* const* argv) {
@@ -289,9 +292,8 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   try {
     return parse_all(argc, argv);
   } catch (const InputError& error) {
-    std::optional<Options> options = retraction_in(argc, argv);
+    std::optional<Options> options = retraction_in(argc, argv, error);
     if (!options) throw;
-    note(error.what());
     return options;
   }
 }

@@ -20,9 +20,9 @@ struct Options {
   // because an operator must sign and deliver them. Name them on the devices that can reach the operator. See
   // journal/system/bulletins.md.
   std::vector<std::filesystem::path> bulletins;
-  // Lets `canopy replay` recompute each fix, and gains no accuracy. It is off because it writes some
-  // kilobytes before each fix goes out, so a stalled disk delays fixes. Its CPU was not measured. Turn it on
-  // for trials and to trace a wrong fix. See journal/testing/checking-claims.md.
+  // Lets `canopy replay` recompute each fix, and gains no accuracy. It is off because it writes a record
+  // before each fix goes out, so a stalled disk delays fixes. Its CPU was not measured. Turn it on for trials
+  // and to trace a wrong fix. See journal/testing/checking-claims.md.
   std::filesystem::path audit;
   std::string frontend;
   std::string correlator;
@@ -33,22 +33,25 @@ struct Options {
   MulticastSettings multicast;
   std::string listen = client::kDefaultEndpoint;
   std::string nmea;
-  // The sound bound stays narrow where the strict one reaches kilometres, as in a small group after a tunnel.
-  // It is off because it fails under a repeater or beside a liar, and NMEA cannot say which bound it carries.
-  // Choose it for a reader that would trust an ordinary receiver. See journal/position/sound-bound.md.
+  // The sound bound stays narrow where the strict one reaches kilometres, as in a small group after a tunnel:
+  // five such riders had a sound rate of 82%. It is off because it fails under a repeater or beside a liar,
+  // and NMEA cannot say which bound it carries. Choose it for a reader that would trust an ordinary receiver.
+  // See journal/position/sound-bound.md.
   formats::StatedBound nmea_bound = formats::StatedBound::kStrict;
   Admission readers;  // of `listen` and `nmea`
   std::string metrics;
-  // Needs no key and sends nothing. It is off because pooling is the product: a station has 11% good fixes
-  // alone. Turn it on for a lone receiver, or as a baseline. See journal/position/fusion-limit-results.md.
+  // Needs no key and sends nothing. It is off because pooling is the product: 60 devices need 10 to 15 dB
+  // less signal than one. Turn it on for a lone receiver, or as a baseline. See
+  // journal/position/fusion-limit-results.md.
   bool solo = false;
-  // It has no front end, and fixes from its neighbours' grids: about 80% good fixes in a station with
-  // multicast. It is off because a guest adds nothing to its crowd and has no fix without one. Turn it on for
-  // a phone that cannot take samples. See journal/system/guests.md.
+  // It has no front end, and fixes from its neighbours' grids: 160 guests in a station with multicast had 81%
+  // good fixes in virtual time, and 20 had under 40% in real time. It is off because a guest adds nothing to
+  // its crowd and has no fix without one. Turn it on for a phone that cannot take samples. See
+  // journal/system/guests.md.
   bool guest = false;
   // With these the device is solo, and signs statements of the ionosphere that narrow the bounds of a city's
-  // devices. They are off because they need a surveyed antenna under the open sky. Set them on one such
-  // receiver. See journal/position/all-clear.md.
+  // devices: in `concrete` the median falls from 72 to 58 m. They are off because they need a surveyed
+  // antenna under the open sky. Set them on one such receiver. See journal/position/all-clear.md.
   std::optional<gnss::Geodetic> surveyed;
   std::filesystem::path all_clear;
   std::filesystem::path signing_key;  // its --key, which is then no key of the link

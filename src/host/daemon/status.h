@@ -36,7 +36,7 @@ struct Inputs {
   double bulletin_left_s = 0;
 };
 
-// What lies behind missing or poor fixes, the most basic first. docs/status.md lists them.
+// What lies behind missing or poor fixes, the most basic first. docs/daemon.md lists them.
 enum class Problem {
   kNoSamples,
   kLogFailing,

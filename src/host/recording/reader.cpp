@@ -1,6 +1,7 @@
 #include "recording/reader.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,8 @@ namespace {
 
 // Longer than any gap in a working front end's stream.
 constexpr std::int64_t kSilentFrames = 1000;
+// Holds many frames, which saves a system call for each, and stays in the cache.
+constexpr std::size_t kFileBufferBytes = 1 << 17;
 
 std::FILE* open_file(const std::filesystem::path& path) {
   return path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe");
@@ -36,6 +39,11 @@ Reader::Reader(const Description& description, std::FILE* file, Warn warn, hal::
       band_(band),
       downconverter_(description.format, band) {
   if (!file_) os::fail(description.data.string());
+  // A stream's frames are read one by one, since each read's instant dates its samples.
+  if (struct stat status{}; ::fstat(::fileno(file), &status) == 0 && S_ISREG(status.st_mode)) {
+    file_buffer_.resize(kFileBufferBytes);
+    std::setvbuf(file, file_buffer_.data(), _IOFBF, file_buffer_.size());
+  }
   skip_bytes(description.first_byte);
 }
 

@@ -41,6 +41,7 @@ class Reader {
 
   Description description_;
   Warn warn_;
+  std::vector<char> file_buffer_;  // outlives the file
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   hal::Band band_;
   Downconverter downconverter_;

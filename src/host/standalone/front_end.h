@@ -25,6 +25,8 @@ class FrontEnd {
   bool finished() const;
   // Reads the navigation file again within a second.
   void reload() { assistant_.request_reload(); }
+  // Passes the requests for ranging on to the driver, without waiting.
+  void send_requests() { sensors_.wake(); }
   // Live samples that were lost in pieces too small to be placed as gaps.
   std::uint64_t slipped_ms() const { return slipped_ms_; }
   // As in SensorFeed.

@@ -39,6 +39,7 @@ LineSource::LineSource(std::filesystem::path path, std::size_t most_bytes, bool 
     : path_(std::move(path)), most_bytes_(most_bytes) {
   os::Descriptor file = open_stream(path_, O_RDONLY);
   follows_ = follows && S_ISREG(status_of(file).st_mode);
+  is_pipe_ = S_ISFIFO(status_of(file).st_mode);
   if (file) streams_.push_back(start(std::move(file)));
 }
 

@@ -27,6 +27,8 @@ class LineSource {
   LineSource(std::filesystem::path path, std::size_t most_bytes, bool follows);
 
   bool is_followed_file() const { return follows_; }
+  // Readable when a line may have come. It is -1 unless the lines come through a pipe.
+  int pipe_fd() const { return is_pipe_ ? streams_.back().file.get() : -1; }
   // Opens the file that now has the name, if that is another. Call it once a turn.
   void look_again();
   std::optional<Line> next();
@@ -50,6 +52,7 @@ class LineSource {
   std::filesystem::path path_;
   std::size_t most_bytes_;
   bool follows_;
+  bool is_pipe_;
   // The last has the name. A driver may still write to one that has been rotated away.
   std::deque<Stream> streams_;
 };

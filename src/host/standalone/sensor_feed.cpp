@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -15,6 +16,8 @@ namespace canopy::standalone {
 namespace {
 
 constexpr std::int64_t kPumpNs = 25 * kNsPerMs;
+// A fast sensor wakes the feed no more often than this.
+constexpr std::int64_t kLeastTurnNs = 4 * kNsPerMs;
 // So that a flood of lines does not hold up the requests for long.
 constexpr int kMaxLinesInATurn = 1 << 15;
 constexpr std::size_t kMostWaiting = 64;
@@ -61,9 +64,30 @@ void SensorFeed::find_earlier_list() {
 
 void SensorFeed::run(const Oscillator& oscillator, const std::stop_token& stop) {
   while (!stop.stop_requested() && (!settings_.sensors.empty() || requests_)) {
-    if (const std::optional<LocalNs> now = oscillator.now()) pump(*now);
-    nap(kPumpNs);
+    if (const std::optional<LocalNs> now = oscillator.now()) {
+      pump(*now);
+      await_turn(kPumpNs);
+    } else {
+      nap(kPumpNs);
+    }
   }
+}
+
+// A fix needs the ranges that were asked for a link's delay before it, so neither way has time to spare.
+bool SensorFeed::await_turn(std::int64_t most_ns) {
+  std::array<pollfd, 2> sources{
+      {{bell_.fd(), POLLIN, 0}, {settings_.live() ? lines_.pipe_fd() : -1, POLLIN, 0}}};
+  const auto wait = [&](nfds_t count, std::int64_t ns) {
+    const timespec span{ns / kNsPerSecond, ns % kNsPerSecond};
+    return ::ppoll(sources.data(), count, &span, nullptr);
+  };
+  // After a line, only the bell ends the first wait.
+  const bool rests = std::exchange(had_line_, false);
+  int ready = rests ? wait(1, kLeastTurnNs) : 0;
+  if (ready == 0) ready = wait(sources.size(), most_ns);
+  if (sources[0].revents != 0) bell_.silence();
+  had_line_ = sources[1].revents != 0;
+  return ready > 0;
 }
 
 void SensorFeed::pump(LocalNs now) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <stop_token>
 
+#include "os/bell.h"
 #include "standalone/line_source.h"
 #include "standalone/oscillator.h"
 #include "standalone/sensor_gate.h"
@@ -22,6 +23,10 @@ class SensorFeed {
   void run(const Oscillator& oscillator, const std::stop_token& stop);
   // Hands over the lines that are due, and writes out the requests.
   void pump(LocalNs now);
+  // Waits for wake() or a live line in a pipe, and says whether either came within `most_ns`.
+  bool await_turn(std::int64_t most_ns);
+  // For any thread.
+  void wake() const { bell_.ring(); }
   // The lines so far that were malformed, or could not be shown to be of this run. For any thread.
   std::uint64_t dropped_lines() const { return dropped_; }
   // The latest that has been handed over. For any thread.
@@ -57,6 +62,8 @@ class SensorFeed {
   mutable std::mutex position_mutex_;
   std::optional<RoughPosition> position_;  // of that line, dated on the oscillator
 
+  os::Bell bell_;
+  bool had_line_ = false;  // at the end of the last wait
   os::Descriptor requests_;
   bool are_requests_piped_ = false;
   std::deque<std::pair<LocalNs, int>> recent_requests_;  // when each was written, and its bytes

@@ -85,24 +85,21 @@ CarrierScan::CarrierScan(const Reference& reference, const Sky& sky, const Offse
   for (std::size_t s = 0; s < lanes_.size(); ++s) {
     for (const BitBlock& block : bit_blocks(sky[s], reference, from_s, to_s)) {
       for (std::size_t k = 0; k < spectrum_.frequencies(); ++k) {
-        lanes_[s].replicas.emplace_back(block.replica).doppler_hz +=
-            spectrum_.frequency_hz(k) - reference.carrier_offset_hz;
+        lanes_[s].add(block.replica).doppler_hz += spectrum_.frequency_hz(k) - reference.carrier_offset_hz;
       }
     }
   }
 }
 
 void CarrierScan::advance(hal::Correlator& correlator) {
-  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  const std::int64_t end_sample = correlator.end_sample();
   std::vector<hal::BlockGrid> grids;
   for (std::size_t s = 0; s < lanes_.size(); ++s) {
-    Lane& lane = lanes_[s];
-    const std::size_t from = lane.done;
-    while (lane.done < lane.replicas.size() && lane.replicas[lane.done].first_sample <= last_start)
-      ++lane.done;
-    if (lane.done == from) continue;
-    grids.assign(lane.done - from, {});
-    correlator.correlate(std::span(lane.replicas).subspan(from, grids.size()), grids);
+    const std::size_t from = lanes_[s].taken();
+    const std::span<const hal::Replica> ready = lanes_[s].take_ready(end_sample);
+    if (ready.empty()) continue;
+    grids.assign(ready.size(), {});
+    correlator.correlate(ready, grids);
     for (std::size_t r = 0; r < grids.size(); ++r)
       spectrum_.add(s, (from + r) % spectrum_.frequencies(), grids[r]);
   }

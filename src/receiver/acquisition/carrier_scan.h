@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "acquisition/replica_queue.h"
 #include "correlation/sky.h"
 
 namespace canopy::device {
@@ -57,13 +58,8 @@ class CarrierScan {
   const CarrierSpectrum& spectrum() const { return spectrum_; }
 
  private:
-  struct Lane {
-    std::vector<hal::Replica> replicas;  // each block at each coarse frequency, in order of time
-    std::size_t done = 0;
-  };
-
   CarrierSpectrum spectrum_;
-  std::vector<Lane> lanes_;
+  std::vector<ReplicaQueue> lanes_;  // for each satellite, each block at each coarse frequency
 };
 
 }  // namespace canopy::device

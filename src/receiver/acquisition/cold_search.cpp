@@ -8,6 +8,8 @@ namespace {
 
 // The free fits of one guess try about as much as so many cells would.
 constexpr double kFarCells = 1e9;
+// A link's usual reach, and the error of a faint peer's place.
+constexpr double kLikelyM = 450;
 // Slower than this, one guess of the frequency shows most satellites.
 constexpr double kLeastMotionMS = 8;
 // Each satellite's best frequency holds more power than a common one even at rest, above all where blocks
@@ -30,6 +32,8 @@ SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& pla
       result_{{}, {centre, {}}} {
   if (limits_.radius_m > kNearbyM || !limits_.velocities_m_s.empty())
     wide_.emplace(sky_, limits_.radius_m, lattice_step_m(plan.blocks), limits_.clock_m);
+  if (limits_.likely_m)
+    likely_.emplace(sky_, kLikelyM, lattice_step_m(kWholeWindow), limits_.clock_m, *limits_.likely_m);
   const auto count = static_cast<double>(plan.guesses.size());
   const double span_s = std::min((plan.blocks + 1) * gnss::kBitS, to_s - from_s);
   for (const Guess& guess : plan.guesses) {
@@ -60,7 +64,11 @@ void SearchRound::advance(hal::Correlator& correlator) {
   }
 }
 
-// Each of the three reaches has its own noise to beat, since the wider ones try more cells.
+bool SearchRound::is_done() const {
+  return std::ranges::all_of(trials_, &ProfileScan::is_done, &Trial::scan);
+}
+
+// Each reach has its own noise to beat, since the wider ones try more cells.
 std::optional<Hit> SearchRound::detect(const CollectiveDetector& detector, const Guess& guess, double after_s,
                                        Detection& detection) const {
   const auto guesses = static_cast<double>(trials_.size());
@@ -72,6 +80,7 @@ std::optional<Hit> SearchRound::detect(const CollectiveDetector& detector, const
   };
   const bool is_held = limits_.far.position_m == 0;
   if (!is_held) consider(detector.within(nearby_), nearby_.cells() * guesses);
+  if (likely_) consider(detector.within(*likely_), likely_->cells() * guesses);
   if (wide_ && limits_.velocities_m_s.empty()) consider(detector.within(*wide_), wide_->cells() * guesses);
   if (const auto far = is_held
                            ? std::nullopt

@@ -7,7 +7,7 @@
 
 namespace canopy::device {
 
-// The best cells of each guess, for peers to pool.
+// The best cells of each guess, for peers to pool. One without lists is a call: its centre is a new find.
 struct Shortlist {
   static constexpr std::size_t kMostLists = 3;  // that go to peers
   static constexpr std::size_t kCandidates = 13;
@@ -26,6 +26,8 @@ struct SearchLimits {
   double clock_m = INFINITY;
   // If the guesses are a bank, they are also summed at these velocities, as VelocityBank takes them.
   std::vector<Vec2> velocities_m_s{};
+  // East and north of the centre. The few places around it have less noise to beat than the whole radius.
+  std::optional<Vec2> likely_m{};
 };
 
 struct SearchResult {
@@ -45,6 +47,7 @@ class SearchRound {
 
   // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own.
   void advance(hal::Correlator& correlator);
+  bool is_done() const;
   SearchResult finish();
 
  private:
@@ -63,6 +66,7 @@ class SearchRound {
   Sky sky_;
   SearchLimits limits_;
   Lattice nearby_;
+  std::optional<Lattice> likely_;
   std::optional<Lattice> wide_;
   bool quick_;
   bool makes_shortlist_;

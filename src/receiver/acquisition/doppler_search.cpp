@@ -62,7 +62,7 @@ DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double 
       for (int bin = -channel.reach_bins; bin < channel.reach_bins; bin += kBinsPerReplica) {
         // A satellite that has been approached for so long is that much earlier.
         const double hz = (bin + kBinsPerReplica / 2.0) * kBinHz;
-        hal::Replica& replica = channel.replicas.emplace_back(block.replica);
+        hal::Replica& replica = channel.replicas.add(block.replica);
         replica.doppler_hz += hz;
         const double chips = replica.code_phase_chips + hz * moving_s * gnss::kWavelengthM / gnss::kChipM;
         replica.code_phase_chips = chips - std::floor(chips / period_chips) * period_chips;
@@ -73,16 +73,14 @@ DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double 
 
 void DopplerSearch::advance(hal::Correlator& correlator) {
   using Cells = Eigen::Matrix<std::complex<float>, hal::kTaps, hal::kQuarters>;
-  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  const std::int64_t end_sample = correlator.end_sample();
   std::vector<hal::BlockGrid> grids;
   for (Channel& channel : channels_) {
-    const std::size_t from = channel.done;
-    while (channel.done < channel.replicas.size() &&
-           channel.replicas[channel.done].first_sample <= last_start)
-      ++channel.done;
-    if (channel.done == from) continue;
-    grids.assign(channel.done - from, {});
-    correlator.correlate(std::span(channel.replicas).subspan(from, grids.size()), grids);
+    const std::size_t from = channel.replicas.taken();
+    const std::span<const hal::Replica> ready = channel.replicas.take_ready(end_sample);
+    if (ready.empty()) continue;
+    grids.assign(ready.size(), {});
+    correlator.correlate(ready, grids);
     for (std::size_t r = 0; r < grids.size(); ++r) {
       const auto first_bin = static_cast<Eigen::Index>((from + r) * kBinsPerReplica) % channel.power.cols();
       const float fill = Eigen::Map<const Eigen::Array4f>(grids[r].fill.data()).mean();
@@ -147,7 +145,12 @@ std::optional<Reference> DopplerSearch::moved_reference() const {
   for (int step = -kSteps; step <= kSteps; ++step)
     consider(fit(Vec2::Zero(), step * kVelocityStepMS / gnss::kWavelengthM));
   const double change_m_s = best.velocity_m_s.norm() + std::abs(best.common_hz) * gnss::kWavelengthM;
-  if (total_sigmas(best.sum) < kVelocitySigmas || change_m_s < kLeastChangeMS) return std::nullopt;
+  // A faint signal that has not moved still lends its satellites across the way to every false velocity. So
+  // a change must be as much likelier than none as it would have to be than noise.
+  const double sigmas = std::max(total_sigmas(best.sum), 0.0);
+  const double unchanged_sigmas = std::max(total_sigmas(fit(Vec2::Zero(), 0).sum), 0.0);
+  if (square(sigmas) - square(unchanged_sigmas) < square(kVelocitySigmas) || change_m_s < kLeastChangeMS)
+    return std::nullopt;
   const Vec2 travel_m = best.velocity_m_s * best.since_s;
   Reference result = reference_.moved({travel_m.x(), travel_m.y(), 0});
   result.velocity_m_s += best.velocity_m_s;

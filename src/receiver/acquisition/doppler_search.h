@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "acquisition/replica_queue.h"
 #include "correlation/sky.h"
 #include "hal/hardware.h"
 
@@ -28,8 +29,7 @@ class DopplerSearch {
   struct Channel {
     Vec2 hz_per_m_s;
     int reach_bins = 0;
-    std::vector<hal::Replica> replicas;  // each block at each coarse frequency, in order of time
-    std::size_t done = 0;
+    ReplicaQueue replicas;  // each block at each coarse frequency
     Eigen::ArrayXXf power;
     float looks = 0;
 

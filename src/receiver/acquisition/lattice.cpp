@@ -28,14 +28,14 @@ Lattice::Lattice(const Sky& sky) {
   for (int index = 0; index < kLatticePoints; ++index) add(sky, lattice_point(index));
 }
 
-Lattice::Lattice(const Sky& sky, double radius_m, double step_m, double clock_limit_m)
+Lattice::Lattice(const Sky& sky, double radius_m, double step_m, double clock_limit_m, const Vec2& middle_m)
     : clocks_(clocks_within(clock_limit_m)) {
   const double reach = radius_m / step_m + kOverhang;
   const int most = static_cast<int>(reach / kRowPitch) + 1;
   for (int row = -most; row <= most; ++row) {
     for (int column = -most; column <= most; ++column) {
       const Vec2 steps(column + (row & 1) / 2.0, row * kRowPitch);
-      if (steps.norm() <= reach) add(sky, step_m * steps);
+      if (steps.norm() <= reach) add(sky, middle_m + step_m * steps);
     }
   }
 }

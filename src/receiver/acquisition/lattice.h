@@ -20,7 +20,8 @@ class Lattice {
   // The numbered points, at every clock.
   explicit Lattice(const Sky& sky);
   // A hexagonal lattice that covers a disc, at the clocks within `clock_limit_m`.
-  Lattice(const Sky& sky, double radius_m, double step_m, double clock_limit_m = INFINITY);
+  Lattice(const Sky& sky, double radius_m, double step_m, double clock_limit_m = INFINITY,
+          const Vec2& middle_m = Vec2::Zero());
   // About how many points that has.
   static double points_within(double radius_m, double step_m);
   static int clocks_within(double limit_m);

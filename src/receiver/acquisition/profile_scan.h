@@ -1,6 +1,7 @@
 // Scans the whole GPS code of every satellite at one reference, as the samples arrive.
 #pragma once
 
+#include "acquisition/replica_queue.h"
 #include "correlation/sky.h"
 
 namespace canopy::device {
@@ -15,15 +16,10 @@ class ProfileScan {
   void advance(hal::Correlator& correlator, std::vector<hal::LagProfile>& profiles);
   bool is_done() const;
   // Of one satellite, so far.
-  double blocks() const { return lanes_.empty() ? 0 : static_cast<double>(lanes_.front().done); }
+  double blocks() const { return lanes_.empty() ? 0 : static_cast<double>(lanes_.front().taken()); }
 
  private:
-  struct Lane {
-    std::vector<hal::Replica> replicas;
-    std::size_t done = 0;
-  };
-
-  std::vector<Lane> lanes_;
+  std::vector<ReplicaQueue> lanes_;
 };
 
 }  // namespace canopy::device

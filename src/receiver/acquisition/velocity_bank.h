@@ -11,7 +11,7 @@ class VelocityBank {
   // The guesses must rise in steps of kGuessStepHz. `profiles` are in the order of the sky.
   void add(const Guess& guess, std::vector<hal::LagProfile> profiles);
   // The best place, clock, frequency and velocity, refined. The velocities are relative to the centre's, and
-  // the first is rest.
+  // the first is kept unless it fits clearly worse.
   std::optional<Hit> best(const Reference& centre, const Sky& sky, const Lattice& lattice,
                           std::span<const Vec2> velocities_m_s, double blocks) const;
 

@@ -1,5 +1,5 @@
 // What a receiver at a surveyed place says of the ionosphere over it in one epoch. It is the content of a
-// signed item, whose time of issue is the end of that epoch. docs/message-format.md gives the bytes.
+// signed item, whose time of issue is the end of that epoch. docs/formats.md gives the bytes.
 #pragma once
 
 #include <optional>

@@ -1,6 +1,6 @@
 // A signed statement with a kind, a time of issue and an expiry, which any device may pass on. Its head is
 // signed and lists the hash of each piece of its content, so a piece can be checked alone as it arrives.
-// docs/message-format.md gives the bytes.
+// docs/formats.md gives the bytes.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,14 @@
-// What two relays say to each other. Each note is one parcel. docs/message-format.md gives the bytes.
+// What two relays say to each other. Each note is one parcel, and its first byte is its type. A *lot* is an
+// item's label and a mask of 64 bits, with bit n for piece n and bit 63 for the head.
+//
+// - 0, a query, and 1, its answer: a ticket (4 bytes), and the lots that the sender has. A query is answered
+//   only with what its sender lacks, and never at greater length.
+// - 2, a request: a ticket and a lot. It is served only with the ticket that its sender was given, or one
+//   shortly after, and each serves once. So a replay draws nothing.
+// - 3, a refusal: the request's ticket, and the mask of what will not come.
+// - 4, a head, with the content if that is short. A new all-clear is pushed to a few peers unasked.
+// - 5, a piece: the sender's lot, the piece's number (1 byte) and the piece. It is checked against the head,
+//   and can be passed on at once.
 #pragma once
 
 #include <variant>

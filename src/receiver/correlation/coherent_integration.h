@@ -4,6 +4,9 @@
 // earlier epochs and from the device's other satellites, which share its oscillator and its motion, and never
 // from the blocks that they weigh. So noise alone has a mean of zero and a known variance. All taps have the
 // same weights, so neither the fit nor a wrong bit can make a peak or move one.
+//
+// The weights allow for a TCXO's flicker, so under a much steadier oscillator the powers read up to 0.7 dB
+// high.
 #pragma once
 
 #include "correlation/carrier_paths.h"

@@ -35,13 +35,23 @@ hal::Replica probe_for(const hal::Replica& weak, const hal::Replica& strong) {
           .carrier_cycles = weak.carrier_cycles + line * periods};
 }
 
-// Interpolates between the taps, and falls to zero one tap past either end.
-std::complex<float> value_at(const Cells& cells, double chips) {
-  const double place = hal::kPromptTap + chips / hal::kTapChips;
-  const auto below = static_cast<int>(std::floor(place));
-  const auto at = [&](int tap) { return tap >= 0 && tap < hal::kTaps ? cells[tap] : 0.0F; };
-  return at(below) + static_cast<float>(place - below) * (at(below + 1) - at(below));
-}
+// A place between two taps. The value there falls to zero one tap past either end.
+struct TapPlace {
+  explicit TapPlace(double chips) {
+    const double place = hal::kPromptTap + chips / hal::kTapChips;
+    below = static_cast<int>(std::floor(place));
+    rest = static_cast<float>(place - below);
+  }
+
+  bool is_outside() const { return below < -1 || below >= hal::kTaps; }
+  std::complex<float> value_in(const Cells& cells) const {
+    const auto at = [&](int tap) { return tap >= 0 && tap < hal::kTaps ? cells[tap] : 0.0F; };
+    return at(below) + rest * (at(below + 1) - at(below));
+  }
+
+  int below = 0;
+  float rest = 0;
+};
 
 // Scales each victim as if the strong satellites had been no part of its noise, and so as its probes are.
 void rescale(std::span<const hal::BlockGrid> probed, std::span<const std::size_t> victims,
@@ -116,10 +126,10 @@ void LeakCanceller::subtract(const hal::Replica& weak, const hal::Replica& probe
   const auto nearest = static_cast<int>(std::lround(ahead_chips));
   for (int chips = nearest - kReachChips; chips <= nearest + kReachChips; ++chips) {
     const std::complex<float> code = code_correlation(probe.prn, weak.prn, line_between(weak, probe), chips);
-    for (int q = 0; q < hal::kQuarters; ++q) {
-      for (int k = 0; k < hal::kTaps; ++k)
-        grid.cells[q][k] -=
-            code * value_at(probed.cells[q], ahead_chips - chips + (k - hal::kPromptTap) * hal::kTapChips);
+    for (int k = 0; k < hal::kTaps; ++k) {
+      const TapPlace place(ahead_chips - chips + (k - hal::kPromptTap) * hal::kTapChips);
+      if (place.is_outside()) continue;
+      for (int q = 0; q < hal::kQuarters; ++q) grid.cells[q][k] -= code * place.value_in(probed.cells[q]);
     }
   }
 }

@@ -94,6 +94,8 @@ struct Grid {
   // Not sent. For each slice, how much longer its sender predicted the range than the reader's records do, or
   // infinity if that is unknown. Empty if they predict the same.
   std::vector<float> record_offsets_m{};
+  // As in link::Message. It travels beside the payload too.
+  std::optional<std::uint8_t> ride_reach_m{};
 
   // Of one of `slices`.
   double record_offset_m(const Slice& slice) const {

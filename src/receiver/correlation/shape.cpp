@@ -47,9 +47,13 @@ Shape::Shape(gnss::Modulation modulation, hal::Band band)
       spectrum_(spectrum_of(modulation, band)) {
   const double total = total_power(spectrum_);
   for (auto& [rad_per_m, share] : spectrum_) share /= total;
+  centred_slice_ = slice_of(0);
   band_share_ = total / total_power(spectrum_of(gnss::Modulation::kBpsk, hal::Band::kNarrow));
-  image_weights_ = make_weights(hal::kTaps, 1);
-  slice_weights_ = has_side_peaks() ? make_weights(hal::kPilotTaps, kPilotStride) : image_weights_;
+  std::vector<double> shape(kReachSteps + hal::kPromptTap * kStepsPerTap + 1);
+  for (std::size_t i = 0; i < shape.size(); ++i)
+    shape[i] = square(amplitude(static_cast<double>(i) * tap_m_ / kStepsPerTap));
+  image_weights_ = make_weights(shape, hal::kTaps, 1);
+  slice_weights_ = has_side_peaks() ? make_weights(shape, hal::kPilotTaps, kPilotStride) : image_weights_;
   for (int k = 0; k < hal::kTaps; ++k) peak_[k] = static_cast<float>(power((k - hal::kPromptTap) * tap_m_));
   const double span_m = tap_m_ / kStepsPerTap * 8;
   sharpness_ = (power(0) - power(span_m)) / square(span_m);
@@ -77,17 +81,14 @@ Taps Shape::slice_of(double advance_m) const {
 
 double Shape::power(double advance_m) const {
   if (!has_side_peaks()) return square(amplitude(advance_m));
-  return at(slice_weights_, step_of(advance_m)).dot(slice_of(0));
+  return at(slice_weights_, step_of(advance_m)).dot(centred_slice_);
 }
 
 // Noise power is correlated between taps by the same shape as a signal's peak has. Interpolating with that
 // shape as the kernel is therefore both the best linear estimate and the matched filter. A pilot's taps are
 // too far apart to hold all of its peak, so that estimate sags between them and pulls a peak by a sixth of
 // its way to the nearest. Scaling it to the same noise everywhere takes the pull away.
-Shape::Table Shape::make_weights(int count, int stride) const {
-  std::vector<double> shape(kReachSteps + hal::kPromptTap * kStepsPerTap + 1);
-  for (std::size_t i = 0; i < shape.size(); ++i)
-    shape[i] = square(amplitude(static_cast<double>(i) * tap_m_ / kStepsPerTap));
+Shape::Table Shape::make_weights(std::span<const double> shape, int count, int stride) const {
   const int apart = stride * kStepsPerTap;
   Eigen::MatrixXd kernel(count, count);
   for (int a = 0; a < count; ++a) {

@@ -55,7 +55,7 @@ class Shape {
  private:
   using Table = std::vector<Taps>;
 
-  Table make_weights(int count, int stride) const;
+  Table make_weights(std::span<const double> shape, int count, int stride) const;
   static const Taps& at(const Table& table, long step);
   Taps slope_of(const Table& table, double advance_m) const;
   long step_of(double advance_m) const;
@@ -64,6 +64,7 @@ class Shape {
   double tap_m_;
   std::vector<std::pair<double, double>> spectrum_;  // radians a metre, and the share of the power there
   double band_share_ = 1;
+  Taps centred_slice_;
   Table image_weights_;
   Table slice_weights_;
   Taps peak_;

@@ -1,4 +1,4 @@
-// The slices of a grid in few bits. docs/message-format.md describes the code.
+// The slices of a grid in few bits. docs/formats.md describes the code.
 #pragma once
 
 #include "base/bits.h"

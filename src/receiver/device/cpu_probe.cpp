@@ -8,6 +8,8 @@ namespace {
 
 // The shortest answer then takes longer than a deadline allows, and a usual one as long as a beacon's period.
 constexpr double kMostSlowdown = 300;
+// The last fifth of a window then takes about as long as the usual margin for an answer.
+constexpr double kSlowdown = 20;
 constexpr int kProbeRounds = 1800;
 constexpr double kProbeUs = 2;
 // The process can lose its core during one probe, but hardly during each of several.
@@ -26,13 +28,16 @@ double measure_slowdown(hal::Hardware& hardware) {
   return static_cast<double>(read_ns(hardware) - from_ns) / (1e3 * kProbeUs);
 }
 
-}  // namespace
-
-bool is_cpu_too_slow(hal::Hardware& hardware) {
+bool is_slower_than(double slowdown, hal::Hardware& hardware) {
   for (int probe = 0; probe < kProbes; ++probe) {
-    if (measure_slowdown(hardware) <= kMostSlowdown) return false;
+    if (measure_slowdown(hardware) <= slowdown) return false;
   }
   return true;
 }
+
+}  // namespace
+
+bool is_cpu_slow(hal::Hardware& hardware) { return is_slower_than(kSlowdown, hardware); }
+bool is_cpu_too_slow(hal::Hardware& hardware) { return is_slower_than(kMostSlowdown, hardware); }
 
 }  // namespace canopy::device

@@ -11,5 +11,7 @@ namespace canopy::device {
 
 // Times a little work of a known size. A wait for a core, or a pause, does not pass for a slow processor.
 bool is_cpu_too_slow(hal::Hardware& hardware);
+// Whether its own work, and not a wait for a core, can make its answers late.
+bool is_cpu_slow(hal::Hardware& hardware);
 
 }  // namespace canopy::device

@@ -52,11 +52,15 @@ constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 // where ranging gives no clocks.
 constexpr std::size_t kSoundPeers = 13;
 constexpr std::size_t kSoundPeersWithoutClocks = 18;
-// A guest has only its ranges to limit a ride, so it makes all at once, as late as brings every result back
-// on a link of 300 ms.
-constexpr double kGuestRangingLeadS = 0.31;
-// Its doubt in the time already costs it the last grids, so it gives up this much of its margin for waking
-// late.
+// A radio may take the rest of the second to start an exchange.
+constexpr double kLatestGuestRangingS = 0.96;
+// A guest needs many ranges among its hosts to hold them together, and a few late ones to lead to a host that
+// vouches for it. So a host's round starts this long before its burst would end, when nine results in ten
+// come back for its message, and goes on until a third do.
+constexpr double kHostRangingLeadS = 0.13;
+constexpr LocalNs kHostRangingStepNs = 18 * kNsPerMs;
+// A guest's doubt in the time already costs it the last grids, so it gives up this much of its margin for
+// waking late.
 constexpr double kGuestHasteS = 0.02;
 constexpr LocalNs kGuestPauseNs = 100 * kNsPerMs;
 // A pass that waits to be read loosens a guest's time by as much.
@@ -91,6 +95,8 @@ class Device::Core {
     is_too_slow_ = is_cpu_too_slow(ports_.hardware);
     if (is_too_slow_) return only_announce();
     cpu_.note_wait(step_began_ - wake_at_);
+    // The step's work would delay this round, and with it every later one.
+    if (pace_.asks_in_rounds() && range_at_ && step_began_ >= *range_at_) range();
     resume();
     if (stage_ == Stage::kTakingIn) {
       take_readings();
@@ -125,7 +131,6 @@ class Device::Core {
     health.repeater_test = navigator_.repeater_test();
     health.uses_all_clear = navigator_.ionosphere() && navigator_.ionosphere()->is_clear;
     health.uses_storm_warning = navigator_.ionosphere() && !health.uses_all_clear;
-    health.bound_cause = navigator_.bound_cause();
     health.anchors = navigator_.anchors().state();
     health.anchor_rangings = navigator_.anchors().results();
     health.anchors_answering = navigator_.anchors().answering();
@@ -165,7 +170,7 @@ class Device::Core {
 
   void take_readings() {
     hal::Readings readings = ports_.hardware.poll();
-    requests_.close(readings.ranging);
+    requests_.close(readings.ranging, now());
     navigator_.anchors().take_from(readings, now());
     if (const std::optional<hal::Assistance>& told = readings.assistance) {
       lacks_delay_ = !(told->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
@@ -195,7 +200,7 @@ class Device::Core {
       if (!received.message.report.empty())
         neighbourhood_.add_report(received.from, received.message.report,
                                   time.local - std::llround(age_s * 1e9));
-      if (received.message.grid) time_grid(received.message.grid->epoch);
+      if (received.message.grid) time_grid(*received.message.grid);
       heard_at_ = time.local;
       inbox_.add(received);
       navigator_.hear(received);
@@ -211,29 +216,38 @@ class Device::Core {
     return wake_at_ = guard_.plan(std::max(step_began_ + kIdleStepNs, now() + 1));
   }
 
-  void time_grid(Epoch epoch) {
+  void time_grid(const link::SharedGrid& grid) {
+    const Epoch epoch = grid.epoch;
     if (epoch == clock_.epoch) schedule_.note_timely_grid();
-    if (epoch == clock_.epoch - 1) schedule_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS);
+    if (const auto late = epoch == clock_.epoch - 1 ? decode_grid(grid.payload, epoch) : std::nullopt)
+      schedule_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS, late->to_s);
     if (epoch < clock_.epoch) ++health_.grids_late;
     (epoch < clock_.epoch ? late_grid_at_ : timely_grid_at_) = now();
   }
 
   void range_anchors() {
     Anchoring& anchors = navigator_.anchors();
-    anchors_at_.reset();
-    if (anchors.waiting() == 0) return;
     const int turns = link_.ranging_turns();
-    anchors_at_ = pace_.round_at(fuse_at_ - kAnchorsLeadNs, anchors.waiting(), turns);
-    if (now() < *anchors_at_) return;
-    anchors_at_.reset();
-    for (const DeviceId anchor : anchors.take_round(pace_.free_turns(now(), turns))) {
-      ports_.hardware.request_ranging(anchor, requests_.open(anchor, now()));
+    if (anchors.waiting() > 0) {
+      anchors_at_ = fuse_at_ - kAnchorsLeadNs;
+      if (now() < *anchors_at_) return anchor_round_.clear();
+      anchor_round_ = anchors.take_round(pace_.timely_turns(now(), anchors.waiting(), turns));
+    }
+    for (const LocalNs present = now();
+         !anchor_round_.empty() && (anchors_at_ = pace_.next_in_round(present, turns)) == present;
+         anchor_round_.erase(anchor_round_.begin())) {
+      ports_.hardware.request_ranging(anchor_round_.front(), requests_.open(anchor_round_.front(), now()));
       pace_.note_anchor_request(now());
     }
+    if (anchor_round_.empty()) anchors_at_.reset();
   }
 
   DeviceId next_ranging_target(LocalNs present) {
-    if (!settings_.guest) return neighbourhood_.next_ranging_target(link_.peers());
+    if (!settings_.guest) {
+      const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), link_.resting_peers(present));
+      link_.note_ranging(peer, present);
+      return peer;
+    }
     const DeviceId host = partners_.next(link_.guest().ranging_hosts(present), present);
     if (host == 0) return 0;
     link_.guest().note_ranging(host, present);
@@ -245,7 +259,7 @@ class Device::Core {
     const int rate =
         std::min(settings_.guest ? turns : link_.rangings_per_second(), turns - navigator_.anchors().turns());
     range_at_.reset();
-    if (rate <= 0 || link_.peers().empty()) return;
+    if (rate <= 0 || link_.peers().empty() || !anchor_round_.empty()) return;
     const auto burst_end =
         table_.ranging_s ? std::optional(clock_.local_at(*table_.ranging_s)) : std::nullopt;
     const LocalNs present = now();
@@ -286,6 +300,14 @@ class Device::Core {
     link_.guest().want_predictions(navigator_.records().needs_predictions());
   }
 
+  // A guest has only its ranges to limit a ride, so it makes all at once, as late as brings the results back.
+  // Whatever its clock lags, none may be further from the fix's instant than it seems.
+  double guest_ranging_s() const {
+    constexpr double kRoundS = (hal::kRangingsPerSecond - 1) * RangingPace::kRoundStepNs * 1e-9;
+    return std::min(table_.fuse_s - requests_.slow_delay_s() - kRoundS,
+                    kLatestGuestRangingS - navigator_.tracker().lag_s() / 2);
+  }
+
   void open_epoch() {
     if (settings_.guest) borrow_time();
     const Tracker& tracker = navigator_.tracker();
@@ -309,19 +331,25 @@ class Device::Core {
     const Shedding& shedding = cpu_.shedding();
     link_.limit_places(shedding.most_peers.value_or(link::PeerLink::kMaxPeers));
     // A guest has no window to limit a ride with, so it needs fresh ranges among its hosts.
-    const bool needs_ranges =
-        navigator_.needs_ranges() || (tracker.knows_time() && link_.counters().guests > 0);
+    const bool is_host = tracker.knows_time() && link_.counters().guests > 0;
+    const bool needs_ranges = navigator_.needs_ranges() || is_host;
     table_ = schedule_.plan(
         {publisher_.log_lag_s(), link_.round_s(),
          lead_s() - (settings_.guest ? std::min(kGuestHasteS, tracker.lag_s()) : 0), is_alone(epoch),
          is_tracking, needs_ranges, link_.counters().multicast, navigator_.has_witnesses(), hurries,
-         has_lost_start || (shedding.signal && tracker.knows_time()), navigator_.sleeps()});
-    if (settings_.guest) table_.ranging_s = table_.fuse_s - kGuestRangingLeadS;
+         has_lost_start || (shedding.signal && tracker.knows_time()), navigator_.sleeps(), link_.air_wait_s(),
+         shedding.own_part && is_tracking, is_host, requests_.quick_delay_s()});
+    if (settings_.guest) table_.ranging_s = guest_ranging_s();
+    if (is_host && table_.ranging_s) *table_.ranging_s -= kHostRangingLeadS;
+    pace_.ask_in_rounds(settings_.guest ? RangingPace::kRoundStepNs
+                        : is_host       ? std::optional(kHostRangingStepNs)
+                                        : std::nullopt);
     // A device that holds a clear signal needs only an epoch or two of searching for the time.
     const bool lacks_only_time =
         !tracker.knows_time() && tracker.own_lock().carrier() == OwnLock::Carrier::kClear;
     table_.may_search = (!shedding.searches || lacks_only_time) && !has_lost_start;
-    const double from_s = has_lost_start && table_.skips_start ? kGapS : 0;
+    table_.awaits_beacons = link_.awaits_first_beacons(now());
+    const double from_s = has_lost_start && table_.skips_start ? kSkippedS : 0;
     navigator_.begin(epoch, table_, settings_.guest || now() > clock_.local_at(from_s + kLatestOpenS),
                      ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
@@ -406,6 +434,8 @@ class Device::Core {
   }
 
   void release() {
+    // A hurried device holds its answer for a while, and the health must describe the output that has left.
+    health_.bound_cause = navigator_.bound_cause();
     deliver(std::exchange(answer_, {}));
     navigator_.close(inbox_);
     link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
@@ -423,8 +453,10 @@ class Device::Core {
     cpu_.note_step(present - std::exchange(step_began_, present));
     const bool needed_search =
         navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
+    cpu_.note_processor(cpu_.is_hurried() && is_cpu_slow(ports_.hardware));
     cpu_.close_epoch(table_.may_search && needed_search, navigator_.neighbours() > kMostHeardInFull);
     guard_.expect_waits(cpu_.is_hurried());
+    pace_.expect_waits(cpu_.is_hurried());
     open_epoch();
   }
 
@@ -472,13 +504,14 @@ class Device::Core {
   LocalNs heard_at_ = started_;
   LocalNs timely_grid_at_ = started_;
   LocalNs late_grid_at_ = started_;
-  RangingPace pace_ = settings_.guest ? RangingPace(hal::kRangingsPerSecond) : RangingPace();
+  RangingPace pace_;
   OpenRequests requests_;
   GuestClock guest_clock_;
   GuestPartners partners_{neighbourhood_};
   std::optional<LocalNs> range_at_;
   std::optional<LocalNs> anchors_at_;
-  Schedule schedule_;
+  std::vector<DeviceId> anchor_round_;  // the rest of one that has begun
+  Schedule schedule_{settings_.guest};
   LoadShedder cpu_{settings_.entropy + 2};
   LocalNs step_began_ = 0;
   LocalNs wake_at_ = started_;  // as the last step asked

@@ -10,6 +10,9 @@ namespace {
 
 // A shorter grid gives its sender too vague a place for the test of repeaters.
 constexpr double kLeastSentBlocks = 10;
+// That test needs sharper places of a smaller crowd, and they must outlast the first second of a fade.
+constexpr std::size_t kSmallCrowd = 20;
+constexpr double kLeastBlocksOfSmallCrowd = 17;
 // Each 10 ms of a gap past the geometry's instant add a metre to the reach of a ride.
 constexpr double kLongestGapS = 0.66;
 // A good fix has 75 m, and about one bound in a hundred is 13 m over the usual.
@@ -86,9 +89,10 @@ double DutyCycle::need_of_pool(const Outcome& outcome) {
   if (joining_epochs_ > 0) bounds_m_.fill(bounds_m_.front());
   if (!has_pool) return INFINITY;
   std::array bounds_m = bounds_m_;
-  return usual_blocks(outcome.grids) *
-         std::max(std::pow(ranked(bounds_m, 1) / kWidestUsualBoundM, kBoundRoot),
-                  kLeastDeflection / deflection);
+  const double need =
+      usual_blocks(outcome.grids) *
+      std::max(std::pow(ranked(bounds_m, 1) / kWidestUsualBoundM, kBoundRoot), kLeastDeflection / deflection);
+  return outcome.grids.size() < kSmallCrowd ? std::max(need, kLeastBlocksOfSmallCrowd) : need;
 }
 
 // The margins cannot foresee every wide bound. Each good fix that is lost therefore raises the crowd's

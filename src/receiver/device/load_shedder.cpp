@@ -84,6 +84,8 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
 
   peers_.follow(is_late || (is_swamped && shedding_.signal),
                 answer_ns_ < kTimelyAnswerNs && busy_ns_ < kTightBusyNs);
+  // A device that only waits for a core would lose its limit on rides for nothing.
+  own_part_.follow(is_late && is_processor_slow_ && !has_searched, has_room);
   const bool is_crowded = answer_ns_ > kTimelyAnswerNs && busy_ns_ - answer_ns_ > kCrowdedNs && !has_searched;
   // Over half of a sample of a crowd may be wrong, so its bound has no signal to give for a quicker answer.
   signal_.follow(is_swamped || (is_crowded && !hears_a_sample),
@@ -94,6 +96,7 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
 
   shedding_.fine_bounds = bounds_.level > 0;
   shedding_.signal = signal_.level > 0;
+  shedding_.own_part = own_part_.level > 0;
   shedding_.most_peers = kMostPeers.at(peers_.level);
   const bool is_short = is_busy || shedding_.fine_bounds;
   hurried_epochs_ = is_short ? kHurriedEpochs : std::max(hurried_epochs_ - 1, 0);

@@ -5,7 +5,7 @@
 //
 // A device can be short of CPU in two ways, and each has its own remedy. If its answer does not fit before
 // the deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds
-// searches and then signal. Less signal would not shorten an answer.
+// searches and then signal. Less signal would not shorten an answer, but the last of it can delay its start.
 #pragma once
 
 #include <bitset>
@@ -27,6 +27,7 @@ class LoadShedder {
   // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`. It `is_late`
   // if it has missed its deadline, or nearly.
   void note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late);
+  void note_processor(bool is_slow) { is_processor_slow_ = is_slow; }
   // Ends an epoch, and decides on the next. A device `hears_a_sample` if it has far more neighbours than
   // peers.
   void close_epoch(bool has_searched, bool hears_a_sample);
@@ -56,10 +57,12 @@ class LoadShedder {
   int turn_epochs_ = 0;  // for which it may still search, however far behind
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
+  Remedy own_part_{1, 2};
   Remedy peers_{2, 5};      // they take seconds to win back
   int hurried_epochs_ = 0;  // still to come
   int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
+  bool is_processor_slow_ = false;
 
   // Of the open epoch.
   LocalNs busy_ns_ = 0;  // for which the device wanted a core

@@ -40,6 +40,14 @@ void drop_faded(std::vector<const NamedGrid*>& grids, std::span<const relative_n
   std::erase_if(grids, [&](const NamedGrid* named) { return has_faded(named->id.device); });
 }
 
+std::vector<Vec2> shown_velocities_m_s(const Inbox& inbox) {
+  std::vector<Vec2> velocities_m_s;
+  for (const NamedGrid* peer : inbox.all_grids()) {
+    if (has_clear_find(peer->grid)) velocities_m_s.push_back(peer->grid.reference.velocity_m_s);
+  }
+  return velocities_m_s;
+}
+
 }  // namespace
 
 Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood,
@@ -87,19 +95,24 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   head_start_s_ = timetable.head_start_s;
   own_ = nullptr;
   Vec2 velocity_m_s = neighbourhood_.own_motion().velocity_m_s;
-  velocity_m_s += own_velocity_.next_correction_m_s(velocity_m_s + tracker().carried_m_s());
+  if (tracker().proven()) {
+    velocity_m_s += own_velocity_.next_correction_m_s(velocity_m_s + tracker().carried_m_s(),
+                                                      tracker().acceleration_m_s2());
+  }
   if (orbits_.renew(held_, epoch)) steering_.set_navigation(*orbits_.in_force());
   steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_,
-                   capabilities.systems & settings_.systems, timetable.may_search},
+                   capabilities.systems & settings_.systems, timetable.may_search, timetable.awaits_beacons},
                   velocity_m_s);
-  const double first_part_s = timetable.sent_s.front();
+  if (!tracker().proven())
+    own_velocity_.restart(velocity_m_s + tracker().carried_m_s(), tracker().acceleration_m_s2());
+  first_part_s_ = timetable.sent_s.front();
   choose_gap(timetable, slept_s);
   std::optional<Window> window;
   main_peaks_ = {};
   if (const auto& reference = tracker().reference(); reference && !is_too_late) {
     Sky sky = steering_.sky(*reference);
     if (tracker().knows_time()) message_.predict(records().navigation(), reference->epoch, sky);
-    window.emplace(*reference, sky, gap_s_, first_part_s, end_s_);
+    window.emplace(*reference, sky, gap_s_, first_part_s_, end_s_);
     main_peaks_ = {*reference, sky, gap_s_, end_s_};
     if (tracker().knows_time() || tracker().quiet_epochs() == 0)
       pages_.request(*reference, sky, tracker().time().page_periods());
@@ -115,7 +128,7 @@ void Navigator::choose_gap(const Timetable& timetable, double slept_s) {
   const double spare_s = duty_cycle_.gap_s(timetable.sent_s.front(), steering_.is_waiting());
   sleepy_epochs_ = spare_s > kSleepyGapS ? kSleepyEpochs : std::max(sleepy_epochs_ - 1, 0);
   const bool needs_all = steering_.is_searching() && !steering_.is_waiting();
-  gap_s_ = next_gap_s_ = needs_all ? 0 : std::max(timetable.skips_start ? kGapS : 0, spare_s);
+  gap_s_ = next_gap_s_ = needs_all ? 0 : std::max(timetable.skips_start ? kSkippedS : 0, spare_s);
   if (slept_s <= timetable.sent_s.front() - kShortestWindowS) gap_s_ = std::max(gap_s_, slept_s);
 }
 
@@ -138,6 +151,22 @@ void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_search
   main_peaks_.advance(for_window);
   pages_.advance(for_window);
   steering_.advance(for_searches);
+  if (parts_.window() != nullptr) return;
+  open_late_window(for_window.end_sample());
+  parts_.advance(for_window, false);
+}
+
+// The window begins with the oldest block that the correlator surely holds.
+void Navigator::open_late_window(std::int64_t end_sample) {
+  constexpr int kHeldBlocks = 14;
+  const hal::Interval part = samples_in(tracker().clock(epoch_), 0, first_part_s_);
+  const Vec2 walking_m_s = neighbourhood_.own_motion().velocity_m_s;
+  if (end_sample >= part.end || !steering_.take_early_find(walking_m_s)) return;
+  own_velocity_.restart(walking_m_s + tracker().carried_m_s(), tracker().acceleration_m_s2());
+  const std::int64_t lost_blocks = (end_sample - part.first) / hal::kSamplesPerBlock - kHeldBlocks + 1;
+  gap_s_ = static_cast<double>(std::max<std::int64_t>(lost_blocks, 0)) * gnss::kBitS;
+  const Reference reference = tracker().clock(epoch_);
+  parts_.begin(Window(reference, steering_.sky(reference), gap_s_, first_part_s_, end_s_));
 }
 
 std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
@@ -164,18 +193,37 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
   });
 }
 
-// Pilots give the time sooner and better than an ephemeris does.
+std::optional<std::uint8_t> Navigator::reach_for_guests_m(std::size_t parts) const {
+  const NamedGrid* const sum = parts_.sum(parts);
+  if (sum == nullptr) return std::nullopt;
+  return stated_reach_m(own_ride(sum->grid, parts_.window()->tracks(), parts,
+                                 steering_.sky(sum->grid.reference), parts_.carrier_offset_hz()));
+}
+
+// Pilots give the time sooner and better than an ephemeris does, but need a finer reference than the first
+// windows after a tunnel have.
 void Navigator::read_data(std::span<const BlockSeries> tracks, const Grid& grid) {
-  const bool reads_ephemeris = tracker().awaits_time() && gps_tracks(tracks).size() == tracks.size();
+  const bool reads_ephemeris = tracker().doubts_time_after_loss() ||
+                               (tracker().awaits_time() && gps_tracks(tracks).size() == tracks.size());
   steering_.observe_data(
       {pages_.take(), reads_ephemeris ? find_ephemeris(records().navigation(), tracks, grid) : std::nullopt},
       grid);
 }
 
 FusionInput Navigator::input() const {
-  return {neighbourhood_,  instant_, grids_,           settings_.id,   tracker().carried_m_s(),
-          settings_.audit, monitor_, own_ride_,        last_parted_m_, usual_reach_m_,
-          effort_,         false,    tracker().lag_s()};
+  return {neighbourhood_,
+          instant_,
+          grids_,
+          settings_.id,
+          tracker().carried_m_s(),
+          settings_.audit,
+          monitor_,
+          own_ride_,
+          last_parted_m_,
+          effort_,
+          false,
+          tracker().lag_s(),
+          durable_parts_ == 0 ? own_ : nullptr};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
@@ -237,8 +285,11 @@ std::optional<Monitor::Own> Navigator::own_for_monitor() {
 void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                                std::span<const relative_nav::SkyPosition> places,
                                const link::Sample& sample) {
-  if (const NamedGrid* const whole = parts_.sum(parts_.count()); whole != nullptr && tracker().proven())
+  if (const NamedGrid* const whole = parts_.sum(parts_.count()); whole != nullptr) {
     own_velocity_.observe(whole->grid, parts_.window()->tracks(), steering_.sky(whole->grid.reference));
+    if (whole->grid.reference.velocity_m_s.norm() > kLeastVehicleMS)
+      own_velocity_.join_riders(whole->grid.reference.velocity_m_s, shown_velocities_m_s(inbox));
+  }
   const std::optional<Monitor::Own> own = durable_parts_ > 0 ? own_for_monitor() : std::nullopt;
   own_ride_ = own ? own_ride(own_->grid, parts_.window()->tracks(), durable_parts_, own->sky,
                              parts_.carrier_offset_hz())
@@ -269,7 +320,8 @@ void Navigator::prepare(const Inbox& inbox, std::size_t durable_parts, const lin
                         relative_nav::Effort effort) {
   effort_ = std::move(effort);
   choose_grids(inbox, durable_parts);
-  if (sleeps()) drop_faded(grids_, places_, settings_.id);
+  // The peers of a hurried device send as short a window as a sleeper's.
+  if (sleeps() || effort_.has_one_rung) drop_faded(grids_, places_, settings_.id);
   update_monitor(tracker().clock(epoch_), inbox, places_, sample);
   anchors_.prepare(monitor_.witnesses(), monitor_.has_own_place(), own_ride_.felt);
   steering_.prepare(input(), inbox);

@@ -81,6 +81,8 @@ class Navigator {
   std::optional<hal::GridRecord> cut(Part part, double to_s);
   // The sum of the first `parts` own parts, or null if there are none or not so many.
   const NamedGrid* own_sum(std::size_t parts) const { return parts_.sum(parts); }
+  // What guests are told of the ride that those parts leave open.
+  std::optional<std::uint8_t> reach_for_guests_m(std::size_t parts) const;
   // Takes the signal up to `to_s` into the present part.
   void extend_part(double to_s) { parts_.extend_part(to_s); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
@@ -111,6 +113,7 @@ class Navigator {
   void read_data(std::span<const BlockSeries> tracks, const Grid& grid);
   FusionInput input() const;
   void choose_gap(const Timetable& timetable, double slept_s);
+  void open_late_window(std::int64_t end_sample);
   void choose_grids(const Inbox& inbox, std::size_t durable_parts);
   std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
@@ -145,6 +148,7 @@ class Navigator {
 
   // Of the open epoch.
   Epoch epoch_ = 0;
+  double first_part_s_ = 0;
   double end_s_ = 0;
   double head_start_s_ = 0;
   double gap_s_ = 0;

@@ -167,8 +167,12 @@ void Publisher::publish() {
   if (!durable) message.shortlist = std::move(shortlist_);
   const bool is_witness = context_.navigator.is_witness();
   message.withholds_grid = !durable && is_witness;
-  if (context_.link->counters().guests > 0)
+  if (context_.link->counters().guests > 0) {
     message.report_for_guests = relative_nav::without_clocks(message.report);
+    message.ride_reach_m = context_.navigator.reach_for_guests_m(writer_.durable_parts());
+  }
+  if (const std::size_t excess = context_.link->excess_bytes(message, context_.link_time()))
+    message.report = relative_nav::shortened(message.report, excess);
   context_.link->note_signal(is_witness);
   context_.link->publish(message, context_.link_time());
 }

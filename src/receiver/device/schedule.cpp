@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/statistics.h"
-#include "correlation/grid.h"
 #include "gnss/signal.h"
 
 namespace canopy::device {
@@ -21,23 +20,27 @@ constexpr double kTurnS = 0.16;
 
 // A third of the results of ranging come back within this on a link of 300 ms.
 constexpr double kResultDelayS = 0.13;
+// Of that delay as it is measured. A burst that moves loses some of its requests.
+constexpr double kDelayNoiseS = 0.04;
+// A hurried device makes its requests late, and most of its syncs are far quicker than it allows for.
+constexpr double kHurriedRangingLeadS = 0.2;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
 // A hurried device may begin this early. An earlier answer has less of the own window to limit a ride with,
-// so it is given only the time that it has lately needed. After a gap the peers' grids cannot come much
-// sooner.
+// so it is given only the time that it has lately needed.
 constexpr double kHurriedMarginS = 0.3;
 constexpr double kMostHurriedMarginS = 0.38;
-constexpr double kMostMarginAfterGapS = 0.34;
+// It stops taking signal this long before, so that its last part is out of the answers' way.
+constexpr double kHurriedRestS = 0.12;
 // Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than
 // this gives such poor sky positions that the answers grow dearer.
 constexpr double kShortestHurriedS = 0.52;
 constexpr double kHurriedSyncWaitS = 0.08;
-constexpr double kLatenessMemory = 0.97;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
 constexpr double kLatenessFactor = 1.3;
 constexpr double kSpareS = 0.04;
+constexpr double kHurriedSpareS = 0.08;
 
 // Links are taken to be alike both ways: a device whose peers' grids come late sends its own earlier.
 constexpr double kHurryAboveShare = 0.15;
@@ -79,7 +82,7 @@ std::vector<double> turns_until(double last_s, double turn_s, double round_s, do
 // signal that would be worse than alone, so the device then takes a lone device's part, and sends it late.
 Timetable Schedule::plan(const Conditions& conditions) const {
   Timetable table = lay_out(conditions);
-  if (table.logs_own_part || conditions.has_witnesses) return table;
+  if (table.logs_own_part || conditions.has_witnesses || conditions.skips_own_part) return table;
   Conditions alone = conditions;
   alone.is_alone = true;
   return lay_out(alone);
@@ -87,7 +90,8 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 
 Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
-               is_hurried, skips_start, sleeps] = conditions;
+               is_hurried, skips_start, sleeps, air_wait_s, skips_own_part, has_guests, result_delay_s] =
+      conditions;
   Timetable table;
   table.fuse_s = fuse_s(conditions);
   table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
@@ -99,12 +103,14 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   // A hurried device's peers mostly share its machine, and fuse as early. To wait for late grids
   // before it sends earlier would cost them several epochs.
   const double hurry_s = is_hurried ? kDeadlineS - kLeastMarginS - table.fuse_s : 0;
+  if (is_hurried && is_tracking && !is_alone && has_witnesses)
+    table.end_s = std::min(table.end_s, whole_blocks_s(table.fuse_s + std::max(lead_s, 0.0) - kHurriedRestS));
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
-  table.skips_start = skips_start && table.fuse_s - gnss::kBitS - lag_s >= kGapS + kShortestWindowS;
+  table.skips_start = skips_start && table.fuse_s - gnss::kBitS - lag_s >= kShortestHurriedS;
   const double least_sent_s =
       is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS)
                  : kShortestWindowS;
-  const double first_s = table.skips_start ? kGapS + kShortestWindowS
+  const double first_s = table.skips_start ? kShortestHurriedS
                          : is_tracking     ? least_sent_s
                                            : kShortestSearchS;
   // The end of a part that must be durable by `ready_s`.
@@ -115,7 +121,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
 
   // The last turn's messages wait for one another, so it starts that much earlier.
   // With signal to spare, an earlier end for all costs less than one more part and its sync.
-  const double head_start_s = std::max(common_head_start_s(multicasts || sleeps), hurry_s);
+  const double head_start_s = std::max(common_head_start_s(multicasts || sleeps), hurry_s) + air_wait_s;
   double last_s =
       end_for(is_alone ? kLatestSendS : kSendByS - head_start_s - (table.takes_turns ? kTurnS / 2 : 0));
   // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that
@@ -141,12 +147,22 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   const double early_s = end_for(kSendByS - most_s);
   if (most_s > 0 && table.sent_s.front() - early_s >= std::max(kShortestPartS, lag_s))
     table.sent_s.insert(table.sent_s.begin(), early_s);
-  table.end_s = std::max(table.end_s, last_s);
+  table.end_s = skips_own_part ? last_s : std::max(table.end_s, last_s);
 
   // A result takes as long to come back as a message takes to cross, and the head start shows how long that
-  // is.
-  if (needs_ranges && !table.takes_turns && !is_alone)
-    table.ranging_s = last_s + lag_s - kResultDelayS - head_start_s;
+  // is. The part of it that only makes up for an early answer says nothing of the link.
+  const double early_answer_s = std::max(kDeadlineS - kLeastMarginS - lead_s - table.fuse_s, 0.0);
+  // Guests need a host's ranges as new as can be, so it heeds only its own link, and not its slowest peers'.
+  double slower_link_s =
+      has_guests ? std::max(head_start_s_, hurry_s) + air_wait_s - early_answer_s - std::max(lead_s, 0.0)
+                 : head_start_s - early_answer_s;
+  // A head start may also be for the peers' sake, or for their slow CPUs, and results come no later for that.
+  if (result_delay_s) slower_link_s = std::min(slower_link_s, *result_delay_s - kResultDelayS - kDelayNoiseS);
+  // An early message would carry only old ranges, unless they are made in a burst just before it.
+  if ((needs_ranges || (is_hurried && is_tracking)) && !table.takes_turns && !is_alone)
+    table.ranging_s = last_s + lag_s - kResultDelayS - std::max(slower_link_s, 0.0);
+  if (is_hurried && !has_guests && table.ranging_s)
+    table.ranging_s = std::min(*table.ranging_s, last_s - kHurriedRangingLeadS);
 
   // Syncs come one at a time.
   const double own_s = std::min(whole_blocks_s(durable_by_s - lag_s), table.end_s);
@@ -156,9 +172,10 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
 }
 
 double Schedule::fuse_s(const Conditions& conditions) const {
-  const double wanted_s = kSpareS + kLatenessFactor * lateness_s_;
-  const double needed_s = std::clamp(kLeastMarginS + lateness_s_, kHurriedMarginS,
-                                     conditions.skips_start ? kMostMarginAfterGapS : kMostHurriedMarginS);
+  const double wanted_s =
+      (conditions.is_hurried ? kHurriedSpareS : kSpareS) + kLatenessFactor * lateness_.worst_s();
+  const double needed_s =
+      std::clamp(kLeastMarginS + lateness_.worst_s(), kHurriedMarginS, kMostHurriedMarginS);
   const double margin_s = std::min(wanted_s, conditions.is_hurried ? needed_s : kMostMarginS);
   return kDeadlineS -
          std::max(margin_s + conditions.lead_s, kLeastMarginS + std::min(conditions.lead_s, 0.0));
@@ -173,14 +190,16 @@ double Schedule::common_head_start_s(bool multicasts) const {
                   std::min(ranked(asked_s, asked_s.size() - 1 - left_out), kMostMulticastRequestS));
 }
 
-void Schedule::note_late_grid(double arrival_s) {
+// A peer that has not followed the head start would not follow a greater one. Its grids would drive the
+// head start up without end, and with it those of the peers that do follow.
+void Schedule::note_late_grid(double arrival_s, double end_s) {
+  if (arrival_s < kJustLateS && head_start_s_ > kSendByS - end_s + kLeastRequestS) return;
   if (arrival_s < kHopelessS - head_start_s_ || arrival_s < kJustLateS) ++late_;
   if (arrival_s < kJustLateS) ++just_late_;
 }
 
 void Schedule::close(double late_s, bool is_hurried) {
-  lateness_s_ = std::max(lateness_s_ * kLatenessMemory,
-                         std::min(late_s, is_hurried ? kMostHurriedMarginS : kMostMarginS));
+  lateness_.add(std::min(late_s, is_hurried ? kMostHurriedMarginS : kMostMarginS));
   const double grids = timely_ + late_;
   // Among a few peers one late grid is chance, but two in a row are not.
   if (late_ > kHurryAboveShare * std::max(grids, kLeastGrids)) {

@@ -7,6 +7,7 @@
 
 #include "base/flat_map.h"
 #include "base/types.h"
+#include "device/lateness.h"
 
 namespace canopy::device {
 
@@ -14,6 +15,9 @@ inline constexpr double kDeadlineS = 1.25;
 inline constexpr double kLatestSendS = 1.05;
 // No part is logged before this.
 inline constexpr double kShortestWindowS = 0.20;
+// A device that has no CPU for its whole window skips this much. What is left must reach peers that answer
+// early too.
+inline constexpr double kSkippedS = 0.26;
 // On a shared channel, the time that one message to every peer may take.
 inline constexpr double kLongestRoundS = 0.72;
 
@@ -36,12 +40,15 @@ struct Timetable {
   // A hurried device solves its neighbourhood while its last part is being synced, and then waits so long for
   // it.
   double sync_wait_s = 0;
-  bool may_search = true;    // there is CPU for it
-  bool skips_start = false;  // for lack of CPU, the window begins after its gap
+  bool may_search = true;       // there is CPU for it
+  bool awaits_beacons = false;  // a crowd may be searching too, and has yet to be heard
+  bool skips_start = false;     // for lack of CPU, the window begins after its gap
 };
 
 class Schedule {
  public:
+  explicit Schedule(bool is_guest = false) : lateness_(is_guest) {}
+
   struct Conditions {
     double log_lag_s = 0;
     double round_s = 0;  // for which one message to every peer holds a shared channel
@@ -49,18 +56,23 @@ class Schedule {
     bool is_alone = false;
     // It has the signal and the time. Otherwise its searches need a long first part.
     bool is_tracking = true;
-    bool needs_ranges = false;  // its own window is too weak to limit a ride well
-    bool multicasts = false;    // so all peers get one message
-    bool has_witnesses = true;  // its peers' signal makes up for what it gives up of its own
-    bool is_hurried = false;    // its answers are slow for lack of CPU
-    bool skips_start = false;   // it has no CPU for the start of its window
-    bool sleeps = false;        // its crowd has signal to spare
+    bool needs_ranges = false;    // its own window is too weak to limit a ride well
+    bool multicasts = false;      // so all peers get one message
+    bool has_witnesses = true;    // its peers' signal makes up for what it gives up of its own
+    bool is_hurried = false;      // its answers are slow for lack of CPU
+    bool skips_start = false;     // it has no CPU for the start of its window
+    bool sleeps = false;          // its crowd has signal to spare
+    double air_wait_s = 0;        // for which its multicast waits for a shared channel
+    bool skips_own_part = false;  // it has no CPU for the signal after the part that peers get
+    bool has_guests = false;
+    std::optional<double> result_delay_s{};  // within which a third of its ranging results have come back
   };
   Timetable plan(const Conditions& conditions) const;
 
-  // A peer's grid has come: in time, or this long after the start of the next window.
+  // A peer's grid has come: in time, or this long after the start of the next window. Its signal ended at
+  // `end_s`.
   void note_timely_grid() { ++timely_; }
-  void note_late_grid(double arrival_s);
+  void note_late_grid(double arrival_s, double end_s);
   // A peer's latest grid asks for this head start.
   void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
@@ -81,7 +93,7 @@ class Schedule {
   double late_ = 0;
   double just_late_ = 0;  // of the late ones, those that a slightly shorter window would have saved
   double head_start_s_ = 0;
-  double lateness_s_ = 0;  // at its recent worst
+  Lateness lateness_;
 };
 
 }  // namespace canopy::device

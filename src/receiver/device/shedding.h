@@ -10,6 +10,7 @@ struct Shedding {
   bool fine_bounds = false;  // a bound for each count of wrong peers, and long searches for rides
   bool signal = false;       // of the start of its window
   std::optional<std::size_t> most_peers{};
+  bool own_part = false;  // the signal after the part that its peers get
 };
 
 }  // namespace canopy::device

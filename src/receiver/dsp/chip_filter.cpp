@@ -9,17 +9,22 @@ namespace {
 // Of the filtered noise. Rounding then loses 0.006 dB, and clipping starts at four times this.
 constexpr double kFilteredRms = ChipFrame::kMostValue / 4.0;
 
-// The chip as it looks through an ideal filter of the band, this far from its middle.
-double chip_wave(double chips, gnss::Modulation modulation, hal::Band band) {
+// The chip as it looks through an ideal filter of the band, as a function of the distance from its middle.
+auto chip_wave(gnss::Modulation modulation, hal::Band band) {
   constexpr int kLines = 48;
-  double sum = 0;
+  std::array<std::pair<double, double>, kLines> lines;
   for (int line = 0; line < kLines; ++line) {
     const double frequency = (line + 0.5) / kLines * band_edge(band);
-    const double angle = 2 * kPi * frequency * chips;
-    sum += chip_spectrum(modulation, frequency) *
-           (modulation == gnss::Modulation::kBpsk ? std::cos(angle) : -std::sin(angle));
+    lines[line] = {2 * kPi * frequency, chip_spectrum(modulation, frequency)};
   }
-  return sum;
+  return [lines, modulation](double chips) {
+    double sum = 0;
+    for (const auto& [rad_per_chip, amplitude] : lines) {
+      const double angle = rad_per_chip * chips;
+      sum += amplitude * (modulation == gnss::Modulation::kBpsk ? std::cos(angle) : -std::sin(angle));
+    }
+    return sum;
+  };
 }
 
 // The largest scale at which these taps, once rounded, are within the kernel's limits.
@@ -40,6 +45,7 @@ ChipTaps make_taps(gnss::Modulation modulation, hal::Band band) {
   const int stride = hal::samples_per_ms(band) / kFirLength;
   const int pairs = tap_pairs(band);
   const double samples_per_chip = static_cast<double>(hal::samples_per_ms(band)) / gnss::kChipsPerMs;
+  const auto wave_at = chip_wave(modulation, band);
   ChipTaps result;
   std::vector<std::vector<double>> exact;  // by chunk, then by phase
   double scale = std::numeric_limits<double>::infinity();
@@ -51,8 +57,7 @@ ChipTaps make_taps(gnss::Modulation modulation, hal::Band band) {
     for (int phase = 0; phase < kChipPhases; ++phase) {
       std::vector<double>& taps = exact.emplace_back();
       for (int sample = 2 * first_pair; sample < 2 * (first_pair + pairs); ++sample) {
-        taps.push_back(
-            chip_wave((sample - slide) / samples_per_chip - (phase + 0.5) / kChipPhases, modulation, band));
+        taps.push_back(wave_at((sample - slide) / samples_per_chip - (phase + 0.5) / kChipPhases));
       }
       scale = std::min(scale, largest_scale(taps));
     }

@@ -15,7 +15,25 @@ constexpr int kTopHarmonic = kFrame / 2 - 1;
 
 int bin_of(int harmonic) { return (harmonic + kFrame) % kFrame; }
 
+// What the chip's shape does to one harmonic of any code.
+struct Shaping {
+  double amplitude = 0;
+  std::complex<double> delay;
+};
+
+std::vector<Shaping> shaping_by_bin() {
+  std::vector<Shaping> bins(kFrame);
+  for (int harmonic = -kTopHarmonic; harmonic <= kTopHarmonic; ++harmonic) {
+    // Chip k lasts from k to k + 1, so its centre is half a chip late.
+    bins[bin_of(harmonic)] = {
+        chip_spectrum(gnss::Modulation::kBpsk, static_cast<double>(harmonic) / gnss::kCodeChips),
+        phasor(-0.5 * harmonic / gnss::kCodeChips)};
+  }
+  return bins;
+}
+
 FloatFrame conjugate_series(int prn) {
+  static const std::vector<Shaping> shaping = shaping_by_bin();
   const auto& code = gnss::ca_code(prn);
   const std::vector<std::complex<double>> chips(code.begin(), code.end());
   std::vector<std::complex<double>> lines;
@@ -24,11 +42,8 @@ FloatFrame conjugate_series(int prn) {
   std::vector<std::complex<double>> series(kFrame);
   double power = 0;
   for (int harmonic = -kTopHarmonic; harmonic <= kTopHarmonic; ++harmonic) {
-    // Chip k lasts from k to k + 1, so its centre is half a chip late.
-    series[bin_of(harmonic)] =
-        lines[(harmonic + gnss::kCodeChips) % gnss::kCodeChips] *
-        chip_spectrum(gnss::Modulation::kBpsk, static_cast<double>(harmonic) / gnss::kCodeChips) *
-        phasor(-0.5 * harmonic / gnss::kCodeChips);
+    const auto& [amplitude, delay] = shaping[bin_of(harmonic)];
+    series[bin_of(harmonic)] = lines[(harmonic + gnss::kCodeChips) % gnss::kCodeChips] * amplitude * delay;
     power += std::norm(series[bin_of(harmonic)]);
   }
   FloatFrame conjugate;
@@ -49,9 +64,9 @@ CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
     fill_advance(static_cast<double>(phase) / kPhases, work);
     multiply(work, conjugate_spectrum_);
     fft(work, wave);
-    for (std::size_t n = 0; n < samples_[phase].size(); ++n) {
-      samples_[phase][n] = static_cast<std::int16_t>(std::lround(wave.re[n % kFrame]));
-    }
+    auto& samples = samples_[phase];
+    for (int n = 0; n < kFrame; ++n) samples[n] = static_cast<std::int16_t>(std::lround(wave.re[n]));
+    for (std::size_t n = kFrame; n < samples.size(); ++n) samples[n] = samples[n - kFrame];
   }
   for (int lag = 0; lag < kNoiseLags; ++lag) {
     double sum = 0;

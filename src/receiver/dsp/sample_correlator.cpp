@@ -49,11 +49,16 @@ struct SampleCorrelator::Stages {
     }
     if (!std::ranges::is_sorted(gps, {}, &hal::Replica::first_sample))
       std::ranges::sort(gps, {}, &hal::Replica::first_sample);
-    gps_blocks.forget_frames();
+    // A search asks for one satellite after another over the same frames, and only the long ring spares it
+    // filtering them again for each.
+    const auto is_of_first = [&](const hal::Replica& replica) { return replica.id() == replicas[0].id(); };
+    const bool is_search = gps.size() == replicas.size() && std::ranges::all_of(replicas, is_of_first);
+    GpsCorrelator& correlator = is_search ? gps_scans : gps_blocks;
+    correlator.forget_frames();
     auto next = gps.begin();
     const auto correlate_gps_until = [&](std::int64_t last_start) {
       for (; next != gps.end() && (*next)->first_sample <= last_start; ++next)
-        grids[*next - replicas.data()] = gps_blocks.correlate(**next);
+        grids[*next - replicas.data()] = correlator.correlate(**next);
     };
     pilots.correlate(replicas, grids, [&](std::int64_t frame) {
       const std::int64_t end_sample = (frame + 1) * kFrame;

@@ -162,6 +162,19 @@ MotionFit fit_motion(const Sky& sky, std::span<const JointImage> images, std::sp
   return fit;
 }
 
+// A block shows a carrier that has wrapped with at most this share of its power.
+constexpr double kSidelobeShare = 0.05;
+
+// A satellite's own level sinks to its sidelobe's in time, so the strongest one stands in for it.
+std::vector<std::size_t> main_lobes(std::span<const JointImage> images, std::vector<std::size_t> used) {
+  double strongest = 0;
+  for (const JointImage& image : images) strongest = std::max(strongest, image.power);
+  std::erase_if(used, [&](std::size_t s) {
+    return images[s].power < kSidelobeShare * std::max(strongest, images[s].expected_power);
+  });
+  return used;
+}
+
 // Doppler gives the oscillator's rate, and any motion that all devices share without their sensors noticing.
 void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& solution) {
   constexpr double kLevelMS = 1e-6;
@@ -175,6 +188,11 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
   const Mat2 covariance = fit.normal.inverse().topLeftCorner<2, 2>();
   const Vec2 velocity = fit.state.head<2>();
   solution.velocity_m2_s2 = covariance;
+  const std::vector<std::size_t> sure = main_lobes(images, solution.used);
+  solution.main_lobes_m2_s2 = integrity::major_variance(
+      sure.size() == solution.used.size()
+          ? covariance
+          : Mat2(fit_motion(sky, images, sure, kLevelMS).normal.inverse().topLeftCorner<2, 2>()));
   if (velocity.dot(covariance.inverse() * velocity) > square(kLeastMotionSigmas)) {
     solution.velocity_m_s = velocity;
   } else {

@@ -52,7 +52,8 @@ struct Solution {
   Vec2 velocity_m_s = Vec2::Zero();  // of all devices alike, if it stands out from the noise
   double ignored_m_s = 0;            // its size if it does not
   Mat2 velocity_m2_s2 = Mat2::Zero();
-  double climb_m_s = 0;  // as fitted, however small
+  double main_lobes_m2_s2 = 0;  // its largest variance by the carriers that are too strong for sidelobes
+  double climb_m_s = 0;         // as fitted, however small
   double climb_sigma_m_s = integrity::kEnvelope.ride_m_s;
   double clock_rate = 0;  // no reference climbs, so this holds the mean shift of a climb too
   double climb_rate = 0;  // that part of it

@@ -1,4 +1,13 @@
-// How wrong the position of a single grid can be within the envelope. docs/geometry-bound.md derives it.
+// How wrong the position of a single grid can be within the envelope, by solution separation over its
+// satellites. The error allows for these faults:
+//
+// - A slice without signal seems to confirm the place that it was aimed at, so a slice counts only as far as
+//   its power bears out its level.
+// - Reflections: the satellites whose absence gives the widest level are left out.
+// - A harsh venue: the scatter is the larger of the grid's own and the median grid's, and tends to the
+//   envelope's worst as the residuals become few.
+// - A grid that is aimed at a wrong height: the height is a free state.
+// - Pilots on side peaks: the level grows until the sender has confirmed its lock.
 #pragma once
 
 #include "integrity/threats.h"

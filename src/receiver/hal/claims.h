@@ -1,5 +1,6 @@
 // What a fix rests on, stated as plain data in an audit. The device only writes claims. A checker that knows
-// the truth holds each against it, even where a wider level hides a miss. docs/claims.md lists the kinds.
+// the truth holds each against it, even where a wider level hides a miss. docs/verification.md lists the
+// kinds.
 #pragma once
 
 #include <array>

@@ -1,6 +1,8 @@
 // Datagrams to and from neighbours, singly or by multicast. No call blocks.
 #pragma once
 
+#include <optional>
+
 #include "base/types.h"
 
 namespace canopy::hal {
@@ -41,6 +43,19 @@ struct LinkOffer {
   friend bool operator==(const LinkOffer&, const LinkOffer&) = default;
 };
 
+// A *call* joins some cells. It may bring so many more beacons, and so many for each second from now.
+struct CallLimit {
+  std::uint8_t first_byte = 0;  // of a beacon
+  double beacons = 0;
+  double per_second = 0;
+};
+// The network has ended a call.
+struct CallLapse {
+  double ago_s = 0;
+  double beacons = 0;     // since the last limit, whether or not there was room to keep them
+  bool is_flood = false;  // otherwise no new limit came
+};
+
 class Network {
  public:
   virtual ~Network() = default;
@@ -61,6 +76,11 @@ class Network {
   virtual void note_sender(DeviceId /*from*/) {}
   // Replaces the groups whose datagrams arrive: at most kMaxGroups, in increasing order.
   virtual void set_groups(std::span<const GroupId> /*groups*/) {}
+  // For discovery: the network leaves the cells by itself if they pass this limit while the device is busy,
+  // or if no new limit comes. The next limit joins them again. hal/call_guard.h has the rules. Without these
+  // two, a slow device among thousands passes its budget.
+  virtual void limit_call(const CallLimit& /*limit*/) {}
+  virtual std::optional<CallLapse> call_lapse() { return std::nullopt; }
 };
 
 }  // namespace canopy::hal

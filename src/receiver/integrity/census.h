@@ -1,4 +1,5 @@
-// Who the neighbours are as witnesses: who is heard, and how much signal each has.
+// Counts the neighbours that can be witnesses of this device's signal, and the peers that can be wrong, from
+// what the link hears. docs/derivations.md gives the reasoning.
 #pragma once
 
 #include "base/flat_map.h"
@@ -17,20 +18,20 @@ namespace canopy::integrity {
 struct Witnesses {
   std::size_t neighbours = 0;
   WrongPeers wrong_peers{};
-  bool is_crowd = false;   // the envelope can cover this device under a repeater
-  double known = 0;        // with signal, whether or not their grids have come
+  bool is_crowd = false;   // there may be enough neighbours for the envelope to cover a moved signal
+  double known = 0;        // witnesses that have shown their signal, whether or not their grids have come
   double withholding = 0;  // those of them whose logs fail
-  double undecided = 0;    // who may have a signal that they do not show, or whose datagrams may be lost
-  double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
+  double undecided = 0;    // neighbours whose signal may not show, or whose datagrams may be lost
+  double needed = 0;       // the fewest witnesses with which clause (a) covers a moved own signal
   double deaf = 0;         // heard, and with no signal where they look
   double late = 0;         // heard, on a link that is too slow for a witness
   double maybe_late = 0;   // with signal, on a link that may be too slow
   bool is_first_inquiry = false;
-  bool is_discovered =
-      false;                 // the list is made from beacons, so it forgets a crowd whose datagrams are lost
-  bool is_link_wide = true;  // enough for witnesses
+  // The list is made from beacons, so it forgets a crowd whose datagrams are lost.
+  bool is_discovered = false;
+  bool is_link_wide = true;       // this device's budget is enough for it to have witnesses
   bool may_hide_crowd = false;    // beacons have never listed ten, though ten may have been witnesses
-  bool may_have_had_ten = false;  // at some time since the process started; it never falls
+  bool may_have_had_ten = false;  // witnesses, at some time since the process started
 
   // The neighbours that may have had a witness's link at some time in this window, heard or not. Sorted.
   std::vector<DeviceId> present{};
@@ -43,6 +44,7 @@ struct Witnesses {
   bool are_heard() const {
     return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known >= needed;
   }
+  // Enough witnesses may be present to contradict a moved own signal.
   bool can_object() const { return is_crowd && spare() >= 0; }
 };
 
@@ -62,7 +64,7 @@ class Census {
   WrongPeers wrong_among(std::span<const DeviceId> pool) const { return draws_.wrong_among(pool); }
   void claim(hal::Claims& claims) const { draws_.claim(claims); }
   std::vector<DeviceId> neighbours() const;
-  // From 0 to 1.
+  // How much of a witness the peer is, from 0 to 1.
   double witness(DeviceId peer) const;
 
  private:
@@ -86,7 +88,7 @@ class Census {
   int epochs_ = 0;
   double last_kbit_s_ = 0;
   std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs
-  bool was_wide_at_start_ = false;                  // the link, and never since
+  bool was_wide_at_start_ = false;                  // the budget was a witness's only in the first seconds
 };
 
 }  // namespace canopy::integrity

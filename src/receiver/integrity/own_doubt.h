@@ -12,6 +12,11 @@ struct Region {
   Vec3 centre_m = Vec3::Zero();
   double level_m = kUnbounded;
   double vertical_m = kUnbounded;
+
+  ProtectionLevels levels_about(const Vec3& fix_m, Threat threat) const {
+    const Vec3 apart_m = centre_m - fix_m;
+    return {{apart_m.head<2>().norm() + level_m, threat}, {std::abs(apart_m.z()) + vertical_m, threat}};
+  }
 };
 
 struct OwnDoubt {
@@ -24,11 +29,7 @@ struct OwnDoubt {
   // The levels about `fix_m` that the best of the regions gives.
   ProtectionLevels levels_about(const Vec3& fix_m) const {
     ProtectionLevels levels = ProtectionLevels::unbounded(Threat::kOwnSignal);
-    for (const Region& region : regions) {
-      const Vec3 apart_m = region.centre_m - fix_m;
-      levels.narrow({{apart_m.head<2>().norm() + region.level_m, Threat::kOwnSignal},
-                     {std::abs(apart_m.z()) + region.vertical_m, Threat::kOwnSignal}});
-    }
+    for (const Region& region : regions) levels.narrow(region.levels_about(fix_m, Threat::kOwnSignal));
     return levels;
   }
 };

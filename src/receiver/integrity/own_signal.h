@@ -1,5 +1,9 @@
-// Whether the envelope may cover this device under a liar or a repeater, and where the device is if so.
-// docs/integrity.md has the latch, and the reason why each of its claims is true.
+// Decides whether this device's own signal may have been moved by a liar or a repeater, and says where the
+// device is in that case. docs/integrity.md has the envelope's clauses (a) and (b), and the reasoning.
+//
+// A *sighting* is the position that the own grid gives in one epoch, and the *track* is where earlier
+// sightings predict it. A *step* is a difference between the two. It is a *jump* if clause (b) may cover it,
+// and a *leap* if no vehicle could have made it. A *quorum* is more witnesses than could all be wrong.
 #pragma once
 
 #include "integrity/assisted_track.h"
@@ -29,11 +33,11 @@ class OwnSignal {
     Witnesses witnesses;
     std::optional<OwnSighting> sighting{};
     bool list_is_late = false;  // several devices that are not in the list of neighbours have just been heard
-    bool is_finding_out = false;       // the process is so young that it owes no bound of its own
-    bool assistance_follows = false;   // the device
+    bool is_finding_out = false;       // the process is so young that its bound may be wider than alone
+    bool assistance_follows = false;   // the assisted position moves with the device
     std::optional<double> signal_s{};  // the GPS time of `now_s`, if the signal has told it
-    std::optional<Vec2> window_m_s{};  // at which the own window shows most satellites, if it does
-    bool list_may_lag = false;         // behind a crowd that has come into reach
+    std::optional<Vec2> window_m_s{};  // a velocity at which the own window shows most satellites
+    bool list_may_lag = false;         // the list of neighbours may lack a crowd that has just come
   };
   void update(const Input& input);
   // Takes the epoch's sighting, if it comes too late for the update.
@@ -48,8 +52,8 @@ class OwnSignal {
   // The hypothesis that the own signal has been moved.
   struct Hypothesis {
     bool is_open = false;
-    bool is_displaced = false;  // evidence speaks for it
-    bool is_refused = false;    // and is so fresh that only a region near the signal may give a fix
+    bool is_displaced = false;  // there is evidence that it has
+    bool is_refused = false;    // that evidence is fresh, so a fix needs a region near the signal
     std::size_t wrong_peers = 0;
     std::optional<Place> device{};  // where witnesses have put the device
     Vec2 device_m_s = Vec2::Zero();
@@ -74,11 +78,12 @@ class OwnSignal {
   void note_break();
   bool awaits_next_sighting(const OwnSighting& sighting);
   bool may_have_jumped() const { return latch_ == Latch::kMoved; }
-  // Clause (b) may cover it under a repeater.
+  // Clause (b) may cover the device under a repeater, whose signal would stand still.
   bool may_be_repeated() const { return may_have_jumped() && !since_step_.has_travelled(); }
   // A list alone may name a crowd that is switched off.
   bool hears_crowd() const { return input_.witnesses.is_crowd && input_.witnesses.heard() > 0; }
-  // Clause (b) asks for nothing else. A list is up to 2 s old, and one of beacons lacks those who lose them.
+  // Clause (b) needs only ten neighbours in reach, heard or not. A driver's list is up to 2 s old, and a list
+  // from beacons lacks the neighbours whose beacons were lost.
   bool may_have_ten_in_reach() const { return input_.witnesses.is_crowd || input_.list_may_lag; }
   bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
@@ -86,6 +91,7 @@ class OwnSignal {
   bool is_old_enough_to_jump() const { return is_old_enough_to_jump(running_s_); }
   bool may_be_covered_by_jump() const { return is_old_enough_to_jump() || !restored_.empty(); }
   bool has_crowd_grown() const;
+  // At most half of the largest crowd is left, so those who stayed may include all its wrong devices.
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;
   bool is_astray() const;
@@ -101,10 +107,11 @@ class OwnSignal {
   Latch latch_ = Latch::kClear;
   AssistedTrack assisted_;
   SignalTrack track_;
-  Stillness since_step_;  // or since a loss that may hide one
+  Stillness since_step_;  // of the signal since its last step, or a loss that may hide one
   WitnessedPlace witnessed_;
-  WitnessedPlace before_shared_move_;  // of the own signal and the peers, while the signal stays away
-  Input input_;                        // of the open epoch
+  // The witnessed place that the own signal and the peers' left together. It is kept while they stay away.
+  WitnessedPlace before_shared_move_;
+  Input input_;  // of the open epoch
   Bytes restored_;
   bool has_started_ = false;
   bool is_down_by_clocks_ = false;  // the signal has yet to bear out how old the restored track is
@@ -112,17 +119,17 @@ class OwnSignal {
   std::optional<double> signal_ahead_s_;  // of `running_s_`, when the signal last told the time
   // When each last happened, by `running_s_`.
   double placed_s_ = -kUnbounded;        // a quorum placed the device
-  double in_crowd_s_ = -kUnbounded;      // it heard a crowd
-  double sighted_s_ = -kUnbounded;       // its signal had a place, on the track or off it
-  double leapt_s_ = -kUnbounded;         // it leapt
-  double contradicted_s_ = -kUnbounded;  // peers contradicted it
+  double in_crowd_s_ = -kUnbounded;      // the device heard a crowd
+  double sighted_s_ = -kUnbounded;       // there was a sighting, on the track or off it
+  double leapt_s_ = -kUnbounded;         // the signal leapt
+  double contradicted_s_ = -kUnbounded;  // peers contradicted the signal
   std::size_t most_neighbours_ = 0;
-  Witnesses placed_among_;    // when they last placed the device
+  Witnesses placed_among_;    // the census when a quorum last placed the device
   int strikes_ = 0;           // sightings in a row that were off the track
   int acquittals_ = 0;        // comparisons in a row in which peers sided with such a signal
-  bool has_leapt_ = false;    // further than any vehicle goes
-  bool has_stepped_ = false;  // or turned strong, since the whole crowd last bore it out
-  bool has_put_off_ = false;  // the last sighting on the track
+  bool has_leapt_ = false;    // the signal has gone further than any vehicle could
+  bool has_stepped_ = false;  // the signal has stepped or turned strong since a whole crowd confirmed it
+  bool has_put_off_ = false;  // the last sighting was too vague to judge, so the next one decides
   bool was_strong_ = false;
   bool is_contradicted_ = false;
 };

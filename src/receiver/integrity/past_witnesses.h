@@ -1,6 +1,6 @@
 // Whether ten neighbours may have been witnesses at any instant since the process started, which is all that
 // clause (a) of the envelope asks. It goes by the link alone: what a neighbour has found of the signal cannot
-// exclude it. docs/census.md gives the reasons.
+// exclude it. docs/derivations.md gives the reasons.
 #pragma once
 
 #include <deque>

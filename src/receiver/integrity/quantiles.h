@@ -1,5 +1,5 @@
 // How far an error reaches at a given risk, when the residuals are all that is known of its variance besides
-// the envelope's limit. docs/satellites-and-peers.md derives the formulas.
+// the envelope's limit. docs/derivations.md derives the formulas.
 #pragma once
 
 #include "integrity/range.h"

@@ -10,7 +10,7 @@
 // 4. A device near the antenna lies on the layout too. So the largest group of them whose signals may be one
 //    antenna's counts as wrong.
 //
-// docs/integrity.md has the formula and the limits.
+// docs/derivations.md has the formula and the limits.
 #pragma once
 
 #include <span>

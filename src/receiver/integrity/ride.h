@@ -1,6 +1,6 @@
 // How far a vehicle that no sensor notices can have taken a device by the fix's instant. A change of velocity
 // moves the satellites along the way out of their Doppler cells, so signal that is still there excludes it.
-// docs/rides.md gives both claims with their reasons.
+// docs/derivations.md gives both claims with their reasons.
 #pragma once
 
 #include <array>

@@ -339,10 +339,14 @@ Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& 
   return separator.result();
 }
 
+bool must_bound_a_ride(double risk_factor) {
+  const ThreatRow& ride = row_of(Threat::kRide);
+  return ride.risk * risk_factor < ride.prior;
+}
+
 std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
                                           const SeparationInput& question) {
-  const ThreatRow& ride = row_of(Threat::kRide);
-  if (ride.risk * question.risk_factor >= ride.prior) return std::nullopt;
+  if (!must_bound_a_ride(question.risk_factor)) return std::nullopt;
   Separation separation;
   const auto cover = [&](std::span<const Pseudorange> some, const SeparationInput& asked) {
     const Subset all = NormalEquations(some, asked.time_limit_s).solve().subset;

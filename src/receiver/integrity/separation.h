@@ -75,4 +75,7 @@ Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& 
 std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
                                           const SeparationInput& question);
 
+// False if a ride is rarer than this part of its risk.
+bool must_bound_a_ride(double risk_factor);
+
 }  // namespace canopy::integrity

@@ -1,4 +1,5 @@
-// What is known of the device's way from one epoch to the next, without a place from any signal.
+// How far the device has moved from one epoch to the next, by its sensors, its Doppler shifts and its
+// assistance. No position from a signal enters this.
 #pragma once
 
 #include <optional>
@@ -10,7 +11,7 @@ namespace canopy::integrity {
 // No sensor feels a steady vehicle, so only the envelope's limit on its speed is always true.
 inline constexpr double fastest_ride_m(double seconds) { return kEnvelope.ride_m_s * std::max(seconds, 0.0); }
 
-// The ways are in the Earth's frame.
+// The displacements are in the Earth's frame.
 struct Stride {
   double elapsed_s = 0;
   Vec3 walked_m = Vec3::Zero();    // by the sensors

@@ -155,7 +155,7 @@ struct WrongPeers {
   WrongPeers plus(std::size_t extra, std::size_t limit) const;
 };
 
-// Among `drawn` peers that the link drew by lot from `neighbours`. A fifth of those are wrong, or
+// Among `drawn` peers that the link drew at random from `neighbours`. A fifth of those are wrong, or
 // `may_be_wrong` if that is more. Where one of several draws is chosen, each has a share of the risk.
 WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong = 0,
                             double risk_share = 1);

@@ -227,6 +227,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
         std::max(std::min(age_s(header, now) - doubt_s(now), waited_s) - kUsualAgeS, 0.0);
     greeter_.hear(*contact, header, now.local);
     unicast_.take_terms(*contact, header, overdue_s, now.local);
+    if (opened->message && opened->message->rangings)
+      contact->ranging_limit.hear(*opened->message->rangings, now.local);
   }
   if (opened->message && !is_new) ++end_.counters.stale;
   if (!opened->message || !is_new || !is_usable(*contact, *opened, now.local)) return std::nullopt;

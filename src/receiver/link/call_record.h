@@ -1,6 +1,10 @@
 // Bounds the neighbours that a roll call has not heard, from where it listened and from the new senders that
 // it heard there. It is removal sampling: each beacon of an unknown neighbour arrives with at least a
 // witness's chance, so listening that brings little news leaves few unknown.
+//
+// The count holds for neighbours that have been in reach for the whole of the listening, and that see a crowd
+// and a budget like this device's. Later arrivals get a margin that grows with their news. A sender counts
+// once, so fast beacons gain a forger nothing.
 #pragma once
 
 #include <bitset>

@@ -24,7 +24,7 @@ inline unsigned version_of(ByteView datagram) { return datagram.empty() ? 0 : da
 // Nothing for a datagram of another version.
 std::optional<DatagramType> type_of(ByteView datagram);
 
-// A datagram whose preamble has been read. Nothing has vouched for it yet.
+// A datagram whose preamble has been read. It has not been authenticated yet.
 struct Sealed {
   static constexpr std::size_t kMostHeadBytes = 18;
 

@@ -35,6 +35,8 @@ class GroupAliases final : public hal::Network {
   void flush() override { port_.flush(); }
   ByteView receive() override { return port_.receive(); }
   void note_sender(DeviceId from) override { port_.note_sender(from); }
+  void limit_call(const hal::CallLimit& limit) override { port_.limit_call(limit); }
+  std::optional<hal::CallLapse> call_lapse() override { return port_.call_lapse(); }
 
  private:
   hal::GroupId alias_of(hal::GroupId group, std::uint32_t second);

@@ -1,5 +1,12 @@
-// What a guest asks of a receiver, and the pass that answers it. Each is one section of a unicast, and
-// docs/message-format.md gives the bytes. A receiver that serves a guest is its *host*.
+// What a guest asks of a receiver, and the pass that answers it. A receiver that serves a guest is its
+// *host*. Each is the only section of a unicast, with these fields, whose bits are in brackets:
+//
+// - The request, section 7: a nonce (32); the ranging exchanges that the guest would like in 256 s (12);
+//   whether it wants messages by unicast (1), and predictions (1).
+// - The pass, section 8: that nonce (32); the exchanges allowed (12); whether messages will come in the
+//   guest's turns (1); the wait until its next request and the pass's life, in tenths of a second (10 each).
+//   Then a flag (1) for the least and the most that GPS time was when the request was read (12 each), in
+//   milliseconds from a second before the preamble's.
 #pragma once
 
 #include <optional>

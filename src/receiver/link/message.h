@@ -41,6 +41,10 @@ struct Message {
   Bytes time_vote{};                             // of either grid
   Requests requests{};
   Bytes report_for_guests{};  // shorter. It takes the report's place in a unicast to a guest
+  // The ranging exchanges a second that a thin link can answer. The link itself sets it.
+  std::optional<std::uint8_t> rangings{};
+  // For guests: how far a ride can have taken the sender unseen by the window of its grid.
+  std::optional<std::uint8_t> ride_reach_m{};
 };
 
 struct Received {

@@ -30,6 +30,12 @@ constexpr double kStraightAfterS = 0.25;
 // Neighbours that have yet to find the signal take at most one in so many places from peers that have it.
 // They need a few, since a peer's citation lets them trust its messages.
 constexpr std::size_t kPlacesPerSearcher = 6;
+// After the shortest window, a message that waits this long for the air still crosses a link of 300 ms in
+// time.
+constexpr double kLongestTurnS = 0.66;
+// A message carries so many citations even if they make it late. A newcomer needs only one from each peer.
+constexpr std::size_t kCitedOnFullAir = 2;
+constexpr double kSizeMemory = 0.5;
 
 bool is_searching(const Contact& contact, LocalNs now) {
   return !contact.has_had_signal && now - contact.heard_at < kLeaseNs;
@@ -156,6 +162,7 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
   std::vector<Contact*>& joined = end_.roster.subscriptions();
   const auto order = [now](const Contact* contact) { return preference(*contact, now); };
   int spare = bytes_s;
+  std::erase_if(released_, [now](const Released& group) { return now - group.at >= kNsPerSecond; });
   const auto has_enough_searchers = [&](std::size_t more) {
     const auto searches = [now](const Contact* contact) { return is_searching(*contact, now); };
     return std::ranges::count_if(joined, searches) + more > places_ / kPlacesPerSearcher;
@@ -171,7 +178,7 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
     Contact& worst = *joined.back();
     if (is_silent(worst, now)) worst.group.silent_at = now;
     spare += cost(worst, now);
-    released_.add(now, cost(worst, now));
+    released_.push_back({worst.id, now, cost(worst, now)});
     worst.group.joined = false;
     joined.pop_back();
   };
@@ -199,11 +206,14 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
     }
     if (!fits()) break;
     spare -= cost(*contact, now);
-    // A group that was just left may have been paid for in this second already.
-    if (spare < released_.since(now - kNsPerSecond)) {
+    // A sender keeps to its rate however often its group is left and joined, so that group is not paid twice.
+    int paid = 0;
+    for (const Released& group : released_) paid += group.id == contact->id ? 0 : group.bytes;
+    if (spare < paid) {
       ++waiting;
       continue;
     }
+    std::erase_if(released_, [&](const Released& group) { return group.id == contact->id; });
     contact->group.joined = true;
     contact->group.joined_at = now;
     joined.insert(std::ranges::upper_bound(joined, order(contact), {}, order), contact);
@@ -228,7 +238,9 @@ void Multicast::publish(std::span<const Bytes> bodies, bool pulses, const LinkTi
   demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
   if (!end_.offer.multicast || end_.age_s(now) < kLeastAgeS) return;
   for (const Bytes& body : bodies) {
-    if (send_within_rate(body, now)) return;
+    if (!send_within_rate(body, now)) continue;
+    message_bytes_ = std::lerp(end_.wire_bytes(Cast::kMulticast, body.size()), message_bytes_, kSizeMemory);
+    return;
   }
   // At least the new rate must get out.
   send_within_rate({}, now);
@@ -264,6 +276,15 @@ std::optional<Beacon> Multicast::beacon_in(const Header& header) {
   return Beacon{.is_hail = header.terms.ranging == 0, .age_s = header.terms.partners};
 }
 
+int Multicast::air_ration() const {
+  if (turn_s(kMaxRateBytes) <= kLongestTurnS) return kMaxRateBytes;
+  return static_cast<int>(std::max(kLongestTurnS - turn_s(0), 0.0) / (turn_s(1) - turn_s(0)));
+}
+
+std::size_t Multicast::excess_bytes(std::size_t body_bytes) const {
+  return std::max(end_.wire_bytes(Cast::kMulticast, body_bytes) - air_ration(), 0);
+}
+
 // Straight after a message is the best that a full channel offers.
 bool Multicast::is_air_free(LocalNs now, double turn_s) const {
   const double since_s = std::fmod(to_s(now - published_at_.value_or(now)), 1);
@@ -294,7 +315,10 @@ bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
   if (spare > 0) {
     header.asks_citation = needs_citation(now);
     // A multicast without a message is sent out of turn, so it stays short.
-    const std::size_t most = body.empty() ? 0 : std::min((spare - 1) / kDigestBytes, kMostCited);
+    const int spare_air = air_ration() - end_.wire_bytes(Cast::kMulticast, body.size());
+    const std::size_t by_air =
+        now.is_from_signal ? std::max(std::max(spare_air, 0) / kDigestBytes, kCitedOnFullAir) : kMostCited;
+    const std::size_t most = body.empty() ? 0 : std::min({(spare - 1) / kDigestBytes, by_air, kMostCited});
     header.cited =
         Citations::choose(end_.roster.subscriptions(), end_.self, header.asks_citation, most, now.local);
   }

@@ -38,6 +38,12 @@ class Multicast {
   void introduce(const LinkTime& now);
   void send_beacon(const Beacon& beacon, const LinkTime& now);
   static std::optional<Beacon> beacon_in(const Header& header);
+  // The devices that share the channel, this one included.
+  void set_sharers(std::size_t devices) { sharers_ = devices; }
+  // How long a message like the last ones waits for a shared channel, on which all may send before it.
+  double air_wait_s() const { return turn_s(message_bytes_); }
+  // By how much a message with this body is too long to cross such a channel in time.
+  std::size_t excess_bytes(std::size_t body_bytes) const;
   // Whether a datagram that holds up this device's next for so long would now delay no message.
   bool is_air_free(LocalNs now, double turn_s) const;
 
@@ -47,6 +53,9 @@ class Multicast {
   int extra_ranging_load(LocalNs now) const;
   void update_typical_demand(LocalNs now);
   void join_groups();
+  double turn_s(double bytes) const { return static_cast<double>(sharers_) * end_.offer.air_s(bytes); }
+  // The longest datagram that this device's share of the channel carries in time.
+  int air_ration() const;
   // The rate that receivers have had time to allow for.
   int notified_demand(LocalNs now) const;
   bool is_starting(LocalNs now) const;
@@ -65,6 +74,8 @@ class Multicast {
   std::vector<std::pair<LocalNs, int>> stated_;  // the last few rates that it sent, and when
   ByteMeter<16> used_;
   int typical_demand_ = 0;  // of the neighbours
+  std::size_t sharers_ = 1;
+  double message_bytes_ = 0;  // a running mean
 
   bool plan_is_old_ = true;
   LocalNs planned_at_ = kLongAgo;
@@ -72,7 +83,13 @@ class Multicast {
   std::optional<LocalNs> listening_since_;
   LocalNs heard_at_ = kLongAgo;
   TokenBucket evictions_;
-  ByteMeter<8> released_;
+  // The groups that were left within the last second, and so may have been paid for in it already.
+  struct Released {
+    DeviceId id = 0;
+    LocalNs at = 0;
+    int bytes = 0;
+  };
+  std::vector<Released> released_;
   int useful_load_ = 0;
   std::size_t places_ = 0;
   std::vector<hal::GroupId> groups_;

@@ -5,11 +5,11 @@
 namespace canopy::link {
 namespace {
 
-// The nearest neighbours get this share of the places. The rest go by lot, so that a small group beside a
+// The nearest neighbours get this share of the places. The rest are random, so that a small group beside a
 // crowd is still taken by the crowd's devices, which it needs for their signal and for its rotation.
 constexpr double kNearShare = 0.5;
-// The whole wrong fifth may then be among the peers, where a lot would rarely draw so many. That costs little
-// only if this many places remain beside it.
+// The whole wrong fifth may then be among the peers, where chance would rarely draw so many. That costs
+// little only if this many places remain beside it, and no fewer than it takes.
 constexpr double kLeastSoundPlaces = 22;
 // Where ranging is short, a far peer cannot be placed. The nearest then get all places, and the wrong fifth
 // may fill this share of them.
@@ -52,11 +52,11 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
       on_trial.push_back(contact);
     }
   }
-  // By lot, the known distances are a fair sample. By distance, it is the far ones that become unknown.
+  // Random peers give a fair sample of the distances. A choice of near peers leaves the far ones unknown.
   if (in_reach < kShortShare * (was_short ? neighbours : static_cast<double>(known.size())))
     short_epochs_ = std::min(short_epochs + 1, kShortEpochs);
   const bool is_short = short_epochs_ == kShortEpochs;
-  if (!is_short && room - fifth < kLeastSoundPlaces) return {};
+  if (!is_short && room - fifth < std::max(kLeastSoundPlaces, fifth)) return {};
   is_choosing_ = true;
 
   std::ranges::stable_sort(known, {}, &std::pair<double, Contact*>::first);

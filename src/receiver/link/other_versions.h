@@ -1,5 +1,5 @@
 // Finds, among the datagrams that a device cannot open, those of a peer with another version of the wire
-// format. Nothing vouches for them, so they serve only the status.
+// format. They are not authenticated, so they serve only the status.
 #pragma once
 
 #include "link/identity/sealer.h"

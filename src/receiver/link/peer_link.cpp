@@ -96,6 +96,7 @@ struct PeerLink::State {
   void list_peers(LocalNs now);
   void warn_of_crowd(const LinkTime& now);
   void send_upkeep(const LinkTime& now);
+  std::vector<Bytes> bodies_of(Message message, const LinkTime& now);
 };
 
 // A receiver's key must not serve a device without signal, which its neighbours would count among them.
@@ -132,7 +133,8 @@ void PeerLink::State::call_roll(const LinkTime& now) {
                         .message_bytes = kUsualMulticastBytes,
                         .drawn = static_cast<std::size_t>(draw_for(std::max(all_places, places()))),
                         .beacon_air_s = air_s,
-                        .message_air_s = end.offer.air_s(kUsualMulticastBytes)});
+                        .message_air_s = end.offer.air_s(kUsualMulticastBytes),
+                        .lapse = end.network.call_lapse()});
   if (roll.take_found_changed()) merge_neighbours();
   if (roll.take_groups_changed()) multicast.replan();
   if (end.is_guest) return;
@@ -206,6 +208,7 @@ void PeerLink::State::plan(const LinkTime& now) {
   const int unicast_load = std::max(unicast.load(), capacity - kept - end.roster.spare_bytes_s());
   const std::size_t most_groups =
       multicasting ? most_peers - std::min(end.roster.chosen().size(), most_peers) : kGroupsOnTrial;
+  multicast.set_sharers(std::max(neighbours.size(), end.discovers() ? end.roll.likely_crowd() : 0) + 1);
   changed |= multicast.plan(now.local, capacity - unicast_load, most_groups);
   desk.allow(shared - unicast.load() - end.budget.subscribed() - (multicasting ? kUsualMulticastBytes : 0));
   if (!changed) return;
@@ -250,6 +253,7 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
   const std::uint64_t sent_before = end.counters.sent;
   if (end.discovers()) call_roll(now);
   plan(now);
+  if (end.discovers()) end.network.limit_call(end.roll.limit());
   if (end.is_guest) {
     const int capacity = end.budget.capacity() - guest.load() - parcels.load() - end.budget.subscribed() -
                          (end.discovers() ? end.roll.load() : 0);
@@ -266,6 +270,13 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
     unicast.send_pulses(now);
   }
   if (end.counters.sent != sent_before) end.network.flush();
+}
+
+// A multicast's terms state the whole rate of ranging, and a unicast's only a share.
+std::vector<Bytes> PeerLink::State::bodies_of(Message message, const LinkTime& now) {
+  if (!end.roster.chosen().empty())
+    message.rangings = RangingLimit::statement(end.budget.rangings_per_second(), stamp(now));
+  return encode_variants(std::move(message), stamp(now));
 }
 
 // A device answers about as many ranging exchanges as it asks for, so long as those that ask it ask no more
@@ -388,7 +399,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
 
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
-  const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
+  const std::vector<Bytes> bodies = state.bodies_of(message, now);
   state.pulse.note_message(now.local);
   state.multicast.publish(bodies, state.pulse.is_wanted(), now);
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
@@ -402,16 +413,29 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
     state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
   state.end.network.flush();
   if (!message.grid || !state.desk.has_guests()) return;
-  const Message for_guests{
-      .grid = message.grid, .report = message.report_for_guests, .time_vote = message.time_vote};
+  const Message for_guests{.grid = message.grid,
+                           .report = message.report_for_guests,
+                           .time_vote = message.time_vote,
+                           .ride_reach_m = message.ride_reach_m};
   state.desk.publish(encode_message(for_guests, stamp(now)), now);
   state.end.network.flush();
 }
 
 void PeerLink::publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;
-  state_->unicast.publish_to(encode_variants(message, stamp(now)), message.grid->epoch, now, peers);
+  state_->unicast.publish_to(state_->bodies_of(message, now), message.grid->epoch, now, peers);
   state_->end.network.flush();
+}
+
+bool PeerLink::awaits_first_beacons(LocalNs now) const {
+  return state_->end.discovers() && state_->end.age_s(now) < 1;
+}
+
+double PeerLink::air_wait_s() const { return counters().multicast ? state_->multicast.air_wait_s() : 0; }
+
+std::size_t PeerLink::excess_bytes(const Message& message, const LinkTime& now) const {
+  if (!counters().multicast || state_->end.offer.air_mbit_s == 0) return 0;
+  return state_->multicast.excess_bytes(encode_message(message, stamp(now)).size());
 }
 
 double PeerLink::round_s() const { return state_->unicast.channel().round_s(); }
@@ -419,7 +443,7 @@ void PeerLink::set_needs(const SharedChannel::Needs& needs) { state_->unicast.ch
 
 void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalNs until) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;
-  state_->unicast.publish_until(encode_variants(message, stamp(now)), message.grid->epoch, now, until);
+  state_->unicast.publish_until(state_->bodies_of(message, now), message.grid->epoch, now, until);
   state_->end.network.flush();
 }
 
@@ -427,6 +451,20 @@ std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
 int PeerLink::ranging_turns() const { return state_->end.budget.rangings_per_second(); }
 const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
+
+std::vector<DeviceId> PeerLink::resting_peers(LocalNs now) const {
+  std::vector<DeviceId> resting;
+  for (const Contact* contact : state_->end.roster.chosen()) {
+    if (contact->ranging_limit.must_rest(now)) resting.push_back(contact->id);
+  }
+  std::ranges::sort(resting);
+  return resting;
+}
+
+void PeerLink::note_ranging(DeviceId peer, LocalNs now) {
+  if (Contact* contact = state_->end.roster.find(peer))
+    contact->ranging_limit.note_request(contact->terms.ranging, ranging_turns(), now);
+}
 
 void PeerLink::set_ranging_sessions(int sessions) { state_->end.ranging_sessions = sessions; }
 bool PeerLink::guests_need_predictions() const { return state_->desk.sends_predictions(); }

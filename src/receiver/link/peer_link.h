@@ -86,6 +86,13 @@ class PeerLink {
   // Sends a message with a grid early to those of `peers`, sorted by id, that are served by unicast.
   void publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers);
 
+  // Whether beacons make the list of neighbours, and have not had a second to fill it.
+  bool awaits_first_beacons(LocalNs now) const;
+  // On a shared channel, a multicast waits this long for those of the neighbours.
+  double air_wait_s() const;
+  // By how much the message is too long for that wait to end in time.
+  std::size_t excess_bytes(const Message& message, const LinkTime& now) const;
+
   // On a shared channel, unicasts leave one after another. A round is the messages of one second.
   // The time that a round takes, or 0 if messages do not wait for each other.
   double round_s() const;
@@ -101,6 +108,9 @@ class PeerLink {
   int rangings_per_second() const;
   // The same, for its peers and anchors together. It does not depend on what peers offer to answer.
   int ranging_turns() const;
+  // The peers, sorted by id, whose thin links can carry no further request yet. Note each request to a peer.
+  std::vector<DeviceId> resting_peers(LocalNs now) const;
+  void note_ranging(DeviceId peer, LocalNs now);
   // Once an epoch: whether this device's own grid shows signal.
   void note_signal(bool shows_signal);
   // Once an epoch: rough distances to the neighbours, by which a full link may choose its peers.

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "link/budget.h"
+#include "link/envelope.h"
 #include "link/roster.h"
 
 namespace canopy::link {
@@ -19,8 +21,8 @@ constexpr int kToAllDivisor = 10;
 constexpr double kToAllSlack = 1.3;
 constexpr double kToAllBurstS = 2;
 
-// The shares of the budget that peers leave to calls: at the start, while much of the draw may be hidden,
-// while a crowd that is worth listing whole is not, and at other times.
+// The shares of the budget that peers leave to calls: at the start, while much of a growing draw may be
+// hidden, while a crowd that is worth listing whole is not, and at other times.
 constexpr double kStartShare = 0.6;
 constexpr double kUrgentShare = 0.35;
 constexpr double kListingShare = 0.17;
@@ -38,6 +40,9 @@ constexpr LocalNs kGrowthNs = 2 * kNsPerSecond;
 constexpr double kBurstS = 0.1;
 constexpr LocalNs kFloodNs = 200 * kNsPerMs;
 constexpr double kStillRising = 1.4;
+// A device that was too busy to measure a flood takes it for that of so many devices, for as long as the
+// budget must pay for it.
+constexpr double kLargestCrowd = 2000;
 // A whole crowd may be starting, so the first call is a quarter as wide, and the first two are short.
 constexpr LocalNs kTrialNs = 400 * kNsPerMs;
 constexpr LocalNs kStartNs = 2000 * kNsPerMs;
@@ -211,15 +216,17 @@ void RollCall::tick(LocalNs now, const Link& link) {
   const double step_s = to_s(now - *ticked_at_);
   // What has piled up in a pause is no flood, and what was lost in it was not listened for.
   const bool was_paused = now - *ticked_at_ > kLongestStepNs;
+  const LocalNs left_at = link.lapse ? std::max(now - to_ns(link.lapse->ago_s), call_.from) : now;
   if (was_paused) {
     chances_ += step_s * rates().to_all;
     remembered_until_ += now - *ticked_at_;
     allowance_ = allowance_of_all_ = INFINITY;
     arrivals_ = {};
-    cost_ = {.from = now};
+    if (!link.lapse) cost_ = {.from = now};
   } else {
-    call_.to = now;
+    call_.to = left_at;
   }
+  if (link.lapse) cost_.heard_bytes = std::max(cost_.heard_bytes, link.lapse->beacons * link.beacon_bytes);
   guard_group_of_all(now);
   ticked_at_ = now;
 
@@ -228,13 +235,21 @@ void RollCall::tick(LocalNs now, const Link& link) {
   const bool is_whole = call_.to - call_.from >= kNsPerSecond;
   const bool has_shrunk = call_.cells.count() > 1 && known_ > 2 * affordable;
   const bool ends_trial = call_.from - started_at_ < 2 * kTrialNs && now - call_.from >= kTrialNs;
-  if (!is_whole && !was_paused && !has_shrunk && !ends_trial && allowance_ >= 0) return;
+  if (!is_whole && !was_paused && !link.lapse && !has_shrunk && !ends_trial && allowance_ >= 0) return;
+  if (link.lapse && link.lapse->is_flood) flooded_at_ = now;
   const double unlisted = unlisted_rate(now);
-  end_call(now, is_whole);
+  end_call(now, left_at, is_whole);
   forget(now);
   size_up(now);
   choose_pace(now);
   begin_call(now, unlisted);
+}
+
+// The network counts the beacons to all too, and those of the last call that are still on their way.
+hal::CallLimit RollCall::limit() const {
+  const double travelling = last_known_ * std::max(kUsualTransitS - to_s(call_.to - call_.from), 0.0);
+  const double of_all = kToAllSlack * crowd_to_all();
+  return {first_byte(DatagramType::kBeacon), allowance_ + travelling + of_all, tolerated_rate() + of_all};
 }
 
 // Of the beacons that arrive in the open call.
@@ -272,7 +287,7 @@ void RollCall::guard_group_of_all(LocalNs now) {
   if (!hears_all) call_.rates.to_all = 0;
 }
 
-void RollCall::end_call(LocalNs now, bool is_whole) {
+void RollCall::end_call(LocalNs now, LocalNs left_at, bool is_whole) {
   record_.add(call_);
   // Messages come at the end of a second, from the peers of that moment.
   cost_.room_bytes = to_s(now - cost_.from) * (link_.capacity - link_.peers_load);
@@ -292,7 +307,9 @@ void RollCall::end_call(LocalNs now, bool is_whole) {
     cell.joined_until = now;
     const int beacons = std::exchange(cell.beacons, 0);
     if (is_whole) cell.last_beacons = beacons;
-    if (now - cell.joined_at < kNsPerSecond) continue;
+    const LocalNs joined_ns = left_at - cell.joined_at;
+    if (link_.lapse) cell.joined_at = now;
+    if (joined_ns < kNsPerSecond) continue;
     cell.called_at = now;
     cell.first_called_at = cell.first_called_at.value_or(now);
   }
@@ -374,11 +391,16 @@ void RollCall::choose_pace(LocalNs now) {
                              });
   is_eager_ =
       likely_ >= kCrowd && (is_unfinished || news >= kGrowthNews || hidden > 0.2 * listed + kCrowd / 2.0);
-  is_urgent_ = is_eager_ && hidden + news > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
+  // Urgent calls cost a third of the peers, which is worse than a draw that may hide as many as it lists. In
+  // a crowd that is too large to list, an idle call is so narrow that churn alone often makes the count that
+  // large. There they begin only if the crowd is new or grows.
+  const bool may_be_urgent = is_urgent_ || tracked_ == kCells || !has_called_draw_ || news >= kGrowthNews;
+  is_urgent_ = is_eager_ && may_be_urgent && hidden + news > (is_urgent_ ? 0.3 : 0.6) * listed + kCrowd;
 }
 
 // Cells take turns. Eager calls go to the draw, and start again from its nearest cell. Any other call of
-// several cells has one of the draw, so that its growth always shows.
+// several cells has one of the draw, and so has every second call of one cell. Its growth then always shows,
+// and one newcomer does not stand for a hundred.
 std::vector<std::size_t> RollCall::order_of_cells() const {
   std::vector<std::size_t> order(tracked_);
   std::iota(order.begin(), order.end(), 0);
@@ -387,7 +409,7 @@ std::vector<std::size_t> RollCall::order_of_cells() const {
     return is_eager_ ? std::pair(place >= drawn_, std::max(called_at, eager_since_))
                      : std::pair(false, called_at);
   });
-  if (call_.cells.count() > 1) {
+  if (call_.cells.count() > 1 || (call_.cells >> drawn_).any()) {
     const auto drawn = std::ranges::find_if(order, [&](std::size_t place) { return place < drawn_; });
     std::rotate(order.begin(), drawn, drawn + 1);
   }
@@ -402,6 +424,7 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
   const double unforeseen =
       (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? kFirstCallDivisor : 1) / kCells;
   const double affordable = affordable_beacons();
+  const double feared = to_s(now - flooded_at_) < kWindowSeconds ? kLargestCrowd / kCells : 0;
   CallRecord::Cells cells;
   double listed = 0;
   double heard = 0;
@@ -420,7 +443,7 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
                : now - cell.joined_until < kLeaseNs ? std::max(unlisted - cell.listed, 0.0)
                                                     : unlisted;
     const double known = std::max({listed * to_cell, heard - listed * sent.to_all, count * each});
-    const double expected = std::max(known, listed * to_cell + unheard);
+    const double expected = std::max({known, listed * to_cell + unheard, count * feared});
     // A crowd is worth one cell as long as that takes no more than urgent calls may.
     const bool is_least = count == 1 && reserve() > 0 && affordable > 0 &&
                           known * link_.beacon_bytes <= kUrgentShare * link_.capacity;

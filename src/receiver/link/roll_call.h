@@ -25,9 +25,12 @@ class RollCall {
     // The time for which each holds a shared channel.
     double beacon_air_s = 0;
     double message_air_s = 0;
+    std::optional<hal::CallLapse> lapse{};
   };
   // Call at every step.
   void tick(LocalNs now, const Link& link);
+  // For the network, which holds the open call to it until the next step.
+  hal::CallLimit limit() const;
 
   // Any beacon, before it is verified. Returns whether it would tell anything.
   bool note_beacon(DeviceId from, LocalNs now);
@@ -95,7 +98,7 @@ class RollCall {
   double tolerated_rate() const;
   double tolerated_burst() const;
   double unlisted_rate(LocalNs now) const;
-  void end_call(LocalNs now, bool is_whole);
+  void end_call(LocalNs now, LocalNs left_at, bool is_whole);
   void forget(LocalNs now);
   void size_up(LocalNs now);
   void choose_pace(LocalNs now);
@@ -142,6 +145,7 @@ class RollCall {
   double expected_ = 0;   // with those of unlisted senders
   double allowance_ = 0;  // it ends early if more than these come
   ByteMeter<32> arrivals_;
+  LocalNs flooded_at_ = kLongAgo;  // when the network last had to end one for that
 
   bool hears_all_ = true;  // the group of all is joined
   double allowance_of_all_ = 0;

@@ -5,6 +5,7 @@
 
 #include "hal/ring.h"
 #include "link/meters.h"
+#include "link/ranging_limit.h"
 #include "link/replay_guard.h"
 
 namespace canopy::link {
@@ -72,6 +73,7 @@ struct Contact {
   LocalNs message_at = kLongAgo;          // when its last message was handed on
   std::size_t message_hash = 0;           // of the last that was handed on
   Subscription group;
+  RangingLimit ranging_limit;
   bool has_signal = false;  // as it last said
   bool has_had_signal = false;
   LocalNs warned_at = kLongAgo;  // when its warning last counted

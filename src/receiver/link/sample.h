@@ -37,7 +37,7 @@ struct Sample {
   // How many peers the link has room for.
   std::size_t places = 0;
   // The neighbours that come first on the ring, sorted by id. Their number follows from `places`, so nothing
-  // that a neighbour does can change who is among them. Whether one of them is heard is not by lot.
+  // that a neighbour does can change who is among them. Whether one of them is heard is not random.
   std::vector<DeviceId> drawn;
   // The neighbours that are no peers because one end lacks room. Their silence says nothing.
   std::size_t left_out = 0;

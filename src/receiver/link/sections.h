@@ -1,5 +1,5 @@
 // Typed pieces with lengths, of which a reader skips those that it does not know. A later release can so add
-// to a datagram and still be understood. docs/message-format.md gives the rules.
+// to a datagram and still be understood. docs/formats.md gives the rules.
 #pragma once
 
 #include "base/bytes.h"
@@ -17,6 +17,8 @@ enum class SectionType : std::uint32_t {
   kGridWithheld = 6,
   kGuestRequest = 7,
   kGuestPass = 8,
+  kRangings = 9,
+  kRideReach = 10,
   // In bulk datagrams.
   kNoticeToOne = 16,
   kNoticeToAll = 17,

@@ -100,7 +100,7 @@ Requests get_requests(ByteView content) {
           content.size() > 1 ? static_cast<unsigned>(in.get(Requests::kSignalBits)) : 0};
 }
 
-// False if the section is no part of a message that this release knows.
+// False if the section does not by itself make a message that this release knows.
 bool take_section(Message& message, const Section& section, std::uint32_t second) {
   switch (section.type) {
     case SectionType::kGrid:
@@ -124,6 +124,12 @@ bool take_section(Message& message, const Section& section, std::uint32_t second
     case SectionType::kGridWithheld:
       message.withholds_grid = true;
       return true;
+    case SectionType::kRangings:
+      if (!section.content.empty()) message.rangings = section.content.front();
+      return false;
+    case SectionType::kRideReach:
+      if (!section.content.empty()) message.ride_reach_m = section.content.front();
+      return false;
     default:
       return false;
   }
@@ -187,6 +193,8 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   if (message.withholds_grid) put_section(body, kGridWithheld, {});
   // A message with nothing in it still shows that its sender has no grid, which a greeting does not.
   if (body.empty()) put_section(body, kReport, {});
+  if (message.rangings) put_section(body, kRangings, {&*message.rangings, 1});
+  if (message.grid && message.ride_reach_m) put_section(body, kRideReach, {&*message.ride_reach_m, 1});
   return body;
 }
 

@@ -1,4 +1,4 @@
-// What a datagram holds inside its seal: the terms, and then sections. docs/message-format.md lists them.
+// What a datagram holds inside its seal: the terms, and then sections. docs/formats.md lists them.
 #pragma once
 
 #include "base/bytes.h"

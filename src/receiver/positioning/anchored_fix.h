@@ -17,7 +17,7 @@ struct AnchorEvidence {
   bool stands_alone = false;
 };
 
-// docs/status.md has their meanings.
+// docs/daemon.md has their meanings.
 enum class AnchorState : std::uint8_t { kNone, kTooFew, kInconsistent, kAgree, kDisagree, kSignalMoved };
 std::string_view name_of(AnchorState state);
 

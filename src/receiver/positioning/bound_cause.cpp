@@ -27,6 +27,9 @@ constexpr auto kTexts = std::to_array<BoundCauseText>({
      "be "
      "ruled out"},
     {"crowd_too_weak", "the peers give too little signal without those of them that could be wrong"},
+    {"pool_unchecked",
+     "all the neighbours that beacons list may be spoofed, and this device's own signal has not confirmed "
+     "their position"},
     {"vehicle", "a vehicle may have started or stopped unseen"},
     {"ranging", "the ranges place this device only loosely among its peers"},
     {"anchors", "the bound rests on anchors, and those that answer are few, late, or all to one side"},
@@ -56,6 +59,7 @@ BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions) {
     return fix.bound_h_hypothesis == integrity::row_of(threat).name;
   };
   if (is_set_by(Threat::kAnchors)) return kAnchors;
+  if (is_set_by(Threat::kPeers) && suspicions.is_pool_unchecked) return kPoolUnchecked;
   if (is_set_by(Threat::kRide)) return kVehicle;
   if (is_set_by(Threat::kGeometry)) return kRanging;
   // A storm that nothing shows adds at most a half to a bound.

@@ -1,4 +1,4 @@
-// Why a fix's horizontal bound is as wide as it is, for the status. docs/status.md lists the causes.
+// Why a fix's horizontal bound is as wide as it is, for the status. docs/daemon.md lists the causes.
 #pragma once
 
 #include <span>
@@ -16,6 +16,7 @@ enum class BoundCause : std::uint8_t {
   kNoCrowd,
   kRepeaterPossible,
   kCrowdTooWeak,
+  kPoolUnchecked,
   kVehicle,
   kRanging,
   kAnchors,
@@ -40,6 +41,7 @@ struct Suspicions {
   bool hears_crowd = false;
   bool is_open_without_repeater = false;  // the hypothesis of the own signal is
   bool is_storm_shown = false;            // by its own ranges, or by a surveyed receiver
+  bool is_pool_unchecked = false;         // beacons list it, and the own signal has not borne it out
 };
 
 BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions);

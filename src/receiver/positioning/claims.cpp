@@ -28,7 +28,15 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
         {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = setting.wrong_peers.most()});
   state("by_peers", parts.by_peers, {.own_signal = Premise::OwnSignal::kMoved});
   state("remembered_place", parts.remembered,
-        {.own_signal = counts_peers ? Premise::OwnSignal::kMoved : Premise::OwnSignal::kAny});
+        {.own_signal = counts_peers || setting.doubts_all_peers ? Premise::OwnSignal::kMoved
+                                                                : Premise::OwnSignal::kAny});
+  if (setting.doubts_all_peers) {
+    const Region& region = setting.without_peers.front();
+    claims
+        .region("without_peers", setting.reference.moved(region.centre_m).ecef, region.level_m,
+                region.vertical_m, {.own_signal = Premise::OwnSignal::kSound})
+        .places = {{.at_s = kMiddleS}};
+  }
   if (!setting.doubt.is_open) claims.limit("own_signal_sound", Quantity::kOwnSignalOffsetM, 0);
 }
 
@@ -65,20 +73,27 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   for (std::size_t i = 0; i < sums.pool->grids.size(); ++i)
     add(sums.pool->grids[i]->id.device, sums.pool->joint.shares[i]);
   for (const Contribution* grid : sums.dissenting) add(grid->id.device, kDissentingShare);
+  const auto region = [&](const char* kind, const integrity::Allowance& allowance, double reach_m,
+                          const Premise& premise) -> hal::Region& {
+    hal::Region& lever = claims.region(kind, Vec3::Zero(), integrity::horizontal_level_m(allowance) + reach_m,
+                                       integrity::vertical_level_m(allowance), premise);
+    lever.places = places;
+    lever.of_offsets = true;
+    return lever;
+  };
   const auto state = [&](const char* kind, Premise::Ride ride, double reach_m) {
-    const integrity::Allowance& allowance = setting.geometry().allowance;
     const Premise premise{
         .own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
         .ride = ride,
         .wrong_peers = setting.wrong_peers.rungs.front().count};
-    hal::Region& lever = claims.region(kind, Vec3::Zero(), integrity::horizontal_level_m(allowance) + reach_m,
-                                       integrity::vertical_level_m(allowance), premise);
-    lever.places = places;
-    lever.peers = heard_peers(input);
-    lever.of_offsets = true;
+    region(kind, setting.geometry().allowance, reach_m, premise).peers = heard_peers(input);
   };
   state("lever", Premise::Ride::kNone, 0);
   state("ride", Premise::Ride::kSome, setting.geometry().peers_ride_m);
+  if (setting.sound_geometry) {
+    region("sound_lever", setting.sound_geometry->allowance, 0,
+           {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kNone, .wrong_peers = 0});
+  }
 }
 
 // From the middle of the signal to the fix, this device goes as its sensors and its reference say, give or
@@ -156,9 +171,10 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   state_venue(setting, claims);
   state_rides(input, setting, sums, verdict, claims);
   state_felt_ride(input.own_ride.felt, claims);
-  if (sums.pool && counts_peers) state_wrong_peers(input, setting, claims);
+  const bool trusts_count = counts_peers && !setting.doubts_all_peers;
+  if (sums.pool && trusts_count) state_wrong_peers(input, setting, claims);
   if (sums.pool) state_lever(input, setting, sums, claims);
-  input.monitor.claim(claims, counts_peers);
+  input.monitor.claim(claims, trusts_count);
   return claims;
 }
 

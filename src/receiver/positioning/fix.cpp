@@ -134,6 +134,17 @@ bool reach(integrity::ProtectionLevels& levels, const Vec3& place_m, const Regio
   return apart_m > region.level_m || above_m > region.vertical_m;
 }
 
+integrity::ProtectionLevels levels_without_peers(const Setting& setting, const Vec3& place_m) {
+  integrity::ProtectionLevels least{{integrity::kUnbounded, Threat::kPeers},
+                                    {integrity::kUnbounded, Threat::kPeers}};
+  for (const Region& region : setting.without_peers) {
+    const integrity::ProtectionLevels levels = region.levels_about(place_m, Threat::kPeers);
+    least.horizontal.metres = std::min(least.horizontal.metres, levels.horizontal.metres);
+    least.vertical.metres = std::min(least.vertical.metres, levels.vertical.metres);
+  }
+  return least;
+}
+
 struct Choice {
   const Sum* sum =
       nullptr;  // which has the larger weight, and gives the height, the motion and the satellites
@@ -164,6 +175,8 @@ Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, in
   choice.correction = correction;
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
   choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);
+  if (!setting.without_peers.empty())
+    choice.bound.levels.cover(levels_without_peers(setting, choice.position_m));
   // One outside the last fixes' regions may be of a window in which a repeater began.
   const Vec3 fix_m = choice.position_m + travel_m(setting, sums, sum);
   for (const Region& region : setting.lately) reach(choice.bound.levels, fix_m, region, Threat::kOwnSignal);

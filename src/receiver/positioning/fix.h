@@ -13,6 +13,7 @@ struct Geometry {
   double ride_m = 0;        // how far a ride that no range has shown can take this device from the others
   double peers_ride_m = 0;  // the part of that which the own window cannot date
   double expected_up_m2 = 0;
+  double repeated_ride_m = 0;  // what the own window leaves open if its signal may be a repeater's
 };
 
 // How far a ride can have taken this device from its travel to the fix, by its own window.
@@ -42,10 +43,9 @@ struct Setting {
   Priors priors;
   Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
-  bool has_barometer = false;        // or else that travel is level whatever the device does
-  bool own_signal_has_gone = false;  // from its window, in the last two epochs
-  bool is_guest = false;
-  // Of the pool, for each rung of the wrong peers.
+  bool has_barometer = false;        // without one, `travel_m` is level even if the device climbs
+  bool lacks_own_signal = false;     // the own window does not show the signal where it looked
+  // The geometry of the pool, for each count of wrong peers that `wrong_peers` allows for.
   std::vector<Geometry> geometries = std::vector<Geometry>(1);
   std::optional<Geometry> sound_geometry;  // the first of those if the own signal is sound
   Geometry own_geometry;
@@ -57,12 +57,16 @@ struct Setting {
   Region own_place;                        // by the own grid, even if that may not be named
   std::vector<Region> lately;              // by the last fixes and before a jump, at this one's instant
   Vec2 sighted_m_s = Vec2::Constant(NAN);  // by the own carriers alone, if most of them show
-  std::vector<Vec2> earlier_m_s;           // of the last fixes
+  std::vector<Vec2> earlier_m_s;           // the velocities of the last fixes
   double usual_power = 1;
   OwnReach own_ride;
   integrity::Earlier earlier;
   integrity::Earlier own_earlier;
   double most_confidence = 1;
+  // All peers that beacons list may be wrong, so the bound must also cover one of these. The first holds at
+  // the fix's risk, and a second is what the own signal has confirmed of the pool.
+  std::vector<Region> without_peers;
+  bool doubts_all_peers = false;  // so an audit gets no claim of how many are wrong
 
   // Of the pool, with the fewest wrong peers that are allowed for.
   const Geometry& geometry() const { return geometries.front(); }

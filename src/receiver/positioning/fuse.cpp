@@ -3,6 +3,7 @@
 #include <Eigen/LU>
 
 #include "base/work.h"
+#include "fusion/accuracy.h"
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
 #include "positioning/claims.h"
@@ -15,8 +16,6 @@ namespace {
 // A grid whose window lies further than this from the device's own is of another stretch of time.
 constexpr double kMostWindowMismatchS = 0.045;
 constexpr double kMostAlignmentSigmaM = 60;
-// A window that usually limits a ride to this shows its signal clearly.
-constexpr double kClearReachM = 30;
 // With fewer, a device owes what it has alone.
 constexpr double kLeastWitnesses = 3;
 // Enough, with the barometer, to say where to look.
@@ -84,15 +83,31 @@ bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
+// The sound bounds are owed only while every peer that the fix names is sound. Any other neighbour may have
+// misled the layout, and so may a fifth that were wrong until just now.
+std::size_t most_wrong_if_sound(const FusionInput& input, const Sum& pool) {
+  const std::size_t neighbours = input.monitor.witnesses().neighbours;
+  const std::size_t named = std::ranges::count_if(
+      pool.grids, [&](const Contribution* grid) { return grid->id.device != input.self; });
+  return std::max(neighbours - std::min(named, neighbours), integrity::fifth_of(neighbours));
+}
+
+// Peers state their reach only while they have guests, and no receiver's bound may depend on that.
+std::optional<double> lent_reach_m(const FusionInput& input, const Contribution& peer) {
+  if (input.lag_s == 0) return std::nullopt;
+  const auto named = std::ranges::find(input.grids, peer.id, &NamedGrid::id);
+  return hosts_reach_m((*named)->grid, peer.alignment);
+}
+
 // One for each rung of the ladder of wrong peers.
 std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& setting, const Sum& sum,
-                                    Contributions dissenting, bool doubts_own_signal) {
+                                    Contributions dissenting, bool if_sound) {
   // They are no part of the fix, but its bound rests on them if all who are could be wrong.
   constexpr double kDissentingShare = 1e-6;
   std::vector<relative_nav::Share> shares;
   shares.reserve(sum.grids.size());
   for (std::size_t i = 0; i < sum.grids.size(); ++i)
-    shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
+    shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i], lent_reach_m(input, *sum.grids[i])});
   for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
 
   const OwnReach& own = setting.own_ride;
@@ -108,11 +123,12 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
     // Peers that are left out of the pool have still helped to turn the layout.
-    ladder.push_back({static_cast<int>(rung.count + input.monitor.repeater().strays),
-                      input.monitor.witnesses().is_crowd, doubts_own_signal, ride_m_s,
-                      own.is_dated ? own.reach_m : own.within_m,
+    const std::size_t wrong = if_sound ? std::min(rung.count, most_wrong_if_sound(input, sum)) : rung.count;
+    ladder.push_back({static_cast<int>(wrong + input.monitor.repeater().strays),
+                      input.monitor.witnesses().is_crowd, !if_sound && !input.monitor.trusts_own_signal(),
+                      ride_m_s, own.is_dated ? own.reach_m : own.within_m,
                       own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m,
-                      own.felt_m, unwatched_s});
+                      own.felt_m, unwatched_s, integrity::must_bound_a_ride(rung.share / rung.chance)});
   }
   const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   // A guest's own ranges and steps are older by its clock than they are, and it has moved on since.
@@ -127,7 +143,8 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
                           {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
                           error.ride_m,
                           error.peers_ride_m,
-                          error.expected_up_m2});
+                          error.expected_up_m2,
+                          error.repeated_ride_m});
   }
   return geometries;
 }
@@ -204,6 +221,35 @@ void keep_own_carrier(const Solution& own, double witnesses, Solution& pool) {
   pool.velocity_m_s = own.velocity_m_s;
 }
 
+double major_sigma_m(const Mat2& m2) {
+  return std::sqrt(m2.trace() / 2 + std::hypot((m2(0, 0) - m2(1, 1)) / 2, m2(0, 1)));
+}
+
+// Holds a pool that beacons list against the own signal. Returns the check that later epochs go on from.
+PoolCheck check_pool(const FusionInput& input, std::span<const Contribution> contributions, const Sum& pool,
+                     Setting& setting) {
+  // A position's variance on one axis is about this many times a range's, over the number of ranges.
+  constexpr double kDilution = 6;
+  const Solution& solution = pool.solution;
+  PoolCheck::Sighting sighting{
+      setting.reference.moved(solution.position_m),
+      major_sigma_m(solution.expected_m2.topLeftCorner<2, 2>() + setting.geometry().expected_m2),
+      std::sqrt(kDilution * pool.joint.scatter_m2.expected / static_cast<double>(solution.used.size()))};
+  sighting.solved.velocity_m_s = setting.velocity_m_s + solution.velocity_m_s;
+  const auto own =
+      std::ranges::find(contributions, input.self, [](const Contribution& each) { return each.id.device; });
+  if (own != contributions.end()) sighting.own = {*own, pool, setting.sky};
+  PoolCheck check = input.monitor.pool_check_after(sighting);
+  input.monitor.doubt_pool(setting, solution, check);
+  if (input.unlogged == nullptr || own != contributions.end()) return check;
+  // A grid that the fix cannot name counts only from the next epoch on.
+  FusionInput alone = input;
+  alone.grids = {&input.unlogged, 1};
+  for (const Contribution& unlogged : shift_all(alone, setting.reference, setting.sky))
+    sighting.own = {unlogged, pool, setting.sky};
+  return input.monitor.pool_check_after(sighting);
+}
+
 hal::Reason refusal(const Verdict& verdict, const Sum& sum) {
   const integrity::Bound& bound = verdict.bound;
   if (sum.solution.used.size() < kLeastSatellites) return hal::Reason::kWeakSignal;
@@ -240,8 +286,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
   if (!sums.own && !sums.pool) return fusion;
   setting.own_ride = own_reach(input.own_ride, setting, sums.pool);
-  setting.own_signal_has_gone = !setting.own_ride.is_dated && input.usual_reach_m < kClearReachM;
-  setting.is_guest = input.lag_s > 0;
+  setting.lacks_own_signal = !setting.own_ride.is_dated;
   input.monitor.brief(setting, sums, trusts_no_peer);
   if (input.trusts_no_signal) input.monitor.rest_on_assistance(setting, input.grids.size());
   if (input.effort.has_one_rung || input.effort.is_out_of_time())
@@ -249,13 +294,15 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
     setting.peers = surroundings_of(input, *sums.pool);
-    setting.geometries =
-        geometries_of(input, setting, *sums.pool, sums.dissenting, !input.monitor.trusts_own_signal());
+    setting.geometries = geometries_of(input, setting, *sums.pool, sums.dissenting, false);
     if (gains_by_sound_geometry(input, setting, *sums.pool))
-      setting.sound_geometry = geometries_of(input, setting, *sums.pool, sums.dissenting, false).front();
+      setting.sound_geometry = geometries_of(input, setting, *sums.pool, sums.dissenting, true).front();
     fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
     fusion.findings.is_loose = !is_tied_to_pool(setting);
+    // A guest has no samples to check by.
+    if (input.monitor.witnesses().is_discovered && input.lag_s == 0)
+      fusion.findings.pool_check = check_pool(input, contributions, *sums.pool, setting);
   }
 
   fusion.findings.time_limit_s = time_limit_s;

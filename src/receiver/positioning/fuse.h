@@ -16,10 +16,10 @@ struct FusionInput {
   const Monitor& monitor;
   integrity::OwnRide own_ride{};
   double last_parted_m = integrity::kUnbounded;  // Fusion::parted_m of the epoch before
-  double usual_reach_m = integrity::kUnbounded;  // the mean of own_ride's reach over the last epochs
   relative_nav::Effort effort{};
-  bool trusts_no_signal = false;  // so the bound rests on the assistance
-  double lag_s = 0;               // by which a guest's clock may be behind
+  bool trusts_no_signal = false;        // so the bound rests on the assistance
+  double lag_s = 0;                     // by which a guest's clock may be behind
+  const NamedGrid* unlogged = nullptr;  // the own grid, if it is not durable and so not among `grids`
 };
 
 // Slower than this, a grid's unexplained velocity is the error of its sender's sensors.

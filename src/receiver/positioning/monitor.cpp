@@ -148,6 +148,8 @@ std::optional<integrity::OwnSighting> Monitor::sight(const Own& seen) {
   integrity::Place place = place_of(sum->solution, reference);
   if (knows_time && place.level_m < kWidestBoundM) own_ = place;
   place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
+  last_lock_ = place;
+  last_lock_s_ = age_s_;
   return integrity::OwnSighting{place,
                                 reference.velocity_m_s + sum->solution.velocity_m_s,
                                 is_strong(own),
@@ -205,6 +207,26 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));
+}
+
+PoolCheck Monitor::pool_check_after(const PoolCheck::Sighting& sighting) const {
+  constexpr double kPoolSigmas = 5;
+  PoolCheck check = pool_check_;
+  check.add(sighting);
+  // The device may have left that lock for the peers, and so not see it again.
+  if (last_lock_ && integrity::horizontal_m(last_lock_->ecef, sighting.solved.ecef) >
+                        last_lock_->level_m + integrity::kEnvelope.ride_m_s * (age_s_ - last_lock_s_) +
+                            kPoolSigmas * sighting.sigma_m)
+    check.contradict();
+  return check;
+}
+
+void Monitor::doubt_pool(Setting& setting, const Solution& pool, const PoolCheck& check) const {
+  const Region sure = region_about(setting.reference, own_.value_or(assisted_place()));
+  setting.without_peers = {sure};
+  // The check is of the horizontal position. A pool that has that right is taken to have the height right.
+  if (std::isfinite(check.reach_m())) setting.without_peers.push_back({pool.position_m, check.reach_m(), 0});
+  setting.doubts_all_peers = !check.is_settled();
 }
 
 // The pool then only gives the place, and the levels of a sound signal.
@@ -336,12 +358,14 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
                            .is_repeater_possible = repeater_.is_possible(),
                            .hears_crowd = witnesses_.is_crowd && witnesses_.heard() >= witnesses_.needed,
                            .is_open_without_repeater = moved.is_open,
-                           .is_storm_shown = storm_.is_shown()});
+                           .is_storm_shown = storm_.is_shown(),
+                           .is_pool_unchecked = is_pool_unchecked()});
 }
 
 void Monitor::learn(const Findings& findings) {
   if (findings.is_loose) recent_.forget_velocity();
   if (findings.by_peers) own_signal_.compare(*findings.by_peers);
+  if (findings.pool_check) pool_check_ = *findings.pool_check;
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);

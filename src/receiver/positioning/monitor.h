@@ -9,6 +9,7 @@
 #include "positioning/anchored_fix.h"
 #include "positioning/bound_cause.h"
 #include "positioning/fix.h"
+#include "positioning/pool_check.h"
 #include "positioning/recent_fixes.h"
 #include "sharing/inbox.h"
 
@@ -60,6 +61,13 @@ class Monitor {
     return repeater_.trusts_no_peer() && !repeater_.is_shown && !strong_peers_.empty() &&
            !hypothesis(own_).is_refused;
   }
+  // The check of a pool that beacons list, as this epoch would leave it.
+  PoolCheck pool_check_after(const PoolCheck::Sighting& sighting) const;
+  bool is_pool_unchecked() const {
+    return witnesses_.is_discovered && pool_check_.has_begun() && !pool_check_.is_settled();
+  }
+  // Changes a briefed setting to allow for all peers being wrong, as far as the check leaves that open.
+  void doubt_pool(Setting& setting, const Solution& pool, const PoolCheck& check) const;
   // Changes a briefed setting to allow for the own signal and all `peers` being wrong.
   void rest_on_assistance(Setting& setting, std::size_t peers) const;
   // Adds what it takes to be true in this epoch to the claims of an audit. Unless `counts_peers`, the bound
@@ -97,6 +105,7 @@ class Monitor {
     double time_limit_s = 0;
     double storm = integrity::kNoStorm;  // by the misfit
     bool is_loose = false;               // ranges do not tie the device to its pool
+    std::optional<PoolCheck> pool_check{};
   };
   // After the fix, if no own part was durable: keeps the signal's track going for later epochs.
   void follow_unlogged(const Own& own);
@@ -131,6 +140,7 @@ class Monitor {
   DeviceId self_;
   integrity::Census census_;
   integrity::OwnSignal own_signal_;
+  PoolCheck pool_check_;
   integrity::PowerMonitor power_;
   integrity::VenueNoise venue_noise_;
   integrity::VenueNoise own_harshness_;
@@ -142,8 +152,10 @@ class Monitor {
   double moved_by_anchors_s_ = -integrity::kUnbounded;  // the `age_s_` at which they last showed a move
   hal::Assistance assistance_;
   bool list_is_exact_ = false;
-  std::optional<double> last_s_;      // the last epoch, on the oscillator
-  double age_s_ = 0;                  // since the first one
+  std::optional<double> last_s_;  // the last epoch, on the oscillator
+  double age_s_ = 0;              // since the first one
+  std::optional<integrity::Place> last_lock_;
+  double last_lock_s_ = 0;            // its `age_s_`
   std::optional<Reference> untimed_;  // of the last own place, if the time was not known then
 
   // Of the open epoch.

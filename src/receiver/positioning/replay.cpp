@@ -9,7 +9,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 10;
+constexpr std::uint8_t kFormat = 12;
 
 // What a grid was to the fix.
 struct Use {
@@ -35,14 +35,14 @@ void visit_record(Archive& archive, Record& record) {
   Priors& priors = setting.priors;
   fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
          reference.velocity_m_s, setting.velocity_m_s, setting.travel_m, setting.has_barometer,
-         setting.own_signal_has_gone, setting.is_guest);
+         setting.lacks_own_signal);
   double up_m = priors.up_m.value_or(NAN);
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites, priors.up_is_learnt,
          priors.up_doubt_m2);
   if (!std::isnan(up_m)) priors.up_m = up_m;
   const auto geometry = [&](Geometry& g) {
     fields(g.expected_m2, g.expected_up_m2, g.allowance.plane_m2, g.allowance.plane_m, g.allowance.up_m2,
-           g.allowance.up_m, g.ride_m, g.peers_ride_m);
+           g.allowance.up_m, g.ride_m, g.peers_ride_m, g.repeated_ride_m);
   };
   geometry(setting.own_geometry);
   archive.length(setting.wrong_peers.rungs);
@@ -69,7 +69,7 @@ void visit_record(Archive& archive, Record& record) {
     auto& measured = e->ionosphere.emplace(e->ionosphere.value_or(integrity::MeasuredIonosphere{}));
     fields(measured.plane, measured.sigma, measured.bias, measured.bend_m_deg, measured.is_clear);
   }
-  for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
+  for (std::vector<Region>* regions : {&setting.lately, &setting.without_peers, &doubt.regions}) {
     archive.length(*regions);
     for (Region& region : *regions) fields(region.centre_m, region.level_m, region.vertical_m);
   }

@@ -29,6 +29,13 @@ double older_reach_m(double older_m_s, const Vec2& reference_m_s) {
   return (older_m_s + (is_open ? reference_m_s.norm() : 0)) * kMiddleToFixS;
 }
 
+// The reach counts from the geometry's instant, and a window that begins later shows nothing of the time
+// between.
+double within_reach_m(const integrity::OwnRide& window) {
+  return window.reach_m +
+         integrity::most_change_m_s(window.velocity_m_s) * std::max(window.from_s - kMiddleS, 0.0);
+}
+
 // A ride began either in the window or before it. What an accelerometer feels may come on top of an older
 // one.
 double any_ride_m(double within_m, double older_m, double felt_m) {
@@ -106,16 +113,27 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   const double felt_m = window.felt.reach_m(setting.velocity_m_s);
-  // The reach counts from the geometry's instant, and a window that begins later shows nothing of the time
-  // between.
-  const double within_m = window.reach_m + integrity::most_change_m_s(window.velocity_m_s) *
-                                               std::max(window.from_s - kMiddleS, 0.0);
+  const double within_m = within_reach_m(window);
   return {any_ride_m(within_m, older_reach_m(older_m_s, window.velocity_m_s), felt_m) + apart_m,
           older_m_s <= integrity::kDatingSpeedMS,
           within_m + apart_m,
           window.from_s,
           apart_m,
           felt_m};
+}
+
+std::optional<std::uint8_t> stated_reach_m(const integrity::OwnRide& window) {
+  const double reach_m =
+      std::ceil(std::max(within_reach_m(window), older_reach_m(window.older.speed_m_s, window.velocity_m_s)));
+  if (window.older.speed_m_s > integrity::kDatingSpeedMS || !(reach_m <= UINT8_MAX)) return std::nullopt;
+  return static_cast<std::uint8_t>(reach_m);
+}
+
+// The window limits the way from its reference's, and this device may have the host at another velocity for
+// all of the second.
+std::optional<double> hosts_reach_m(const Grid& grid, const Alignment& alignment) {
+  if (!grid.ride_reach_m || grid.lock_state != LockState::kConfirmed) return std::nullopt;
+  return *grid.ride_reach_m + alignment.velocity_m_s.norm() * (kMiddleS + kMiddleToFixS);
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
@@ -144,7 +162,8 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
 double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry) {
   const double by_peers_m = std::max(by_power_m, geometry.ride_m);
   if (!own.is_dated) return std::max(by_peers_m, geometry.peers_ride_m);
-  return std::max(std::min(own.reach_m, by_peers_m), geometry.peers_ride_m + own.apart_m);
+  const double by_window_m = std::max(own.reach_m, geometry.repeated_ride_m);
+  return std::max(std::min(by_window_m, by_peers_m), geometry.peers_ride_m + own.apart_m);
 }
 
 double signal_to_fix_s(const Sum& sum) {

@@ -16,6 +16,11 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
 // What that window leaves open about the setting's travel to the fix.
 OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, const std::optional<Sum>& pool);
 
+// What a host tells its guests of that window. Nothing if it may have been riding all along.
+std::optional<std::uint8_t> stated_reach_m(const integrity::OwnRide& window);
+// What that leaves open about the host's travel to the fix, as this device has it.
+std::optional<double> hosts_reach_m(const Grid& grid, const Alignment& alignment);
+
 // Of a ride of the whole pool, by its power.
 double pool_ride_m(const Sum& pool, const Setting& setting);
 

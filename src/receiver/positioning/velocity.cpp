@@ -34,11 +34,16 @@ bool measures_level(const Solution& solution) {
          (solution.used.size() > kLeastSatellites || solution.velocity_m_s.norm() <= kApartMS);
 }
 
-// The pool's carriers are mostly of other devices, and only the ranges tie this one to them. The first sign
-// that it has ridden off is that its own signal goes, or is found at another velocity. A guest has no such
-// sign.
+// At a false velocity the satellites across it still agree, and a strong signal keeps the others in view on
+// Doppler sidelobes. Those have wrapped, and may fit by chance.
+bool may_rest_on_sidelobes(const Solution& solution) {
+  return !(solution.main_lobes_m2_s2 <= square(kApartMS));
+}
+
+// The pool's carriers are mostly of other devices. Ranges limit only how far this one has parted from them,
+// and not how fast, so its own signal must also show where it looks for it at the pool's velocity.
 bool moves_with_pool(const Setting& setting) {
-  return is_tied_to_pool(setting) && !setting.own_signal_has_gone && !setting.is_guest &&
+  return is_tied_to_pool(setting) && !setting.lacks_own_signal &&
          setting.own_ride.apart_m <= kApartMS * kMiddleToFixS;
 }
 
@@ -58,13 +63,19 @@ bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const
     return false;
   if (own != nullptr && measures_level(*own)) {
     if (!((level_m_s(setting, *sums.own) - velocity.enu_m_s.head<2>()).norm() <= kApartMS)) return false;
+    // A window that does not show its signal where it looked may have been tuned far off. Its carriers then
+    // wrap, and can fit a motion that never was.
+    if (!setting.own_ride.is_dated && own->velocity_m_s.norm() > kApartMS &&
+        !has_lasted(setting, velocity.enu_m_s.head<2>()))
+      return false;
     // A rider that looks at its pool's velocity keeps a few satellites, and they seem to confirm that
     // velocity.
-    if (!sums.pool || 2 * own->used.size() > sums.pool->solution.used.size()) return true;
+    const bool are_most = !sums.pool || 2 * own->used.size() > sums.pool->solution.used.size();
+    if (are_most && !may_rest_on_sidelobes(*own)) return true;
   }
   const bool is_of_pool = sums.pool && &sum == &*sums.pool && !velocity.is_outrun;
-  return is_of_pool && measures_level(sum.solution) && moves_with_pool(setting) &&
-         has_lasted(setting, velocity.enu_m_s.head<2>());
+  return is_of_pool && measures_level(sum.solution) && !may_rest_on_sidelobes(sum.solution) &&
+         moves_with_pool(setting) && has_lasted(setting, velocity.enu_m_s.head<2>());
 }
 
 bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {

@@ -5,7 +5,7 @@
 #include "base/work.h"
 #include "relative_nav/bound/geometry_error.h"
 #include "relative_nav/bound/site.h"
-#include "relative_nav/clocks/stamp_check.h"
+#include "relative_nav/clocks/own_delay.h"
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/paths.h"
 #include "relative_nav/layout/sky_means.h"
@@ -29,6 +29,8 @@ constexpr double kCrystalRate = 1e-4;
 constexpr std::uint64_t kMostUnanswered = 32;
 // A proven shape serves for a walk of 60 m, so one that is a few steps old is as good as new.
 constexpr int kEpochsPerProof = 4;
+// The layout has followed a ride after this long, unless the partners that would show it are silent.
+constexpr LocalNs kFollowedNs = 10 * kNsPerSecond;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ struct Neighbourhood::State {
   Orientation orientation;
   Proximity proximity;
   StampCheck stamp_check;
+  OwnDelay own_delay;
   RangingSchedule schedule;
   Partners partners;
   Silences silences;
@@ -64,6 +67,7 @@ struct Neighbourhood::State {
   BySlot<std::optional<Relative>> relatives;
   OwnMotion motion;
   double travel_s = 0;
+  LocalNs followed_until = 0;  // the layout holds every ride before this
   bool is_bounded = false;
   int epochs_to_proof = 0;
 };
@@ -127,9 +131,10 @@ std::optional<double> Neighbourhood::State::reach_share(DeviceId peer) const {
 void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   state_->survey.add_readings(readings, now);
   for (const hal::RangingResult& result : readings.ranging) {
-    if (!to_ranging(result)) continue;
+    const std::optional<Ranging> ranging = to_ranging(result);
+    if (!ranging) continue;
     state_->schedule.note_answer(result.peer);
-    state_->silences.note_answer(result.peer, now);
+    state_->silences.note_answer(result.peer, ranging->at, now);
     if (state_->session_places > 0) state_->partners.note_answer(result.peer, now);
   }
   state_->read_at = now;
@@ -142,13 +147,21 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   if (!readings.barometer.empty()) state_->last_barometer = readings.barometer.back();
 }
 
-DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers) {
+DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers,
+                                            std::span<const DeviceId> resting) {
   State& state = *state_;
   const auto reach_share = [&](DeviceId peer) { return state.reach_share(peer); };
   const auto is_near = [&](DeviceId peer) { return reach_share(peer).value_or(2) <= 1; };
-  const DeviceId target = state.session_places > 0 && std::ssize(peers) > state.session_places
-                              ? state.partners.next(peers, state.session_places, reach_share, state.read_at)
-                              : state.schedule.next(state.survey.node(kSelf).id, peers, is_near);
+  const auto may_ask = [&](DeviceId peer) {
+    return std::ranges::binary_search(peers, peer) && !std::ranges::binary_search(resting, peer);
+  };
+  const DeviceId target = [&] {
+    if (state.session_places > 0 && std::ssize(peers) > state.session_places)
+      return state.partners.next(peers, state.session_places, reach_share, state.read_at, resting);
+    if (const auto silent = state.silences.take_repeat(may_ask, reach_share, state.read_at))
+      return state.schedule.ask(*silent);
+    return state.schedule.next(state.survey.node(kSelf).id, peers, is_near, resting);
+  }();
   state.silences.note_request(target, reach_share(target), state.read_at);
   return target;
 }
@@ -172,7 +185,9 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const Survey::Renewed renewed = state.survey.advance(instant);
   work::count_us(0.4, state.survey.edges().size());
   state.clocks.solve(state.survey, renewed.clocks, instant);
-  state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
+  const std::vector<SignalTime> times = signal_times(state.survey, state.clocks, sky);
+  state.stamp_check.run(state.survey, renewed.devices, times);
+  state.own_delay.observe(times, instant);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
   state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m(),
                                state.last_barometer.is_pressure_height);
@@ -181,6 +196,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
   const Desertion desertion =
       state.silences.desertion([&](DeviceId peer) { return state.reach_share(peer); }, state.read_at);
+  state.followed_until = std::min(instant - kFollowedNs, state.silences.deserted_since().value_or(instant));
   state.tracker.solve(
       state.survey,
       {renewed.devices, state.clocks, state.heights.heights_m(),
@@ -261,14 +277,17 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
     const bool known = share.device != 0 && found != state_->ids.end();
     if (share.device == state_->survey.node(kSelf).id) continue;
     (known ? weights.peers[found - state_->ids.begin()] : weights.strangers) += share.weight;
+    if (known) weights.ride_reaches_m[found - state_->ids.begin()] = share.ride_reach_m;
   }
   weights.travel_s = state_->travel_s;
   weights.walked_m = state_->motion.travel_m.head<2>().norm();
+  if (!state_->is_bounded) state_->own_delay.note(ladder.back());
   const bool wants_proof = !std::exchange(state_->is_bounded, true) && state_->epochs_to_proof == 0;
   std::vector<GeometryError> errors =
       bound_geometry(weights, ladder,
                      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
-                      state_->link_range_m, wants_proof},
+                      state_->link_range_m, wants_proof,
+                      state_->own_delay.if_repeated(ladder.front().peers, state_->followed_until)},
                      effort);
   if (const std::optional<AngleError> angle = errors.back().proven_angle) {
     state_->orientation.note_proof(*angle);

@@ -74,7 +74,7 @@ struct SkyPosition {
   // Its oscillator's reading at one GPS time that is the same for all, within a millisecond, by its own
   // signal.
   std::optional<LocalNs> middle = std::nullopt;
-  // None if the grid's satellites cannot vouch for the position. The geometry then takes only its clock.
+  // None if the grid's satellites cannot bound the position. The geometry then takes only its clock.
   std::optional<SkyError> error = std::nullopt;
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked, and found its signal
   double up_m = 0;  // the height at which the grid looked, from an origin that is the same for all
@@ -85,6 +85,8 @@ struct SkyPosition {
 struct Share {
   DeviceId device = 0;  // this device may be among them
   double weight = 0;    // the weights add up to 1
+  // How far a ride that began in the window can have taken a peer by the fix's instant, by its own word.
+  std::optional<double> ride_reach_m{};
 };
 
 // What may be wrong, from the threat model. Blocked pairs and wrong barometers are always allowed for.
@@ -103,6 +105,8 @@ struct Faults {
   double felt_m = std::numeric_limits<double>::infinity();
   // Some signal begins only this long after the instant, so no window shows a ride that has ended by then.
   double unwatched_s = 0;
+  // False if so many are so seldom wrong that a ride at the worst moment beside them is within the risk.
+  bool bounds_a_ride = true;
 };
 
 // The largest term of a bound.
@@ -138,6 +142,8 @@ struct GeometryError {
   double ride_m = 0;
   // The part of that which the own signal cannot date: a ride of the peers, or one that has ended.
   double peers_ride_m = 0;
+  // What becomes of Faults::own_ride_m if the own signal may be a repeater's. Zero if it may not.
+  double repeated_ride_m = 0;
   GeometryCause cause = GeometryCause::kRanges;
   // The rotation's error, if the mirror image is ruled out so firmly that later epochs may rest
   // on that. Only the last of a ladder has it.
@@ -162,8 +168,9 @@ class Neighbourhood {
 
   // Takes this device's ranging, motion, barometer and assistance.
   void add_readings(const hal::Readings& readings, LocalNs now);
-  // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly.
-  DeviceId next_ranging_target(std::span<const DeviceId> peers);
+  // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly. The `resting` among
+  // them may not be asked now. Both are sorted by id.
+  DeviceId next_ranging_target(std::span<const DeviceId> peers, std::span<const DeviceId> resting = {});
 
   // This device's raw measurements of the last second. It may be called at any time.
   Bytes make_report(LocalNs now);
@@ -194,9 +201,9 @@ class Neighbourhood {
   RangingState ranging_state() const;
   // As in Survey.
   std::uint64_t undated_rangings() const;
-  // One error for each of `ladder`, whose members differ only in their rising counts of peers. The first call
-  // after a solve() must allow for all that can be wrong, since later epochs rest on the shape that it
-  // proves.
+  // One error for each of `ladder`, whose members differ only in their rising counts of peers and in what
+  // follows from those. The first call after a solve() must allow for all that can be wrong, since later
+  // epochs rest on the shape that it proves.
   std::vector<GeometryError> geometry_errors(std::span<const Share> shares, std::span<const Faults> ladder,
                                              const Effort& effort = {}) const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {

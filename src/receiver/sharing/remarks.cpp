@@ -16,6 +16,7 @@ void take_remarks(Grid& grid, const link::Message& message) {
   // A sender that gives no vote has said nothing of its timestamps either.
   if (!in.ok()) grid.time = {.stamps = kAnyTime};
   grid.head_start_s = message.requests.head_start_blocks * gnss::kBitS;
+  grid.ride_reach_m = message.ride_reach_m;
 }
 
 }  // namespace canopy::device

@@ -6,6 +6,8 @@ namespace {
 // One window finds about 13 dB-Hz. This many find a witness's 10 dB-Hz, or limit the signal to a third of
 // that.
 constexpr int kMostShownSearches = 20;
+// The signal may come later, so a device whose bound waits for it begins again after this long.
+constexpr int kRestEpochs = 30;
 // A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
 // rate.
 constexpr double kPeersRateHz = 300;
@@ -17,10 +19,14 @@ constexpr double kMostDriftHz = 8;
 
 }  // namespace
 
-void CarrierSearch::plan(const Tracker& tracker, const CarrierMonitor& monitor, Lead lead) {
+void CarrierSearch::plan(const Tracker& tracker, const CarrierMonitor& monitor, Lead lead, bool is_awaited) {
   // The window after a find shows whether that was right, at a sixth of the cost.
   const bool is_missing = tracker.assistance().tuner_limit_hz > 0 && !monitor.is_tuned() && !found_hz_;
   state_ = State::kIdle;
+  if (is_awaited && shown_searches_ >= kMostShownSearches && ++rested_epochs_ > kRestEpochs) {
+    shown_searches_ = rested_epochs_ = 0;
+    sum_.reset();
+  }
   if (!is_missing || lead == Lead::kNone || shown_searches_ >= kMostShownSearches) return;
   state_ = State::kSumming;
   if (lead == Lead::kShown) ++shown_searches_;

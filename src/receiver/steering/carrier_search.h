@@ -17,8 +17,9 @@ enum class Lead : std::uint8_t {
 
 class CarrierSearch {
  public:
-  // At the end of each epoch, decides whether the next needs a search.
-  void plan(const Tracker& tracker, const CarrierMonitor& monitor, Lead lead);
+  // At the end of each epoch, decides whether the next needs a search. `is_awaited` if the bound is wide
+  // until the own signal shows.
+  void plan(const Tracker& tracker, const CarrierMonitor& monitor, Lead lead, bool is_awaited);
   // Asks for one search in the next epoch, because the reference may be on a Doppler sidelobe.
   void request();
   bool is_due() const { return state_ != State::kIdle; }
@@ -48,6 +49,7 @@ class CarrierSearch {
 
   State state_ = State::kIdle;
   int shown_searches_ = 0;  // summed while peers showed the signal
+  int rested_epochs_ = 0;   // since the last of those
   std::optional<CarrierSpectrum> sum_;
   double corrected_hz_ = 0;  // the corrections of the rate since that began
   Reference scanned_;        // last, without those corrections

@@ -29,6 +29,22 @@ bool is_same_signal(const Reference& a, const Reference& b) {
          std::abs(late_s) < kNearS;
 }
 
+bool is_beside_peers(const Hit& hit, const RoundPlan& plan) {
+  return plan.is_at_peers && hit.margin > 0 &&
+         (hit.reference().ecef - plan.centre.ecef).norm() < kCompanionsM;
+}
+
+// Four true peaks and a reflection can fit a time that is seconds off.
+bool may_fake_time(const Hit& hit, const Reference& centre) {
+  constexpr double kNearS = 3;
+  constexpr double kClearSigmas = 3;
+  const auto shows = [&](const Patch& patch) {
+    return patch.at(hit.belief.mean) > kClearSigmas * std::sqrt(patch.blocks);
+  };
+  return std::abs(hit.base.since_middle_s(centre.for_epoch(hit.base.epoch).middle)) > kNearS &&
+         std::ranges::count_if(hit.patches, shows) <= hit.unknowns + 1;
+}
+
 bool beats(const Hit& hit, const PullIn& held) {
   if (is_same_signal(hit.base, held.reference())) return hit.power > kStronger * held.power();
   // One more unknown always lines up one more peak, which may be a reflection.
@@ -44,6 +60,7 @@ void CodeSearch::open() {
   pulls_in_ = false;
   rounds_.clear();
   clear_hit_.reset();
+  beside_peers_.reset();
   shortlist_.reset();
 }
 
@@ -60,6 +77,23 @@ void CodeSearch::begin_round(const RoundPlan& plan, const Tracker& tracker,
   knows_time_ = tracker.knows_time();
   const double from_s = plan.centre.since_middle_s(tracker.clock(epoch).middle);
   rounds_.push_back({plan, sky_at(navigation, plan.centre), from_s, from_s + to_s});
+}
+
+void CodeSearch::begin_early_round(const RoundPlan& plan, const Tracker& tracker,
+                                   const gnss::NavigationData& navigation, Epoch epoch) {
+  begin_round(plan, tracker, navigation, epoch, (plan.guesses.blocks + 1) * gnss::kBitS);
+  rounds_.back().is_early = true;
+}
+
+std::optional<Reference> CodeSearch::take_early_find() {
+  const auto round = std::ranges::find_if(rounds_, &Round::is_early);
+  if (round == rounds_.end()) return std::nullopt;
+  std::optional<SearchRound>& search = round->search;
+  if (!search || !search->is_done()) return std::nullopt;
+  const std::vector<Hit> hits = search->finish().hits;
+  const bool has_find = !hits.empty() && hits.back().margin >= round->plan.least_margin;
+  rounds_.erase(round);
+  return has_find ? std::optional(hits.back().reference()) : std::nullopt;
 }
 
 // The lattice is flat, and at a wrong height it lines up only some satellites. So when the barometer replaces
@@ -81,7 +115,7 @@ void CodeSearch::follow_height(double height_m) {
 void CodeSearch::advance(const Tracker& tracker, hal::Correlator& correlator) {
   follow_height(tracker.assistance().position.height_m);
   for (PullIn& each : pull_ins_) each.advance(correlator);
-  for (auto& [plan, sky, from_s, to_s, search] : rounds_) {
+  for (auto& [plan, sky, from_s, to_s, search, is_early] : rounds_) {
     if (!search) search.emplace(plan.centre, sky, plan.guesses, plan.limits, from_s, to_s);
     search->advance(correlator);
   }
@@ -120,8 +154,13 @@ void CodeSearch::finish() {
   for (Round& round : rounds_) {
     if (!round.search) continue;
     SearchResult result = round.search->finish();
-    std::erase_if(result.hits, [&](const Hit& hit) { return hit.margin < round.plan.least_margin; });
+    std::erase_if(result.hits, [&](const Hit& hit) {
+      return hit.margin < round.plan.least_margin ||
+             (round.plan.trusts_time && may_fake_time(hit, round.plan.centre));
+    });
     std::ranges::stable_sort(result.hits, is_better);
+    if (!result.hits.empty() && is_beside_peers(result.hits.front(), round.plan))
+      beside_peers_ = Find{result.hits.front().reference(), result.hits.front().sigmas};
     for (Hit& hit : std::span(result.hits).first(std::min(result.hits.size(), round.plan.most_hits)))
       add_doubts(round.plan.knows_tuner, hits.emplace_back(std::move(hit)));
     if (!result.shortlist.lists.empty()) shortlist_ = std::move(result.shortlist);
@@ -129,6 +168,8 @@ void CodeSearch::finish() {
   rounds_.clear();
   std::ranges::stable_sort(hits, is_better);
   take(std::move(hits));
+  if (has_new_find() && !shortlist_)
+    shortlist_ = {rounded(clear_hit_ ? clear_hit_->reference() : confirmed()->reference()), {}};
 }
 
 void CodeSearch::take(std::vector<Hit> hits) {
@@ -162,7 +203,11 @@ std::optional<Find> CodeSearch::find(const Tracker& tracker, bool has_followers)
                : std::optional(Find{clear_hit_->reference(), clear_hit_->sigmas});
   }
   const PullIn* const held = pulls_in_ ? confirmed() : nullptr;
-  if (held == nullptr) return std::nullopt;
+  if (held == nullptr) {
+    const bool has_failed = !tracker.proven() && !tracker.has_peers_clock() && tracker.quiet_epochs() > 0 &&
+                            tracker.own_lock().carrier() == OwnLock::Carrier::kUnseen;
+    return !tracker.reference() || has_failed ? beside_peers_ : std::nullopt;
+  }
   Find find{held->reference(), held->sigmas(), true, held->tuner_sigma_hz()};
   const std::optional<Reference>& tried = tracker.reference();
   if (!tried || !is_same_signal(find.reference, *tried)) return find;
@@ -199,6 +244,8 @@ bool CodeSearch::has_new_find() const {
 }
 
 void CodeSearch::yield(bool has_fixed) {
+  // The solutions may be of a false lock, and this hit may first need its pull-in to measure the tuner.
+  if (clear_hit_ && !has_fixed) return;
   std::erase_if(pull_ins_, [&](const PullIn& each) {
     return !each.is_confirmed() ||
            (has_fixed && (each.tuner_sigma_hz() == 0 || each.epochs() >= kEpochsForTuner));

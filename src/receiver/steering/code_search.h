@@ -24,6 +24,10 @@ class CodeSearch {
                       double to_s);
   void begin_round(const RoundPlan& plan, const Tracker& tracker, const gnss::NavigationData& navigation,
                    Epoch epoch, double to_s);
+  // A round that ends early enough for this epoch's window to be opened at what it finds.
+  void begin_early_round(const RoundPlan& plan, const Tracker& tracker,
+                         const gnss::NavigationData& navigation, Epoch epoch);
+  std::optional<Reference> take_early_find();
   bool is_running() const { return !rounds_.empty() || pulls_in_; }
   void advance(const Tracker& tracker, hal::Correlator& correlator);
   void finish();
@@ -31,8 +35,6 @@ class CodeSearch {
   // What this epoch has found. A signal that the tracker already has on trial keeps the tracker's time.
   // Followers would take a tuner's offset for a clock rate, so beside them a hit first has that measured.
   std::optional<Find> find(const Tracker& tracker, bool has_followers) const;
-  // The best hit of this epoch's rounds, if it is clear and no pull-in holds as strong a signal.
-  const std::optional<Hit>& clear_hit() const { return clear_hit_; }
   // Whether a clear signal has shown in the last epochs, and deserves a few more before the search goes on.
   bool has_new_find() const;
   // A signal that has just been confirmed, though many satellites do not show it.
@@ -54,6 +56,7 @@ class CodeSearch {
     double from_s;
     double to_s;
     std::optional<SearchRound> search{};  // from its first scan on
+    bool is_early = false;
   };
 
   void follow_height(double height_m);
@@ -68,7 +71,10 @@ class CodeSearch {
   // Of the open epoch.
   bool pulls_in_ = false;
   std::vector<Round> rounds_;
+  // The best hit of this epoch's rounds, if it is clear and no pull-in holds as strong a signal.
   std::optional<Hit> clear_hit_;
+  // A fainter one that lies among peers, as few false ones do. It is worth a trial if nothing else is.
+  std::optional<Find> beside_peers_;
   std::optional<Shortlist> shortlist_;
 };
 

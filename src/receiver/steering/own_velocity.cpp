@@ -3,6 +3,9 @@
 #include <Eigen/LU>
 #include <utility>
 
+#include "base/statistics.h"
+#include "steering/ride_model.h"
+
 namespace canopy::device {
 namespace {
 
@@ -19,6 +22,11 @@ constexpr double kFoundSigmas = 3;
 constexpr double kLeastSigmas = 4;
 // A smaller error costs a pilot little, and is within what a walker's sensors and echoes explain.
 constexpr double kLeastErrorMS = 1.2;
+// Beside a platform, a train's velocity comes through ranges that are seconds old. In a vehicle the carriers
+// therefore prevail from this share of both limits on.
+constexpr double kShareInVehicle = 0.4;
+// A vehicle keeps about this near to its expected velocity, where faint GPS alone errs by 1 to 2 m/s.
+constexpr double kVehicleSurpriseMS = 0.7;
 constexpr double kAccelerationGain = 0.5;
 constexpr double kMostAccelerationMS2 = 3;
 // After an abrupt start or stop, the carriers are sought in steps of this size, and this many on each side.
@@ -155,6 +163,7 @@ void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks,
     error_m_s += covariance * right;
   }
   measured_.reset();
+  has_pilots_ = !grid.slices.empty() && gnss::signal_of(grid.slices.back().id).has_pilot();
   if (are_found(turns, error_m_s, covariance)) {
     measured_ = {grid.reference.velocity_m_s + error_m_s.head<2>(),
                  covariance.topLeftCorner<2, 2>().inverse()};
@@ -162,23 +171,65 @@ void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks,
     measured_ = {grid.reference.velocity_m_s + *step_m_s, Mat2::Identity() * 12 / square(kSearchStepMS)};
     // A step says nothing of an acceleration.
     last_m_s_.reset();
+    acceleration_m_s2_.setZero();
   }
 }
 
-Vec2 OwnVelocity::next_correction_m_s(const Vec2& believed_m_s) {
+void OwnVelocity::join_riders(const Vec2& own_m_s, std::span<const Vec2> others_m_s) {
+  constexpr std::size_t kLeastRiders = 3;
+  if (measured_ && has_pilots_) return;
+  const Vec2 near_m_s = measured_ ? measured_->velocity_m_s : own_m_s;
+  std::vector<double> east_m_s;
+  std::vector<double> north_m_s;
+  for (const Vec2& m_s : others_m_s) {
+    if (m_s.norm() <= kLeastVehicleMS || (m_s - near_m_s).norm() > kLeastVehicleMS) continue;
+    east_m_s.push_back(m_s.x());
+    north_m_s.push_back(m_s.y());
+  }
+  if (east_m_s.size() < kLeastRiders) return;
+  const Measurement own = measured_.value_or(Measurement{own_m_s, Mat2::Zero()});
+  const Mat2 information = own.information + Mat2::Identity() / square(kVehicleSurpriseMS);
+  const Vec2 riders_m_s(median(east_m_s), median(north_m_s));
+  measured_ = {riders_m_s + information.inverse() * own.information * (own.velocity_m_s - riders_m_s),
+               information};
+}
+
+void OwnVelocity::restart(const Vec2& expected_m_s, const Vec2& expected_m_s2) {
+  *this = {};
+  if (expected_m_s.norm() > kLeastVehicleMS) last_m_s_ = expected_m_s - expected_m_s2;
+  acceleration_m_s2_ = expected_m_s2;
+}
+
+Vec2 OwnVelocity::next_correction_m_s(const Vec2& believed_m_s, const Vec2& believed_m_s2) {
   const std::optional<Measurement> measured = std::exchange(measured_, std::nullopt);
   const std::optional<Vec2> last_m_s = std::exchange(last_m_s_, std::nullopt);
   const Vec2 acceleration_m_s2 = std::exchange(acceleration_m_s2_, Vec2::Zero());
   if (!measured) return Vec2::Zero();
   last_m_s_ = measured->velocity_m_s;
+  acceleration_m_s2_ = acceleration_m_s2;
   if (last_m_s) {
-    acceleration_m_s2_ = acceleration_m_s2 + kAccelerationGain * (*last_m_s_ - *last_m_s - acceleration_m_s2);
+    const Vec2 expected_m_s = *last_m_s + acceleration_m_s2;
+    Vec2 surprise_m_s = measured->velocity_m_s - expected_m_s;
+    if (expected_m_s.norm() > kLeastVehicleMS && surprise_m_s.norm() < 2 * kMostAccelerationMS2) {
+      const Mat2& information = measured->information;
+      surprise_m_s = (information + Mat2::Identity() / square(kVehicleSurpriseMS)).inverse() * information *
+                     surprise_m_s;
+    }
+    last_m_s_ = expected_m_s + surprise_m_s;
+    acceleration_m_s2_ += kAccelerationGain * surprise_m_s;
     acceleration_m_s2_ /= std::max(1.0, acceleration_m_s2_.norm() / kMostAccelerationMS2);
   }
-  const Vec2 error_m_s = measured->velocity_m_s - believed_m_s;
-  const bool is_clear = error_m_s.norm() > kLeastErrorMS &&
-                        error_m_s.dot(measured->information * error_m_s) > square(kLeastSigmas);
-  return is_clear ? Vec2(error_m_s + acceleration_m_s2_) : Vec2::Zero();
+  const auto exceeds = [&](const Vec2& m_s, double share) {
+    return m_s.norm() > share * kLeastErrorMS &&
+           m_s.dot(measured->information * m_s) > square(share * kLeastSigmas);
+  };
+  const Vec2 error_m_s = *last_m_s_ - believed_m_s;
+  const Vec2 next_error_m_s = error_m_s + acceleration_m_s2_ - believed_m_s2;
+  // A faint walker's carriers now and then read as fast as a vehicle, so one reading does not show one.
+  const double otherwise_m_s = std::max(believed_m_s.norm(), last_m_s ? last_m_s->norm() : 0);
+  const bool is_in_vehicle = std::min(last_m_s_->norm(), otherwise_m_s) > kLeastVehicleMS;
+  const bool is_clear = is_in_vehicle ? exceeds(next_error_m_s, kShareInVehicle) : exceeds(error_m_s, 1);
+  return is_clear ? next_error_m_s : Vec2::Zero();
 }
 
 }  // namespace canopy::device

@@ -165,10 +165,13 @@ std::optional<double> find_common_rate(const FusionInput& input, std::span<const
 
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                     Epoch epoch, bool with_unranged) {
+  const auto is_confirmed = [](const Grid& grid) { return grid.lock_state == LockState::kConfirmed; };
+  const auto counts =
+      std::ranges::any_of(grids, is_confirmed, &NamedGrid::grid) ? +is_confirmed : has_clear_find;
   std::vector<Reference> places;
   for (const NamedGrid* named : grids) {
     const auto relative = input.neighbourhood.relative(named->id.device);
-    if (named->grid.lock_state != LockState::kConfirmed || !relative || relative->clock_known) continue;
+    if (!counts(named->grid) || !relative || relative->clock_known) continue;
     if (!with_unranged && !input.neighbourhood.distance_m(named->id.device)) continue;
     places.push_back(inherit(named->grid.reference, *relative, input.instant, epoch));
     places.back().velocity_m_s =
@@ -176,6 +179,10 @@ std::optional<Reference> find_place(const FusionInput& input, std::span<const Na
     if (places.size() == kMostAsked) break;
   }
   if (places.empty()) return std::nullopt;
+  return most_central(places);
+}
+
+Reference most_central(std::span<const Reference> places) {
   return *std::ranges::min_element(places, {}, [&](const Reference& place) {
     double sum_m = 0;
     for (const Reference& other : places) sum_m += std::min((place.ecef - other.ecef).norm(), kFarM);

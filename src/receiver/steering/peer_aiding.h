@@ -27,11 +27,13 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
 // grid among them. A pair has one only if its rates are a little too far apart to pool.
 std::optional<double> find_common_rate(const FusionInput& input, std::span<const NamedGrid* const> grids);
 
-// Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's
-// delay, and its clock rate means nothing. A peer that no range has reached may be in another town, and
-// counts only `with_unranged`.
+// Where confirmed peers, or failing any, clear finders put this device if ranging gives no clocks. Its time
+// is then good only to the link's delay, and its clock rate means nothing. A peer that no range has reached
+// may be in another town, and counts only `with_unranged`.
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                     Epoch epoch, bool with_unranged);
+// Of one or more, the place that is nearest to most others.
+Reference most_central(std::span<const Reference> places);
 
 // The velocity at which the whole pool is carried, if the trusted own grid, or else most grids, have found
 // their signal at one that differs from `input.carried_m_s`. `places` are those of the grids that have found

@@ -67,6 +67,7 @@ Vec2 choose_place(const LastFix& last, const Tracker& tracker, const Reference& 
   if (peers_place) {
     travel_m = last.reference.offset_to(*peers_place);
     radius_m = kByPeersM;
+    plan.is_at_peers = true;
     // Peers at rest may be on the platform.
     const Vec2 peers_m_s = peers_place->velocity_m_s - assisted.velocity_m_s;
     if (peers_m_s.norm() > kVelocityStepMS / 2) ride_m_s = peers_m_s;
@@ -128,9 +129,7 @@ std::optional<RoundPlan> plan_resume(const LastFix& last, const Tracker& tracker
   }
   centre.clock_ramp = 0;
 
-  // Peers may be under a repeater.
-  const Vec2 ride_m_s =
-      choose_place(last, tracker, assisted, epoch % 4 != 0 ? peers_place : std::nullopt, plan);
+  const Vec2 ride_m_s = choose_place(last, tracker, assisted, peers_place, plan);
   // Half the ride puts both rest and that ride within the bank. A faster one takes turns with rest.
   const bool is_shown = tracker.assistance().position_follows;
   const bool spans_both = !is_shown && ride_m_s.norm() < kTrainMS;

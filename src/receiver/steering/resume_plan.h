@@ -12,6 +12,9 @@ inline double assisted_limit_hz(const hal::Assistance& assistance) {
   return assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
 }
 
+// Those who ride or wait together are mostly this near to the middle one.
+inline constexpr double kCompanionsM = 200;
+
 struct RoundPlan {
   Reference centre;
   SearchPlan guesses;
@@ -19,6 +22,8 @@ struct RoundPlan {
   bool knows_tuner = false;   // the centre has its offset
   std::size_t most_hits = 1;  // that are pulled in
   bool has_assisted_height = false;
+  bool is_at_peers = false;         // who have the signal at the centre's place
+  bool trusts_time = false;         // so that one satellite cannot put a hit seconds from the centre's time
   double least_margin = -INFINITY;  // of a hit that is pulled in
 };
 

@@ -45,6 +45,20 @@ void RideModel::restart(const Vec2& velocity_m_s) {
   velocity_m_s_ = velocity_m_s;
 }
 
+// A vehicle that comes slowly into a signal is most likely pulling into a station. The next window shows
+// whether it brakes, but pilots that were a second behind in that one would give no time.
+Vec2 likely_braking_m_s2(const Vec2& found_m_s) {
+  constexpr double kMostPullingInMS = 17;
+  constexpr double kUsualBrakingMS2 = 0.9;
+  const bool is_pulling_in = found_m_s.norm() > kLeastVehicleMS && found_m_s.norm() < kMostPullingInMS;
+  return is_pulling_in ? Vec2(-kUsualBrakingMS2 * found_m_s.normalized()) : Vec2::Zero();
+}
+
+void RideModel::restart_at_find(const Vec2& found_m_s, const Vec2& walking_m_s) {
+  restart(found_m_s - walking_m_s);
+  acceleration_m_s2_ = likely_braking_m_s2(found_m_s);
+}
+
 void RideModel::roll(const AssistedClock& assisted, bool is_proven) {
   velocity_m_s_ += acceleration_m_s2_;
   // A few satellites can line up at a wrong velocity, so the assistance's ride prevails until there is a fix.

@@ -8,15 +8,23 @@ namespace canopy::device {
 
 // A search at rest still finds a slower ride.
 inline constexpr double kLeastRideMS = 6;
+// No walker's carriers show a higher speed than this.
+inline constexpr double kLeastVehicleMS = 3.5;
 
 // The velocity of the assistance's place, if that has lately moved steadily and faster than a walk.
 Vec2 steady_ride_m_s(const AssistedClock& assisted);
 
+// Of a device that a search has just found at this velocity.
+Vec2 likely_braking_m_s2(const Vec2& found_m_s);
+
 class RideModel {
  public:
   const Vec2& velocity_m_s() const { return velocity_m_s_; }
+  const Vec2& acceleration_m_s2() const { return acceleration_m_s2_; }
   // For a new reference.
   void restart(const Vec2& velocity_m_s);
+  // For one that a search has just found at `found_m_s` over the ground.
+  void restart_at_find(const Vec2& found_m_s, const Vec2& walking_m_s);
   // Moves on by an epoch. `is_proven` if the reference has given a fix.
   void roll(const AssistedClock& assisted, bool is_proven);
 

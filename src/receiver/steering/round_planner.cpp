@@ -21,8 +21,8 @@ constexpr double kFarthestS = 20;
 constexpr double kPeersTimeS = 0.5;
 
 // The work of a deep round, in scans of one block of every satellite. A thousand take about 50 ms. A device
-// that no peer can help works harder at first, for twice as long if peers show that the signal is there, and
-// one that has long had no signal rests.
+// that no peer can help works harder at first, and twice as hard again if peers show that the signal is
+// there, and one that has long had no signal rests.
 constexpr double kUsualBlocks = 16 * kWholeWindow;
 constexpr double kEagerBlocks = 40 * kWholeWindow;
 constexpr double kIdleBlocks = 6 * kWholeWindow;
@@ -112,6 +112,10 @@ RoundPlan RoundPlanner::choose_area(Epoch epoch, const Tracker& tracker, const S
   } else if (!is_in_doubt()) {
     centre.velocity_m_s += tracker.assisted_ride_m_s();
   }
+  if (hints.heard_place) {
+    const Vec2 heard_m = centre.offset_to(*hints.heard_place).head<2>();
+    if (heard_m.norm() <= plan.limits.radius_m + kNearbyM) plan.limits.likely_m = heard_m;
+  }
   plan.has_assisted_height = centre.ecef == assisted.ecef;
   return plan;
 }
@@ -124,8 +128,8 @@ double RoundPlanner::budget_blocks(const SearchHints& hints, const Reference& no
   if ((has_fixed && !hints.place) || rounds >= kUsualRounds) return kIdleBlocks;
   // Neighbours take a second or two to be heard.
   const bool is_alone = hints.is_unaided || (hints.helpers == 0 && rounds_ >= kFirstWideRound);
-  return is_alone && rounds < (hints.place ? 2 : 1) * kEagerRounds && !has_fixed ? kEagerBlocks
-                                                                                 : kUsualBlocks;
+  return is_alone && rounds < kEagerRounds && !has_fixed ? (hints.has_place() ? 2 : 1) * kEagerBlocks
+                                                         : kUsualBlocks;
 }
 
 void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
@@ -145,8 +149,10 @@ void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep,
   const auto affordable = [&](std::size_t depth) {
     return budget / SearchRound::cost_of_guess(kDepths[depth], plan.limits.radius_m);
   };
-  // A device has neighbours because the signal is weak.
-  const std::size_t least = hints.is_unaided ? 1 : 0;
+  // A device has neighbours because the signal is weak. A crowd that starts together would waste its first
+  // round on a pass that is too shallow for it, where a lone device loses little
+  // (journal/signal/a-crowds-first-round.md).
+  const std::size_t least = hints.is_unaided || (hints.awaits_beacons && rounds_ == 0) ? 1 : 0;
   std::size_t depth = least + static_cast<std::size_t>(sweep.passes) % (kDepths.size() - least);
   while (depth + 1 < kDepths.size() && 2 * searchers * affordable(depth + 1) >= all) ++depth;
   // A crowd gains little from trying each guess more than a few times in a second.
@@ -189,8 +195,8 @@ std::optional<RoundPlan> RoundPlanner::deep_round(Epoch epoch, const Tracker& tr
 std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                                           bool has_long_search) {
   // Peers still had fixes in the epoch before they lost the signal together with this device.
-  if (!hints.place && first_round_at_place_ == 0) first_round_at_place_.reset();
-  if (hints.place && !first_round_at_place_) {
+  if (!hints.has_place() && first_round_at_place_ == 0) first_round_at_place_.reset();
+  if (hints.has_place() && !first_round_at_place_) {
     first_round_at_place_ = rounds_;
     likely_ = whole_ = {};
     planner_.reshuffle();
@@ -209,7 +215,8 @@ std::vector<RoundPlan> RoundPlanner::next(Epoch epoch, const Tracker& tracker, c
   }
   if (auto deep = hints.has_find ? std::nullopt : deep_round(epoch, tracker, hints, has_long_search))
     plans.push_back(std::move(*deep));
-  const FarLimits far = next_limits(tracker.assistance());
+  FarLimits far = next_limits(tracker.assistance());
+  if (hints.doubts_time) far.time_s = std::max(far.time_s, kFarthestS);
   for (RoundPlan& plan : plans) {
     plan.centre = rounded(plan.centre);
     if (plan.limits.far.position_m == 0) plan.limits.far = far;
@@ -244,6 +251,8 @@ RoundPlan RoundPlanner::other_places(const Reference& found, Epoch epoch, const 
   centre = rounded(centre);
   plan.guesses.guesses = {Guess{}};
   plan.limits.far = draw_limits(tracker.assistance());
+  plan.limits.far.time_s = std::max(plan.limits.far.time_s, kFarthestS);
+  plan.trusts_time = !hints.doubts_time;
   return plan;
 }
 
@@ -256,7 +265,13 @@ RoundPlan RoundPlanner::other_clocks(Epoch epoch, const Tracker& tracker) {
 }
 
 std::optional<RoundPlan> RoundPlanner::resume(Epoch epoch, const Tracker& tracker, const SearchHints& hints) {
-  return last_ ? plan_resume(*last_, tracker, epoch, hints.place, random_) : std::nullopt;
+  // Peers may be under a repeater.
+  return last_ ? plan_resume(*last_, tracker, epoch, epoch % 4 != 0 ? hints.place : std::nullopt, random_)
+               : std::nullopt;
+}
+
+std::optional<RoundPlan> RoundPlanner::at_call(const Reference& call, Epoch epoch, const Tracker& tracker) {
+  return last_ ? plan_resume(*last_, tracker, epoch, call, random_) : std::nullopt;
 }
 
 void RoundPlanner::restart() {

@@ -13,8 +13,14 @@ struct SearchHints {
   std::optional<Reference> place;  // what such peers can give
   bool had_deep_find = false;      // which may be a Doppler sidelobe of a stronger signal
   std::optional<CarrierBand> carrier{};
-  bool has_find = false;    // that is new, and likely to end the search
-  std::size_t helpers = 0;  // neighbours whose find would give this device its clock
+  bool has_find = false;        // that is new, and likely to end the search
+  std::size_t helpers = 0;      // neighbours whose find would give this device its clock
+  bool awaits_beacons = false;  // which may list any number of them
+  bool doubts_time = false;     // a few satellites give solutions, and the time has never shown
+  // Where peers have the signal, if no range has reached any of them. Only some rounds go there as `place`.
+  std::optional<Reference> heard_place{};
+
+  bool has_place() const { return place || heard_place; }
 };
 
 // Moves the assistance's reference to where peers without clocks put this device.
@@ -31,8 +37,10 @@ class RoundPlanner {
                               bool has_long_search);
   // The round around the last fix, if that is recent enough.
   std::optional<RoundPlan> resume(Epoch epoch, const Tracker& tracker, const SearchHints& hints);
-  // A few true peaks can line up at a false place, but only at the true carrier and edge. So one guess at a
-  // find's shows whether another place has more.
+  // The same round, at the place and the velocity of a peer's find.
+  std::optional<RoundPlan> at_call(const Reference& call, Epoch epoch, const Tracker& tracker);
+  // A few true peaks can line up at a false place or time, but only at the true carrier and edge. So one
+  // guess at a find's shows whether another has more.
   RoundPlan other_places(const Reference& found, Epoch epoch, const Tracker& tracker,
                          const SearchHints& hints);
   // A deep round at the tracker's place and frequency, for a clock that may be wrong by any fraction of a

@@ -157,9 +157,6 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   turns_.note_loss(input.self, inbox, is_unconfirmed_ || finder_.has_new_find());
   hold_ = std::exchange(is_unconfirmed_, false) ? Hold::kUnconfirmed : Hold::kLost;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
-  using relative_nav::RangingState;
-  const RangingState ranging = input.neighbourhood.ranging_state();
-  lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
   finder_.hear_peers(tracker, epoch, lost_epochs_, input, inbox);
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = carrier_search_.found_hz(tracker.clock(epoch));
@@ -187,8 +184,11 @@ void SearchScheduler::note_peers(const Tracker& tracker, Epoch epoch, const Fusi
   // A solution of a few satellites may be at a false place, which peers can mend.
   if (hold_ == Hold::kMisled || hold_ == Hold::kPartial)
     finder_.hear_peers(tracker, epoch, lost_epochs_, input, inbox);
+  using relative_nav::RangingState;
+  const RangingState ranging = input.neighbourhood.ranging_state();
+  const bool lacks_clocks = ranging == RangingState::kDistances || ranging == RangingState::kNone;
   Lead lead = Lead::kNone;
-  if (tracker.reference() && !lacks_clocks_ && !inbox.all_grids().empty()) {
+  if (tracker.reference() && !lacks_clocks && !inbox.all_grids().empty()) {
     if (is_resting() || hold_ == Hold::kUnconfirmed) {
       lead = Lead::kShown;
     } else if (tracker.is_following()) {
@@ -196,7 +196,7 @@ void SearchScheduler::note_peers(const Tracker& tracker, Epoch epoch, const Fusi
       lead = is_clear ? Lead::kShown : Lead::kOnTrial;
     }
   }
-  carrier_search_.plan(tracker, carrier_, lead);
+  carrier_search_.plan(tracker, carrier_, lead, input.monitor.is_pool_unchecked());
 }
 
 void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids) {
@@ -274,9 +274,11 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   const bool is_at_other_clock =
       has_gone ? find && find->sigmas > kStrongSigmas && is_slipped(find->reference, steered)
                : is_found_elsewhere;
+  const bool may_be_false =
+      need_ == Need::kOtherPlace || (unproven_epochs_ > 0 && !tracker.has_peers_clock());
   if (need_ == Need::kOtherClock && unchecked_epochs_ > 0 && is_at_other_clock) {
     tracker.leave_peers_clock(find->reference, has_gone);
-  } else if (need_ == Need::kOtherPlace && is_found_elsewhere && !tracker.proven()) {
+  } else if (may_be_false && is_found_elsewhere && !tracker.proven()) {
     finder_.restart();
     tracker.try_found(find->reference);
   } else if (is_resting()) {

@@ -35,6 +35,7 @@ class SearchScheduler {
   void note_signal(const Grid* own, const Inbox& inbox) { turns_.note_signal(own, inbox); }
   bool has_new_find() const { return !is_resting() && finder_.has_new_find(); }
   void advance(const Tracker& tracker, hal::Correlator& correlator);
+  std::optional<Reference> take_early_find() { return finder_.take_early_find(); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
@@ -84,8 +85,7 @@ class SearchScheduler {
   int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
   int unproven_epochs_ = 0;   // solved with satellites missing, and without a fix so far
   bool may_be_sidelobe_ = false;
-  int epochs_to_prove_ = 0;    // until a deep find that has given no fix is searched for its carrier
-  bool lacks_clocks_ = false;  // ranging gives none, for whatever reason
+  int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   std::size_t usual_satellites_ = 0;
   std::size_t gps_satellites_ = 0;  // in the sky
 

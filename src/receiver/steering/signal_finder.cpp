@@ -1,5 +1,8 @@
 #include "steering/signal_finder.h"
 
+#include <utility>
+
+#include "base/statistics.h"
 #include "steering/tuner.h"
 
 namespace canopy::device {
@@ -16,14 +19,37 @@ constexpr int kEpochsForClocks = 4;
 constexpr int kFaultEpochs = 8;
 // Rounds around two places that are further apart than this cover different ground.
 constexpr double kApartM = 600;
+// The correlator still holds all but the first few of these blocks when the round has ended.
+constexpr int kEarlyBlocks = 17;
+// A false find costs only a window that the device would not have had.
+constexpr double kLeastEarlyMargin = 0.3;
+
+// Where most finders are, at the velocity that they should have in the next epoch.
+std::optional<Reference> find_call(const Inbox& inbox) {
+  std::vector<Reference> calls;
+  std::vector<double> east_m_s;
+  std::vector<double> north_m_s;
+  for (const auto& [sender, shortlist] : inbox.shortlists()) {
+    if (!shortlist.lists.empty()) continue;
+    calls.push_back(shortlist.centre);
+    east_m_s.push_back(shortlist.centre.velocity_m_s.x());
+    north_m_s.push_back(shortlist.centre.velocity_m_s.y());
+  }
+  if (calls.empty()) return std::nullopt;
+  Reference call = most_central(calls);
+  call.velocity_m_s = {median(east_m_s), median(north_m_s)};
+  call.velocity_m_s += likely_braking_m_s2(call.velocity_m_s);
+  return call;
+}
 
 // Whether a round may go to where peers are that no range has reached. If that is not where the assistance
-// is, either the assistance is wrong or the link reaches further than the ranging.
-bool is_turn_of(const Reference& peers, const Reference& assisted, int rounds) {
+// is, either the assistance is wrong or the link reaches further than the ranging. The first ranges take
+// seconds, so until then any place within the assistance's limit will do.
+bool is_turn_of(double apart_m, bool is_within_limit, int rounds) {
   constexpr double kMostAssistanceErrorM = integrity::kEnvelope.assistance_m + kApartM;
   constexpr int kRoundsInTurn = 4;  // one of each kind
   constexpr int kTurns = 8;
-  const double apart_m = (peers.ecef - assisted.ecef).norm();
+  if (rounds < kRoundsInTurn && is_within_limit) return true;
   return apart_m <= kApartM || (apart_m <= kMostAssistanceErrorM && rounds / kRoundsInTurn % kTurns == 2);
 }
 
@@ -47,10 +73,14 @@ void SignalFinder::begin(const Situation& now) {
   const auto& [context, tracker, navigation, need, lost_epochs, has_solution, turns] = now;
   has_neighbours_ = context.neighbours > 0;
   hints_.had_deep_find = code_.may_be_sidelobe();
+  hints_.doubts_time = need == Need::kOtherPlace && tracker.time().is_overdue();
   hints_.has_find = code_.has_new_find();
   hints_.helpers = hints_.is_unaided ? 0 : context.neighbours;
+  hints_.awaits_beacons = context.awaits_beacons;
   if (const auto last_fix = likely_carrier_.last_fix()) planner_.recall(*last_fix);
   code_.open();
+  is_waiting_ = turns.is_waiting();
+  const std::optional<Reference> call = std::exchange(call_, std::nullopt);
   runs_long_ = runs_pilots_ = false;
   if (!context.may_search || context.to_s == 0 || context.systems == gnss::SystemSet{}) return;
 
@@ -58,7 +88,7 @@ void SignalFinder::begin(const Situation& now) {
   if (has_gps) {
     code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
     const bool may_be_faint = !turns.is_waiting() || turns.brief_blocks() > kWholeWindow / 2;
-    if (lacks_clocks_ && has_neighbours_ && may_be_faint && lost_epochs >= kEpochsBeforeLongSearch)
+    if (hints_.is_unaided && has_neighbours_ && may_be_faint && lost_epochs >= kEpochsBeforeLongSearch)
       begin_long_search(now);
     if (const auto found = code_.partial_find(); found && !tracker.proven())
       code_.begin_round(planner_.other_places(*found, context.epoch, tracker, hints_), tracker, navigation,
@@ -66,10 +96,14 @@ void SignalFinder::begin(const Situation& now) {
     if (need == Need::kOtherClock)
       code_.begin_round(planner_.other_clocks(context.epoch, tracker), tracker, navigation, context.epoch,
                         context.to_s);
+    if (hints_.doubts_time)
+      code_.begin_round(planner_.other_places(tracker.clock(context.epoch), context.epoch, tracker, hints_),
+                        tracker, navigation, context.epoch, context.to_s);
   }
+  if (has_gps && call && need >= Need::kAwaitsPeers && answer_call(*call, now)) return;
   if (need == Need::kNone || need == Need::kOtherClock || need == Need::kAwaitsPeers) return;
   // Peers that have just found the signal end the rest.
-  const bool is_news = hints_.place && planner_.is_place_new();
+  const bool is_news = hints_.has_place() && planner_.is_place_new();
   if (turns.is_waiting() ? turns.turn(context.epoch) == SearchTurns::Turn::kRest
                          : !is_news && random_() % rest_period(lost_epochs) != 0)
     return;
@@ -107,6 +141,25 @@ void SignalFinder::begin_rounds(const Situation& now) {
   const bool is_vague = tracker.assistance().position_limit_m > kNearbyM;
   if (is_vague || is_among(std::ldexp(kFirstSearchers, std::min(now.lost_epochs, 10))))
     std::ranges::for_each(planner_.next(epoch, tracker, hints_, runs_long_), run);
+}
+
+// A false call costs the epoch that the device would have rested in, since only one that waits heeds a call.
+bool SignalFinder::answer_call(const Reference& call, const Situation& now) {
+  const SearchContext& context = now.context;
+  std::optional<RoundPlan> plan = planner_.at_call(call, context.epoch, now.tracker);
+  if (!plan || hints_.has_find) return false;
+  std::vector<Vec2>& velocities_m_s = plan->limits.velocities_m_s;
+  velocities_m_s.insert(velocities_m_s.begin(), call.velocity_m_s - plan->centre.velocity_m_s);
+  code_.begin_round(*plan, now.tracker, now.navigation, context.epoch, context.to_s);
+  // After a restart the clock may be anywhere, and a window would not be of this epoch.
+  if (now.tracker.reference() || !now.tracker.time().range()) return true;
+  plan->guesses.blocks = kEarlyBlocks;
+  plan->least_margin = kLeastEarlyMargin;
+  // So few blocks find the signal only among few cells.
+  plan->limits.radius_m = kCompanionsM;
+  velocities_m_s.resize(1);
+  code_.begin_early_round(*plan, now.tracker, now.navigation, context.epoch);
+  return true;
 }
 
 // Peers may be under a repeater, so their place stands in only for an assistance that is too vague.
@@ -165,11 +218,16 @@ void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epoc
   using relative_nav::RangingState;
   const RangingState ranging = input.neighbourhood.ranging_state();
   const bool has_ranged = lost_epochs > kEpochsForClocks || likely_carrier_.has_bare_distances();
-  hints_.is_unaided = has_ranged && ranging == RangingState::kDistances;
-  lacks_clocks_ = hints_.is_unaided || ranging == RangingState::kNone;
-  hints_.place = find_place(input, inbox.all_grids(), epoch, true);
-  if (hints_.place && !is_turn_of(*hints_.place, tracker.assisted(epoch), planner_.rounds()))
-    hints_.place = find_place(input, inbox.all_grids(), epoch, false);
+  hints_.is_unaided = ranging == RangingState::kNone || (has_ranged && ranging == RangingState::kDistances);
+  hints_.place = find_place(input, inbox.all_grids(), epoch, false);
+  hints_.heard_place.reset();
+  if (const auto heard = find_place(input, inbox.all_grids(), epoch, true)) {
+    const double apart_m = (heard->ecef - tracker.assisted(epoch).ecef).norm();
+    const bool is_within_limit = apart_m <= tracker.assistance().position_limit_m + kApartM;
+    if (!hints_.place && is_within_limit) hints_.heard_place = heard;
+    if (is_turn_of(apart_m, is_within_limit, planner_.rounds())) hints_.place = heard;
+  }
+  if (is_waiting_) call_ = find_call(inbox);
   hints_.carrier =
       likely_carrier_.band(tracker.assisted(epoch).epoch, tracker.assistance(), inbox.all_grids());
   cooperative_.begin(tracker.assisted(epoch));

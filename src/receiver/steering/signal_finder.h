@@ -19,6 +19,7 @@ struct SearchContext {
   std::size_t neighbours = 0;
   gnss::SystemSet systems;
   bool may_search = true;
+  bool awaits_beacons = false;  // `neighbours` may lack a whole crowd
 };
 
 // Why a device looks for its signal in an epoch.
@@ -47,6 +48,8 @@ class SignalFinder {
   void begin(const Situation& now);
   bool is_running() const { return code_.is_running() || runs_long_ || runs_pilots_; }
   void advance(const Tracker& tracker, hal::Correlator& correlator);
+  // As in CodeSearch.
+  std::optional<Reference> take_early_find() { return code_.take_early_find(); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
 
@@ -72,6 +75,7 @@ class SignalFinder {
 
  private:
   void begin_rounds(const Situation& now);
+  bool answer_call(const Reference& call, const Situation& now);
   void begin_long_search(const Situation& now);
   void begin_without_gps(const Situation& now);
   unsigned rest_period(int lost_epochs) const;
@@ -84,10 +88,11 @@ class SignalFinder {
   std::optional<PilotStart> without_gps_;
   LikelyCarrier likely_carrier_;
   SearchHints hints_;
-  bool lacks_clocks_ = false;  // ranging gives none, for whatever reason
+  std::optional<Reference> call_;  // of the last epoch, if the device was waiting for one
 
   // Of the open epoch.
   bool has_neighbours_ = false;
+  bool is_waiting_ = false;
   bool runs_long_ = false;
   bool runs_pilots_ = false;
   std::optional<Reference> long_find_;

@@ -93,6 +93,18 @@ void Steering::advance(hal::Correlator& correlator) {
   if (count_) count_->advance(correlator);
 }
 
+bool Steering::take_early_find(const Vec2& walking_m_s) {
+  const std::optional<Reference> found = searches_.take_early_find();
+  if (!found ||
+      std::abs(found->since_middle_s(tracker_.clock(context_.epoch).middle)) > Tracker::kSameWindowS)
+    return false;
+  tracker_.try_at_once(*found, walking_m_s);
+  const Sky& seen = sky(tracker_.clock(context_.epoch));
+  tracker_.assume_fitted_to(seen);
+  searches_.begin_at_reference(tracker_, seen, context_.to_s);
+  return true;
+}
+
 Bytes Steering::finish_searches() {
   has_finished_ = true;
   return searches_.finish();

@@ -47,6 +47,8 @@ class Steering {
   bool is_waiting() const { return searches_.is_waiting(); }
   bool has_new_find() const { return searches_.has_new_find(); }
   void advance(hal::Correlator& correlator);
+  // After that. True if a search has just given a reference to an epoch that began without one.
+  bool take_early_find(const Vec2& walking_m_s);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches();
   // Gives the own grid its lock state, its vote on the time and its basis, and drops the pilots that do not

@@ -222,6 +222,12 @@ void Tracker::try_found(const Reference& reference) {
   ride_.restart(reference.velocity_m_s - assisted_.reference().velocity_m_s);
 }
 
+void Tracker::try_at_once(const Reference& found, const Vec2& walking_m_s) {
+  try_found(found);
+  if (reference_) reference_ = rounded(*reference_);
+  if (found.velocity_m_s.norm() > kLeastVehicleMS) ride_.restart_at_find(found.velocity_m_s, walking_m_s);
+}
+
 void Tracker::leave_peers_clock(const Reference& found, bool had_shown) {
   if (had_shown) {
     stamp_offset_.note_slip();
@@ -431,6 +437,10 @@ void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
     if (held_) held_ = held_->predicted(epoch);
     return;
   }
+  // A search has measured a ride over the ground, so it holds however the layout now divides it.
+  const bool is_new_find = lock_state_ == LockState::kFound && !is_steered() && quiet_epochs_ == 0;
+  if (is_new_find && reference_->velocity_m_s.norm() > kLeastVehicleMS)
+    ride_.restart_at_find(reference_->velocity_m_s, velocity_m_s);
   ride_.roll(assisted_, proven_);
   const Vec2 total_m_s = velocity_m_s + ride_.velocity_m_s();
   const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, -1, 60));

@@ -44,6 +44,7 @@ class Tracker {
   // Epochs since the signal was last solved there.
   int quiet_epochs() const { return quiet_epochs_; }
   const Vec2& carried_m_s() const { return ride_.velocity_m_s(); }
+  const Vec2& acceleration_m_s2() const { return ride_.acceleration_m_s2(); }
   // The whole pool has been found to ride at another velocity than the solutions have shown.
   void carry(const Vec2& velocity_m_s) { ride_.restart(velocity_m_s); }
   const std::set<DeviceId>& distrusted() const { return distrusted_; }
@@ -91,6 +92,8 @@ class Tracker {
   // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
   void follow(const PeerAid& aid);
+  // A trial that starts after roll(), in the epoch of its find.
+  void try_at_once(const Reference& found, const Vec2& walking_m_s);
   // The own signal has been found at another clock than the timestamps give. If it `had_shown` at theirs, the
   // time is only in doubt, as a lone device's would be.
   void leave_peers_clock(const Reference& found, bool had_shown);
@@ -102,6 +105,7 @@ class Tracker {
                         const Window* count);
   // Whether no fix may go out until the signal has shown the time, or shown it again.
   bool awaits_time() const { return !knows_time() || has_been_blind_; }
+  bool doubts_time_after_loss() const { return has_been_blind_ && time_.range() && !knows_time(); }
   void observe_data(const DataEvidence& data, const Grid& grid) { time_.observe_data(data, grid); }
   // Changes whenever the assistance's time steps against the oscillator.
   LocalNs stepped_at() const { return assisted_.stepped_at(); }

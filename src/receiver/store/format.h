@@ -1,4 +1,4 @@
-// The bytes of a log, as docs/log-format.md describes them.
+// The bytes of a log, as docs/formats.md describes them.
 #pragma once
 
 #include <functional>

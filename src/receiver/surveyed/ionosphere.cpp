@@ -96,23 +96,18 @@ bool is_misplaced(std::span<const Excess> excesses) {
   return (move.array().square() > square(kMostSigmas) * covariance.diagonal().array()).any();
 }
 
-// If no more than `wrong` satellites keep the sky from being calm, this leaves them out and returns their
-// number.
-int drop_outliers(std::vector<Pseudorange>& delays, int wrong) {
-  std::vector<Pseudorange> kept = delays;
+// The fewest satellites, up to `wrong`, without which the sky is calm.
+std::optional<int> outliers_of_calm(std::vector<Pseudorange> delays, int wrong) {
   for (int dropped = 0; dropped <= wrong; ++dropped) {
-    const Downdates fit = fit_of(kept);
-    if (fit.all().freedom < wrong) break;
-    if (is_calm(fit.all())) {
-      delays = std::move(kept);
-      return dropped;
-    }
+    const Downdates fit = fit_of(delays);
+    if (dropped > 0 && fit.all().freedom < wrong) break;
+    if (is_calm(fit.all())) return dropped;
     Eigen::Index worst = 0;
     for (Eigen::Index i = 1; i < fit.time(); ++i)
       if (fit.without(i).chi2 < fit.without(worst).chi2) worst = i;
-    kept.erase(kept.begin() + worst);
+    delays.erase(delays.begin() + worst);
   }
-  return 0;
+  return std::nullopt;
 }
 
 // No delay is negative, so a storm bends where it meets the calm part of the sky. This widens the delays by
@@ -153,11 +148,14 @@ std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesse
   const int wrong = integrity::wrong_among(delays);
   if (std::ssize(delays) < integrity::kTime + wrong) return std::nullopt;
 
-  // The edge of a storm may have reached only the satellites that are left out, so they too forbid an
-  // all-clear.
+  // A few satellites that stand out of a calm sky may be wrong, or may be all that a storm's edge has
+  // reached. A calm plane would be false in the second case, and a warning would widen every bound in the
+  // first.
+  const std::optional<int> outliers = outliers_of_calm(delays, wrong);
+  if (outliers && (*outliers > 0 || !has_all)) return std::nullopt;
+
   bulletin::AllClear statement;
-  statement.is_clear = drop_outliers(delays, wrong) == 0 && has_all && !is_misplaced(excesses) &&
-                       is_calm(fit_of(delays).all());
+  statement.is_clear = outliers && !is_misplaced(excesses);
   statement.bend_m_deg = allow_for_bend(delays);
   const Downdates fit = fit_of(delays);
   if (!fits(fit.all(), kFitSigmas)) return std::nullopt;

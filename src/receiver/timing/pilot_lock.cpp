@@ -24,9 +24,35 @@ constexpr double kGalileoAlone = 10;
 constexpr double kUnlimited = 1e9;
 // One device's search is certain at these: by all pilots among 800 times, and by those that rule out
 // Galileo's eight other periods. Some of the evidence must be of this epoch, as the time may have stepped.
-constexpr double kCertainSearch = kCertainEvidence + 4;
-constexpr double kCertainPinning = kCertainEvidence;
+// The last epoch and the sum of all are each tested, so each gets half of the risk.
+constexpr double kCertainPinning = kCertainEvidence + std::numbers::ln2;
+constexpr double kCertainSearch = kCertainPinning + 4;
 constexpr double kLeastFreshShare = 0.05;
+
+// `search` is the part of the evidence that is of this epoch.
+PilotLock::Proposal best_time(const PilotEvidence& evidence, const PilotEvidence& search,
+                              const TimeRange& likely, std::complex<double> bit_edge) {
+  const auto weight = [&](int ms) {
+    // Off its frequency, Galileo's short code fits wrong times well. BeiDou must then bear it out.
+    const double most = evidence.has_pinning()
+                            ? kPinningRatio * evidence.pinning_log_likelihood(ms) + kGalileoAlone
+                            : kUnlimited;
+    return std::min(evidence.log_likelihood(ms), most) -
+           (likely.holds(ms * 1e-3, 1e-3) ? 0 : kUnlikelyPenalty);
+  };
+  TimeScores posterior;
+  // Galileo alone cannot choose between its periods, so it keeps to the nearest.
+  const int reach_ms = evidence.has_pinning() ? kTimeReachMs : kGalileoPeriodMs / 2;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    posterior.add(ms, std::abs(ms) <= reach_ms ? weight(ms) + edge_prior(bit_edge, ms) : -kUnlimited);
+  const int ms = posterior.best(1).error_ms;
+  const double total = evidence.log_likelihood(ms);
+  return {{ms, std::max(weight(ms), 0.0)},
+          total > kCertainSearch && evidence.pinning_log_likelihood(ms) > kCertainPinning &&
+              search.log_likelihood(ms) > kLeastFreshShare * total,
+          // Half of what the search saw, which has nothing to take off for other devices.
+          std::sqrt(2 * std::max(search.pinning_log_likelihood(ms), 0.0)) / 2};
+}
 
 }  // namespace
 
@@ -77,26 +103,9 @@ PilotLock::Proposal PilotLock::propose(const PilotEvidence& search, const TimeRa
   ++searched_epochs_;
   if (search.empty()) return {};
   evidence_.add(search, kSearchMemory);
-  const auto weight = [&](int ms) {
-    // Off its frequency, Galileo's short code fits wrong times well. BeiDou must then bear it out.
-    const double most = evidence_.has_pinning()
-                            ? kPinningRatio * evidence_.pinning_log_likelihood(ms) + kGalileoAlone
-                            : kUnlimited;
-    return std::min(evidence_.log_likelihood(ms), most) -
-           (likely.holds(ms * 1e-3, 1e-3) ? 0 : kUnlikelyPenalty);
-  };
-  TimeScores posterior;
-  // Galileo alone cannot choose between its periods, so it keeps to the nearest.
-  const int reach_ms = evidence_.has_pinning() ? kTimeReachMs : kGalileoPeriodMs / 2;
-  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
-    posterior.add(ms, std::abs(ms) <= reach_ms ? weight(ms) + edge_prior(bit_edge, ms) : -kUnlimited);
-  const int ms = posterior.best(1).error_ms;
-  const double total = evidence_.log_likelihood(ms);
-  return {{ms, std::max(weight(ms), 0.0)},
-          total > kCertainSearch && evidence_.pinning_log_likelihood(ms) > kCertainPinning &&
-              search.log_likelihood(ms) > kLeastFreshShare * total,
-          // Half of what the search saw, which has nothing to take off for other devices.
-          std::sqrt(2 * std::max(search.pinning_log_likelihood(ms), 0.0)) / 2};
+  // A find's first window may lie beside the pilots, and then only dilutes the next.
+  const Proposal latest = best_time(search, search, likely, bit_edge);
+  return latest.is_certain ? latest : best_time(evidence_, search, likely, bit_edge);
 }
 
 void PilotLock::pin(double sigmas) {

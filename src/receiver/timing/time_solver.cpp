@@ -181,6 +181,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
   seen_.reads_alone = prompt_sigmas(grid) > kAloneSigmas;
+  seen_.strong_epochs += seen_.reads_alone ? 1 : 0;
   if (is_settled() && !checks_stamps()) return vote;
   const TimeVote settled = vote;
 
@@ -498,8 +499,11 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
       is_exact() ? seconds(pages_.error_ms() == 0 ? kPageMs : kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
   // Far from the true time, few satellites stay in their slices, and those give only a vague estimate. So it
   // counts once two subframes have passed in which it and the assistance both put the time out of reach.
+  // A strong signal needs no assistance for that: it would have given a time within reach by then.
   const double reach_s = seconds(kTimeReachMs);
-  const bool is_out_of_reach = std::min(coarse.error_s, assisted_.least_s) > reach_s ||
+  const bool has_read_in_vain = seen_.reads_alone && !range() && !tallies_.proposed &&
+                                std::abs(coarse.error_s) > std::max(reach_s, coarse.sigma_s);
+  const bool is_out_of_reach = has_read_in_vain || std::min(coarse.error_s, assisted_.least_s) > reach_s ||
                                std::max(coarse.error_s, assisted_.most_s) < -reach_s;
   seen_.unreached_epochs = is_out_of_reach ? seen_.unreached_epochs + 1 : 0;
   if (std::abs(coarse.error_s) <= std::max(least_s, kMotionMoveSigmas * coarse.sigma_s) &&

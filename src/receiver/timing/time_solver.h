@@ -54,6 +54,9 @@ class TimeSolver {
   bool is_exact() const { return pilots_.is_locked(); }
   // Whether the pilots behind this vote are worth sending: at a wrong time they hold only noise.
   bool shows_pilots(const TimeVote& vote) const { return is_exact() || PilotLock::shows(vote); }
+  // Whether a signal that is strong enough to give the time has lasted for a subframe, and none has ever
+  // shown.
+  bool is_overdue() const { return !range() && !is_exact() && seen_.strong_epochs > kSubframeMs / 1000; }
   // How far the secondary codes should be searched in this epoch, or zero.
   int pilot_search_reach_ms() const;
   // Whether the subframes' count should be read, since the clock may be whole subframes off.
@@ -132,6 +135,7 @@ class TimeSolver {
     std::optional<Evidence>
         awaits_motion;  // by pilots, if this epoch's solution rules out their other periods
     bool reads_alone = false;
+    Epoch strong_epochs = 0;   // in which it did
     int unreached_epochs = 0;  // in a row, in which the time seemed too far off for any search
   };
 

@@ -12,7 +12,7 @@ namespace canopy::realtime {
 
 class Crew {
  public:
-  // An urgent thread does little, and gets ahead of the devices where the user may raise priorities.
+  // An urgent thread gets ahead of the devices where the user may raise priorities.
   enum class Urgency { kNormal, kUrgent };
 
   ~Crew() { join(); }

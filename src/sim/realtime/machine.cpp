@@ -203,9 +203,11 @@ class Machine::State {
 
   void start(Crew& crew) {
     if (mesh_) crew.start("mesh", Urgency::kUrgent, [&mesh = *mesh_] { return mesh.turn(); });
+    // A front end does not wait for its device's processor. At the daemons' priority, a machine full of
+    // searches would lose the samples that those searches need.
     for (auto& [index, shift] : shifts_) {
       for (int k = 0; k < std::clamp(shift.devices, 1, threads_); ++k)
-        crew.start("signal", Urgency::kNormal, [&signal = *shift.signal] { return signal.turn(); });
+        crew.start("signal", Urgency::kUrgent, [&signal = *shift.signal] { return signal.turn(); });
     }
     for (Lane& lane : lanes_) {
       crew.start("relay", Urgency::kUrgent, [&lane] { return lane.relay.turn(); });

@@ -151,13 +151,18 @@ int run_share(const world::World& world, const run::Options& options, const Shar
     Machine::require_room_alone(world, options);
     folder.clear();
   }
-  // Before the clock is read, since this takes seconds. A machine that rejoins has its folders already.
+  // Before the clock is read, since this takes seconds. A machine that rejoins has its folders already. One
+  // that comes to a run that has begun cannot spare those seconds, so its devices start empty.
   const std::optional<json>& held = folder.earlier_run();
   const bool rejoins = share.start_unix_s && !share.hosts.empty() && held &&
                        agreed_terms(*held)["--start-at"] == *share.start_unix_s;
+  const bool is_late = share.start_unix_s && *share.start_unix_s < unix_now_s();
+  if (rejoins || is_late)
+    manifest.used_devices =
+        rejoins ? held->value("used_devices", manifest.used_devices) : std::vector<std::string>();
   const simulation::Disks used =
-      rejoins ? simulation::Disks()
-              : simulation::used_disks(world, placement.devices_on(share.host_index), threads);
+      rejoins || is_late ? simulation::Disks()
+                         : simulation::used_disks(world, placement.devices_on(share.host_index), threads);
   const double ready_unix_s = unix_now_s() + Machine::kLeadS;
   const double start_unix_s = share.start_unix_s.value_or(ready_unix_s);
   manifest.machine["start_unix_s"] = start_unix_s;

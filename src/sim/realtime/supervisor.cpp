@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "daemon/keys/key_file.h"
+#include "realtime/disk_faults.h"
 #include "run/clocks.h"
 #include "run/keys.h"
 #include "store/alignments.h"
@@ -74,23 +75,13 @@ void Supervisor::act(Ward& ward, const run::Action& action) {
       hooks_.entered(rig);
       break;
     case Kind::kSnapshot:
-      fs::remove_all(snapshot(rig.id, action.event));
-      rig.disk.copy_synced(stage_.folder.device(rig.id), snapshot(rig.id, action.event), run::is_device_file);
+    case Kind::kDamage:
+    case Kind::kSetDisk:
+    case Kind::kSetCpu:
+      disturb(stage_, rig.id, rig.disk, action);
       break;
     case Kind::kKill:
       stop(ward);
-      break;
-    case Kind::kDamage:
-      damage(rig, action.event);
-      break;
-    case Kind::kSetDisk: {
-      const world::ProcessConditions conditions = rig.truth.process_conditions(action.at_s);
-      rig.disk.set_sync_ms(conditions.sync_ms);
-      rig.disk.set_full(conditions.disk_full);
-      break;
-    }
-    case Kind::kSetCpu:
-      rig.disk.set_cpu_factor(rig.truth.process_conditions(action.at_s).cpu_factor.value_or(1));
       break;
     case Kind::kStart:
       start(ward, action.at_s);
@@ -125,24 +116,6 @@ void Supervisor::account(Ward& ward, const Ending& ending) {
   ward.daemon.reset();
   use_.device_seconds += stage_.clock.now_s() - ward.started_s;
   use_.cpu_s += ending.cpu_s;
-}
-
-void Supervisor::damage(Rig& rig, int event) const {
-  const fs::path folder = stage_.folder.device(rig.id);
-  const world::DiskDamage damage = stage_.world.scenario().events[event].disk;
-  rig.disk.copy_synced(folder, stage_.folder.next_archive(rig.id), run::is_device_file);
-  // Other machines hold this one to its logs, so a power cut must not take both the folder and its archive.
-  if (stage_.may_lose_power) stage_.folder.sync();
-  if (damage == world::DiskDamage::kTorn) {
-    rig.disk.tear(folder, stage_.world.key("tear").with(rig.id).with(event).bits(), run::is_device_file);
-    return;
-  }
-  run::erase_device_files(folder);
-  if (damage != world::DiskDamage::kOld) return;
-  run::make_folder(folder);
-  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(snapshot(rig.id, event)), {}))
-    fs::rename(file, folder / file.filename());
-  fs::remove(snapshot(rig.id, event));
 }
 
 void Supervisor::notice_crashes() {
@@ -190,9 +163,5 @@ std::vector<std::string> Supervisor::command_line(const Rig& rig, std::uint32_t 
 }
 
 fs::path Supervisor::key_file(DeviceId id) const { return setup_.key_folder / fmt::format("{}.key", id); }
-
-fs::path Supervisor::snapshot(DeviceId id, int event) const {
-  return stage_.folder.work() / fmt::format("old-{}-{}", id, event);
-}
 
 }  // namespace canopy::realtime

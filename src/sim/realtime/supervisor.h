@@ -63,11 +63,9 @@ class Supervisor {
   void start(Ward& ward, double at_s);
   void stop(Ward& ward);
   void account(Ward& ward, const Ending& ending);
-  void damage(Rig& rig, int event) const;
   void notice_crashes();
   std::vector<std::string> command_line(const Rig& rig, std::uint32_t ip) const;
   std::filesystem::path key_file(DeviceId id) const;
-  std::filesystem::path snapshot(DeviceId id, int event) const;
 
   const Stage& stage_;
   const DaemonSetup& setup_;

@@ -1,4 +1,4 @@
-// What a run records, as the checker reads it. docs/checking.md describes the files.
+// What a run records, as the checker reads it. formats.h describes the files.
 #pragma once
 
 #include <map>
@@ -158,7 +158,9 @@ struct Downtime {
 };
 
 // A span of the run in which no datagram came from these devices, because they had crashed, or their machine
-// was gone, cut off or frozen.
+// was gone, cut off or frozen. The checker counts none of them as in reach meanwhile, or as a witness in the
+// 4 s after. A cut that stops only what this machine sends is not seen, and nor is a daemon that ends on
+// another machine.
 struct Silence {
   static constexpr double kLeastS = 1.2;
 

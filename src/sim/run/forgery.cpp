@@ -163,6 +163,9 @@ link::Message forge(const Lie& lie, link::Message message) {
   const world::Event& event = event_of(lie);
   if (message.grid) forge_grid(lie, *message.grid, message);
   if (message.provisional_grid) forge_grid(lie, *message.provisional_grid, message);
+  const auto has_guests = [](const world::Venue& venue) { return venue.guests > 0; };
+  if (event.grids != Forgery::kHonest && std::ranges::any_of(lie.world.scenario().venues, has_guests))
+    message.ride_reach_m = 0;
   if (!message.report.empty() && event.reports != Forgery::kHonest) {
     message.report = forge_report(lie, std::move(message.report));
   }

@@ -11,22 +11,23 @@ namespace canopy::run {
 enum class Signal { kSamples, kCorrelator };
 
 struct Options {
-  // Correlator outputs save making and correlating samples, of which the making takes 2 ms a device-second.
-  // They are off because they are a model that bypasses the device's correlator. Use them for runs of many
-  // fixes. See journal/testing/signal-modes.md.
+  // Correlator outputs save making and correlating samples, which take some milliseconds each for a
+  // device-second. They are off because they are a model that bypasses the device's correlator. Use them for
+  // runs of many fixes. See journal/testing/signal-modes.md.
   Signal signal = Signal::kSamples;
   // Gains nothing: it takes the links away. Turn it on for the baseline. See
   // journal/position/fusion-limit-results.md.
   bool solo = false;
   // Lets the checker judge each claim and each grid's timing, and so find faults that a wide bound hides. It
-  // is off because it writes about 6 KB a fix. Its CPU was not measured. Turn it on whenever a run is to find
+  // is off because it writes over 10 KB a fix. Its CPU was not measured. Turn it on whenever a run is to find
   // faults. See journal/testing/checking-claims.md.
   bool audit = false;
   bool coherent = true;
   // In real time, venues that never hear each other begin their seconds at different instants, so that their
-  // daemons do not all rush for one deadline, and a machine carries more of them. It is off because it is a
-  // gain of the runner, which would flatter a measurement of the daemon. Turn it on to fit a metro on fewer
-  // machines. See journal/system/runner-placement.md.
+  // daemons do not all rush for one deadline, and a machine carries more of them: 355 on 8 cores had 70 to
+  // 91% good fixes, against 37 to 47%. It is off because it is a gain of the runner, which would flatter a
+  // measurement of the daemon. Turn it on to fit a metro on fewer machines. See
+  // journal/system/runner-placement.md.
   bool stagger = false;
   // `covered` follows world::covered_by_twin_rule, which has shown four wrong fixes outside the envelope. It
   // is off because it judges more than is promised. Turn it on for regression scenarios. See

@@ -37,6 +37,7 @@ Handset::Process::Process(Handset& handset, const device::Settings& settings)
       correlator(signal->correlator(), [&handset] { handset.catch_up(); }),
       log(handset.disk_, settings.id),
       core(settings, {handset, correlator, handset, log, handset}),
+      socket_s(handset.now_s_),
       step_s(handset.now_s_) {}
 
 Handset::Handset(const world::World& world, DeviceId id, const run::Options& options,
@@ -98,7 +99,7 @@ hal::Readings Handset::poll() {
 void Handset::advance(double until_s) {
   while (next_s_ < until_s) {
     const double began_s = now_s_ = next_s_;
-    deliver_arrivals();
+    deliver_arrivals(now_s_);
     while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
     if (next_action_ < plan_.size()) {
       if (process_ && !process_->paused && process_->step_s <= now_s_) step(*process_);
@@ -110,15 +111,23 @@ void Handset::advance(double until_s) {
   keeper_->tidy();
 }
 
-void Handset::deliver_arrivals() {
-  while (std::optional<run::Arrival> arrival = radio_.take_arrival(now_s_)) {
+void Handset::watch_call(double time_s) {
+  if (!process_ || process_->paused || time_s < process_->call.watch_from_s()) return;
+  deliver_arrivals(time_s);
+  if (process_->call.check(time_s)) radio_.set_groups(process_->call.groups());
+}
+
+void Handset::deliver_arrivals(double until_s) {
+  while (std::optional<run::Arrival> arrival = radio_.take_arrival(until_s)) {
+    if (process_) process_->call.count(arrival->datagram);
     if (!process_ || process_->socket.size() >= kSocketDatagrams) continue;
     // A datagram that was quicker than one round of the simulation is handed over late.
     audited_s_ = std::max(audited_s_, arrival->at_s);
     audit(AuditKind::kDelivered, arrival->from, id_, arrival->datagram, audited_s_);
     process_->socket.push_back(std::move(arrival->datagram));
   }
-  audited_s_ = now_s_;
+  audited_s_ = until_s;
+  if (process_) process_->socket_s = until_s;
 }
 
 void Handset::act(const run::Action& action) {
@@ -322,8 +331,20 @@ void Handset::send_to_group(hal::GroupId group, ByteView datagram) {
   outbox_.push_back(radio_.send_to_group(group, datagram, now_s_));
 }
 
+void Handset::set_groups(std::span<const hal::GroupId> groups) {
+  process_->call.set_groups(groups);
+  radio_.set_groups(process_->call.groups());
+}
+
+void Handset::limit_call(const hal::CallLimit& limit) {
+  if (process_->call.limit(limit, now_s_)) radio_.set_groups(process_->call.groups());
+}
+
 ByteView Handset::receive() {
-  if (process_->socket.empty()) return {};
+  if (process_->socket.empty()) {
+    process_->call.note_all_read(process_->socket_s);
+    return {};
+  }
   work::count_us(kReceiveUs);
   received_ = std::move(process_->socket.front());
   process_->socket.pop_front();

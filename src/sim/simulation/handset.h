@@ -7,6 +7,7 @@
 #include "client/sequencer.h"
 #include "device/device.h"
 #include "frontend/time_keeper.h"
+#include "hal/call_guard.h"
 #include "run/bulletins.h"
 #include "run/keys.h"
 #include "run/plan.h"
@@ -30,6 +31,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double next_s() const { return next_s_; }
   // Does all that falls before `until_s`. It must have been handed every datagram that arrives before then.
   void advance(double until_s);
+  // What a daemon's second thread does for a process that is busy, at a time up to which all have advanced.
+  void watch_call(double time_s);
   // Before it enters: its disk holds what this one does.
   void start_from(const store::SimulatedDisk& disk) { disk_.restore(disk); }
   // Before it enters: the operator hands it these, which must outlive it.
@@ -53,6 +56,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     store::SimulatedLog log;
     device::Device core;
     std::deque<Bytes> socket;
+    double socket_s = 0;  // up to which the socket has been filled
+    hal::CallGuard call;
     bool paused = false;
     double step_s = 0;
     std::optional<std::int64_t> edition;  // of the last bulletin that it was handed
@@ -68,13 +73,15 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   ByteView receive() override;
   hal::LinkOffer offer() override { return radio_.offer(now_s_); }
   void send_to_group(hal::GroupId group, ByteView datagram) override;
-  void set_groups(std::span<const hal::GroupId> groups) override { radio_.set_groups(groups); }
+  void set_groups(std::span<const hal::GroupId> groups) override;
+  void limit_call(const hal::CallLimit& limit) override;
+  std::optional<hal::CallLapse> call_lapse() override { return process_->call.lapse(now_s_); }
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
 
   double find_next_s() const;
   void read_oscillator();
-  void deliver_arrivals();
+  void deliver_arrivals(double until_s);
   void act(const run::Action& action);
   void start();
   void damage(int event);

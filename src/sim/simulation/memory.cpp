@@ -24,16 +24,9 @@ constexpr std::string_view kAdvice =
     "use fewer devices, or share a run in real time between machines with --hosts";
 
 int most_at_once(const world::World& world) {
-  std::vector<std::pair<double, int>> changes;
-  for (const world::Member& member : world.population().members) {
-    changes.emplace_back(member.enter_s, 1);
-    changes.emplace_back(member.leave_s, -1);
-  }
-  std::ranges::sort(changes);
-  int present = 0;
-  int most = 0;
-  for (const auto& [time_s, change] : changes) most = std::max(most, present += change);
-  return most;
+  std::vector<DeviceId> devices;
+  for (const world::Member& member : world.population().members) devices.push_back(member.id);
+  return world::most_at_once(world.population(), devices);
 }
 
 }  // namespace

@@ -54,6 +54,7 @@ class Simulation {
     std::ranges::copy_if(present_, std::back_inserter(busy_), [&](auto* h) { return h->next_s() < now_s_; });
     workers_.for_each(busy_.size(), [&](std::size_t k) { busy_[k]->advance(now_s_); });
     for (Handset* handset : busy_) route(handset->outbox());
+    for (Handset* handset : present_) handset->watch_call(now_s_);
 
     std::erase_if(present_, [&](const Handset* handset) {
       if (handset->next_s() != kNever) return false;

@@ -211,4 +211,17 @@ Population populate(const Scenario& scenario) {
   return population;
 }
 
+int most_at_once(const Population& population, std::span<const DeviceId> devices) {
+  std::vector<std::pair<double, int>> changes;
+  for (const DeviceId id : devices) {
+    changes.emplace_back(population.member(id).enter_s, 1);
+    changes.emplace_back(population.member(id).leave_s, -1);
+  }
+  std::ranges::sort(changes);
+  int present = 0;
+  int most = 0;
+  for (const auto& [time_s, change] : changes) most = std::max(most, present += change);
+  return most;
+}
+
 }  // namespace canopy::world

@@ -66,4 +66,7 @@ struct Population {
 
 Population populate(const Scenario& scenario);
 
+// The most of these devices that are ever present together.
+int most_at_once(const Population& population, std::span<const DeviceId> devices);
+
 }  // namespace canopy::world

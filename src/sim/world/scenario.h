@@ -1,4 +1,4 @@
-// A scenario file, with its defaults. Names and meanings are in docs/scenarios.md.
+// A scenario file, with its defaults. Names and meanings are in docs/simulator.md.
 #pragma once
 
 #include <algorithm>
@@ -81,9 +81,9 @@ struct BulletinSettings {
   // ephemerides, and carry floors and anchors. It is 0 because they are optional equipment, whose figures are
   // given apart. Raise it for a network that has an operator. See journal/system/bulletins.md.
   double reach = 0;
-  // A surveyed receiver measures the ionosphere, which takes `concrete` from 56% good fixes to about 90. It
-  // is off because it is optional equipment. Turn it on, with a `reach`, where a roof has one. See
-  // journal/position/all-clear.md.
+  // A surveyed receiver measures the ionosphere, which takes the median bound in `concrete` from 72 to 58 m,
+  // and gives it 89% good fixes. It is off because it is optional equipment. Turn it on, with a `reach`,
+  // where a roof has one. See journal/position/all-clear.md.
   bool all_clear = false;
   int every_s = 1800;  // the operator signs one at the start, and then so often
   int life_s = 7200;
@@ -156,9 +156,9 @@ struct Venue {
   // journal/position/likely-floor.md.
   bool reference_pressure = false;
   OwnFile navigation{};
-  // Fixed ranging responders, which give small groups a narrow bound. There are none by default, because an
-  // operator must install them. Add them where crowds are rare, with a `bulletin.reach` that brings their
-  // list. See journal/position/anchors.md.
+  // Fixed ranging responders, which give small groups a narrow bound: six take a lone rider from no good fix
+  // to about 85%. There are none by default, because an operator must install them. Add them where crowds are
+  // rare, with a `bulletin.reach` that brings their list. See journal/position/anchors.md.
   int anchors = 0;
   int anchors_wrong = 1;  // that its signed list allows for
   AnchorLayout anchor_layout = AnchorLayout::kRim;
@@ -196,7 +196,7 @@ inline constexpr int kEventKinds = static_cast<int>(EventKind::kSlowCpu) + 1;
 // What a `kill` does to the device's folder.
 enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
 
-// What a `forge` makes of its devices' grids, or of their reports. docs/scenarios.md describes each.
+// What a `forge` makes of its devices' grids, or of their reports. docs/simulator.md describes each.
 enum class Forgery { kHonest, kShifted, kMoved, kScattered, kLate, kNoise, kGarbage };
 enum class Among { kAll, kReceivers, kGuests };
 enum class Beacons { kHonest, kFast, kSilent };

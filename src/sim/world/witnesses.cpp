@@ -24,16 +24,20 @@ constexpr double kLastingWitnessKbitS = 8;
 constexpr double kInstantS = 1e-6;
 
 // On a shared channel, the queue is taken to hold one datagram of the largest size.
+constexpr double kBits = 8.0 * (hal::kMaxDatagramBytes + hal::kIpUdpHeaderBytes);
+double queue_ms(const LinkSettings& link, std::size_t neighbours) {
+  return link.air_mbit_s ? static_cast<double>(neighbours + 1) * (0.2 + kBits / (1000 * *link.air_mbit_s))
+                         : 0;
+}
+
 bool link_carries_evidence(const World& world, const Device& device, const Device& other,
                            std::size_t neighbours, double time_s, double least_kbit_s = kWitnessKbitS) {
-  constexpr double kBits = 8.0 * (hal::kMaxDatagramBytes + hal::kIpUdpHeaderBytes);
   const LinkSettings link = world.link_settings(device.id(), other.id(), time_s);
-  const double queue_ms =
-      link.air_mbit_s ? static_cast<double>(neighbours + 1) * (0.2 + kBits / (1000 * *link.air_mbit_s)) : 0;
+  const double wait_ms = queue_ms(link, neighbours);
   const double kbit_s = std::min(world.link_settings(device.id(), device.id(), time_s).kbit_s,
                                  world.link_settings(other.id(), other.id(), time_s).kbit_s);
-  return kbit_s >= least_kbit_s && queue_ms * least_kbit_s <= kBits && link.loss <= kWitnessLoss &&
-         link.delay_ms.high + queue_ms <= kWitnessDelayMs;
+  return kbit_s >= least_kbit_s && wait_ms * least_kbit_s <= kBits && link.loss <= kWitnessLoss &&
+         link.delay_ms.high + wait_ms <= kWitnessDelayMs;
 }
 
 // From 0 to 1, by the last 4 s, or by the time since the device's process started.
@@ -115,6 +119,15 @@ double count_witnesses(const World& world, const Device& device, double time_s,
       count += weight_as_witness(world, device, other, neighbours.size(), time_s);
   }
   return count;
+}
+
+double count_prompt_witnesses(const World& world, const Device& device, double time_s) {
+  return count_witnesses(world, device, time_s, [&](const Device& other) {
+    const LinkSettings link = world.link_settings(device.id(), other.id(), time_s);
+    return !link.air_mbit_s ||
+           link.delay_ms.high + queue_ms(link, world.neighbours(other.id(), time_s).size()) <=
+               kWitnessDelayMs;
+  });
 }
 
 bool is_audible(const World& world, const Device& device, const Device& other, std::size_t neighbours,

@@ -22,6 +22,10 @@ bool in_reach(const World& world, const Device& device, const Device& other, dou
 // If `only` is given, the count is of those for which it is true.
 double count_witnesses(const World& world, const Device& device, double time_s,
                        const std::function<bool(const Device&)>& only = {});
+// That count reckons a shared channel's queue by this device's neighbours, which errs towards covering a fix.
+// A datagram really waits for its sender's. These are the witnesses whose delay is within the limit with that
+// too.
+double count_prompt_witnesses(const World& world, const Device& device, double time_s);
 
 // Whether the other device has sent honest beacons on a witness's link for `for_s`, or since this one's
 // process started. `neighbours` share the channel.

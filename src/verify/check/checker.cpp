@@ -160,12 +160,16 @@ class Checker::State {
       Timeline& timeline = summary_.timelines[summary_.run.without_copy_number(second.venue)];
       const auto index = static_cast<std::size_t>(epoch - summary_.run.start_epoch);
       timeline.good.resize(std::max(timeline.good.size(), index + 1));
-      timeline.fixing.resize(timeline.good.size());
+      for (std::vector<Rate>* series : {&timeline.fixing, &timeline.with_signal, &timeline.in_crowds})
+        series->resize(timeline.good.size());
       if (second.fix) fixed_epochs_[second.venue].insert(epoch);
       if (second.running) timeline.fixing[index].add(second.fix);
       if (!second.eligible) continue;
       timeline.good[index].add(second.good);
       good.add(second.good);
+      if (!second.signal) continue;
+      timeline.with_signal[index].add(second.good);
+      if (second.cluster >= kLeastCrowd) timeline.in_crowds[index].add(second.good);
     }
   }
 

@@ -186,6 +186,26 @@ std::string events(const json& all) {
          row("outside events", rate(all["good_outside_events"]));
 }
 
+std::string under_faults(const json& figures) {
+  const json& outside = figures["outside"];
+  const json& during = figures["during"];
+  const auto line = [](std::string_view name, std::string_view first, std::string_view second) {
+    return row(name, fmt::format("{:>9}{:>9}", first, second));
+  };
+  std::string out = "\nGood-fix rate with signal, outside the faults and during them\n";
+  for (const auto& [key, name] : {std::pair{"all", "all venues"}, {"in_crowds", "ten or more in reach"}})
+    out += line(name, percent(outside[key]["rate"]), percent(during[key]["rate"]));
+  for (const auto& [venue, good] : outside["by_venue"].items()) {
+    out += line(text(venue), percent(good["rate"]),
+                percent(during["by_venue"].value(venue, json::object()).value("rate", json())));
+  }
+  out += line("tunnel's wait at 90%, s", decimal(outside["wait_after_tunnel_s"]["p90"]),
+              decimal(during["wait_after_tunnel_s"]["p90"]));
+  return out + fmt::format("The {} machines that did not fail missed {}, with a latency of {} ms at 99.9%.\n",
+                           text(figures["sound_machines"]), percent(figures["missed_share"]),
+                           decimal(figures["latency_ms"]["p99.9"]));
+}
+
 std::string machines(const json& names, std::string_view what, std::size_t most) {
   if (names.empty()) return "";
   std::vector<std::string> shown;
@@ -259,7 +279,9 @@ std::string describe(const Verdict& verdict) {
   out += row("half had a fix after", decimal(all["cluster_start_s"], 0) + " s");
   out += row("devices per core", fmt::format("{} in all; canopyd {}, world {}", decimal(cores["together"]),
                                              decimal(cores["canopyd"]), decimal(cores["world"])));
-  out += percentiles(all) + breakdowns(all) + venues(all) + riders(all) + events(all) + "\n";
+  out += percentiles(all) + breakdowns(all) + venues(all) + riders(all) + events(all);
+  if (all.contains("under_faults")) out += under_faults(all["under_faults"]);
+  out += "\n";
   if (all.contains("guests")) {
     out += "Guests. Above, they count only in the fixes and their violations\n" + headline(all["guests"]) +
            percentiles(all["guests"]) + reasons(all["guests"]) + "\n";

@@ -146,6 +146,21 @@ json events(const Verdict& verdict) {
   return list;
 }
 
+json period(const PeriodFigures& figures) {
+  return {{"all", rate(figures.all)},
+          {"in_crowds", rate(figures.in_crowds)},
+          {"by_venue", rates(figures.by_venue)},
+          {"wait_after_tunnel_s", waits(figures.after_tunnel)}};
+}
+
+json under_faults(const FaultFigures& figures) {
+  return {{"outside", period(figures.outside)},
+          {"during", period(figures.during)},
+          {"sound_machines", figures.sound_machines},
+          {"missed_share", number(figures.missed.value())},
+          {"latency_ms", percentiles(figures.latency_ms)}};
+}
+
 // Without truth, nothing that rests on an error is known.
 void drop_errors(json& all) {
   for (const char* key : {"good_fix_rate", "height_m"}) all[key] = nullptr;
@@ -240,6 +255,7 @@ json figures(const Verdict& verdict) {
          {"world", number(share(run.cpu.device_seconds, run.cpu.world_s))},
          {"together", number(share(run.cpu.device_seconds, run.cpu.canopyd_s + run.cpu.world_s))}}}});
   if (verdict.guests.device_seconds > 0) object["guests"] = figures(verdict.guests);
+  if (verdict.under_faults && run.scored) object["under_faults"] = under_faults(*verdict.under_faults);
   object["scored"] = run.scored;
   if (!run.scored) drop_errors(object);
   return object;

@@ -69,7 +69,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     reasons, outage_s, device_seconds, fixes, violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
     cluster_epochs, grids_verified, grids_unverifiable, error_over_bound, link_kbit_s, first_fix_s,
     restart_fix_s, cut_offs, plot, claims, broken, riders)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, good, fixing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Timeline, good, fixing, with_signal, in_crowds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VenueTally, good, fixed_epochs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoggedGrids, epochs, fingerprints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SenderLog, parts, kept_from)
@@ -140,11 +140,11 @@ void keep_evidence_of(double share_of_senders, Summary& summary) {
 json tally_to_json(const Tally& tally) { return tally; }
 Tally tally_from_json(const json& object) { return object.get<Tally>(); }
 
-void write_summary(const Summary& summary, const std::filesystem::path& file) {
+void write_summary(const Summary& summary, const std::filesystem::path& file, std::size_t most_bytes) {
   std::string packed = gzipped(summary);
   Summary sample = summary;
   for (const double share_of_senders : {0.8, 0.6, 0.4, 0.2, 0.1, 0.03, 0.0}) {
-    if (packed.size() <= kMaxSummaryBytes) break;
+    if (packed.size() <= most_bytes) break;
     keep_evidence_of(share_of_senders, sample);
     packed = gzipped(sample);
   }

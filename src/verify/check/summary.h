@@ -10,10 +10,15 @@
 
 namespace canopy::check {
 
+// The devices in reach, itself included, from which a device is in a crowd.
+inline constexpr int kLeastCrowd = 10;
+
 // Counts for each second of the run, in one venue with all its copies.
 struct Timeline {
-  std::vector<Rate> good;    // of eligible devices
-  std::vector<Rate> fixing;  // of running devices, warm-up included
+  std::vector<Rate> good;         // of eligible devices
+  std::vector<Rate> fixing;       // of running devices, warm-up included
+  std::vector<Rate> with_signal;  // as `good`, without the devices in a tunnel
+  std::vector<Rate> in_crowds;    // and without those among fewer than kLeastCrowd
 };
 
 struct VenueTally {
@@ -63,7 +68,8 @@ inline constexpr std::size_t kMaxSummaryBytes = 50'000;
 
 // Gzipped JSON, by convention summary.json.gz. If the evidence does not fit, it keeps that of a sample of the
 // senders, and the other grids count as unverifiable. Both throw InputError.
-void write_summary(const Summary& summary, const std::filesystem::path& file);
+void write_summary(const Summary& summary, const std::filesystem::path& file,
+                   std::size_t most_bytes = kMaxSummaryBytes);
 Summary read_summary(const std::filesystem::path& file);
 
 }  // namespace canopy::check

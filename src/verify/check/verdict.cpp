@@ -117,11 +117,13 @@ Timelines add_machines(std::span<const Summary> machines, Verdict& verdict) {
   return timelines;
 }
 
-// Machines that were down at the same time make one event.
-std::vector<EventInfo> power_losses(std::span<const Summary> machines) {
+// Machines that were down at the same time make one event. An emptied one does not know when it went down.
+std::vector<EventInfo> power_losses(std::span<const Summary> machines, const FailedMachines& failed) {
   std::vector<Downtime> times;
-  for (const Summary& machine : machines)
-    times.insert(times.end(), machine.run.down.begin(), machine.run.down.end());
+  for (const Summary& machine : machines) {
+    std::ranges::copy_if(machine.run.down, std::back_inserter(times),
+                         [&](const Downtime& time) { return time.to > logs_lost_before(machine, failed); });
+  }
   std::ranges::sort(times, {}, &Downtime::from);
   std::vector<EventInfo> events;
   for (const Downtime& time : times) {
@@ -205,20 +207,25 @@ void judge_confidence(const CutOffs& cut, Tally& tally) {
 
 }  // namespace
 
-Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> faults) {
+Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> faults,
+                 const FailedMachines& failed) {
   if (machines.empty()) throw InputError("there is no run to check");
   Verdict verdict;
   verdict.run = machines.front().run;
   verdict.span = machines.front().span;
   take_roll(machines, verdict);
+  require_known(failed, machines);
   const Timelines timelines = add_machines(machines, verdict);
-  verify_across_machines(machines, verdict.tally);
+  verify_across_machines(machines, failed, verdict.tally);
   for (const CutOffs cut : {verdict.tally.cut_offs, verdict.guests.cut_offs})
     judge_confidence(cut, verdict.tally);
 
-  for (const EventInfo& event : power_losses(machines)) verdict.events.push_back({event, {}, {}, {}, 0});
+  for (const EventInfo& event : power_losses(machines, failed))
+    verdict.events.push_back({event, {}, {}, {}, 0});
   for (const EventInfo& event : faults) verdict.events.push_back({event, {}, {}, {}, 0});
   judge_events(timelines, verdict);
+  if (!faults.empty() || !failed.hindered.empty() || !failed.emptied.empty())
+    verdict.under_faults = fault_figures(machines, faults, failed);
   verdict.cluster_start_s = cluster_start_s(verdict.timeline.fixing);
   return verdict;
 }

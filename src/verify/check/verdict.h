@@ -1,7 +1,7 @@
 // Merges the machines of one run, and gives the figures and the verdict.
 #pragma once
 
-#include "check/summary.h"
+#include "check/faults.h"
 
 namespace canopy::check {
 
@@ -25,7 +25,8 @@ struct Verdict {
   Timeline timeline;  // of all venues
   Rate good_during_events;
   Rate good_outside_events;
-  double cluster_start_s = 0;  // when half of the running devices first had a fix at once
+  std::optional<FaultFigures> under_faults;  // if any was named
+  double cluster_start_s = 0;                // when half of the running devices first had a fix at once
   std::vector<std::string> missing_machines;
   std::vector<std::string> unfinished_machines;
   std::vector<std::string> rejoined_machines;
@@ -36,7 +37,8 @@ struct Verdict {
 
 // `faults` are events that were applied from outside the scenario. Throws InputError if the summaries are of
 // different runs, or one machine is there twice.
-Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> faults = {});
+Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> faults = {},
+                 const FailedMachines& failed = {});
 inline Verdict conclude(const Summary& only_machine) { return conclude({&only_machine, 1}); }
 
 // The figures as `canopy check` prints them. A bare tally, as of many runs, has no label of its own.

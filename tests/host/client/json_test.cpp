@@ -133,6 +133,10 @@ std::vector<Epoch> epochs_of(const std::string& text) {
   return epochs;
 }
 
+TEST(OutputFile, SkipsALineOfSpaces) {
+  EXPECT_EQ(epochs_of(json_of(no_fix(1)) + " \t \r\n" + json_of(no_fix(2))), (std::vector<Epoch>{1, 2}));
+}
+
 TEST(OutputFile, TakesAByteOrderMarkCrLfBlankLinesAndNoLastNewline) {
   std::string line = json_of(no_fix(1));
   line.pop_back();

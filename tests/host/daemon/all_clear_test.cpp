@@ -9,16 +9,16 @@ using ::testing::HasSubstr;
 class SurveyedDaemon : public Daemons {
  protected:
   // The roof and the rider play the same recording, of an antenna under the open sky.
-  void prepare(int seconds) {
+  void prepare(int seconds, int cn0_dbhz = 45) {
     const auto scenario = dir_.write("roof.toml", R"(systems = ["G", "C"]
       clock = {offset_ppm = [-0.03, 0.03], ramp_ppb_s = [-0.3, 0.3]}
       [[venue]]
       devices = 1
-      cn0_dbhz = [45, 45]
       rician_k_db = 30
       shared_excess_m = 0
       walking = 0
-      churn_per_min = 0)");
+      churn_per_min = 0
+      )" + fmt::format("cn0_dbhz = [{0}, {0}]", cn0_dbhz));
     for (const Words& words :
          {Words{"generate", scenario, "--out", file(1, ""), "--seconds", std::to_string(seconds)},
           Words{"keys", "certify", dir_ / "metro", "1"},
@@ -66,6 +66,15 @@ TEST_F(SurveyedDaemon, SignsWarningsIfItsHeightIsOffByTheGeoid) {
     EXPECT_TRUE(surveyed.prints("signing warnings")) << surveyed.printed();
     EXPECT_THAT(surveyed.printed(), ::testing::Not(HasSubstr("signing all-clears")));
   }
+}
+
+TEST_F(SurveyedDaemon, SaysHowFarItsFixIsFromTheSurveyWhileItSignsNothing) {
+  prepare(24, 27);
+  const Running surveyed(roof(key(2), dir_ / "all-clear", 1500));
+  ASSERT_TRUE(surveyed.prints("m from the surveyed place")) << surveyed.printed();
+  EXPECT_THAT(surveyed.printed(),
+              ::testing::ContainsRegex("signing nothing.*a wrong --surveyed. The fix is 1[45][0-9]{2}[.]"));
+  EXPECT_FALSE(std::filesystem::exists(dir_ / "all-clear"));
 }
 
 TEST_F(SurveyedDaemon, RefusesARidersKeyAndAFileOfAnotherKind) {

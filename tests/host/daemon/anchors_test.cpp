@@ -85,6 +85,7 @@ TEST_F(AmongAnchors, ADaemonRangesThoseOfItsBulletinAndReportsWhenTheyConflict) 
   AnchorDriver driver(world, dir_ / "requests", dir_ / "sensors");
   must_run({"keys", "certify", dir_ / "metro", "1"});
   must_run({"keys", "certify", dir_ / "metro", "2", "--role", "bulletin"});
+  must_run({"keys", "certify", dir_ / "metro", "9000-9002", "--role", "anchor"});
   must_run({"bulletin", "sign", dir_ / "bulletin", "--key", dir_ / "metro/devices/2.key", "--members",
             dir_ / "metro/members", "--navigation", file(1, ".rnx"), "--at", "2024-03-01T07:59:00Z",
             "--venues", dir_.write("venues.toml", driver.venue_toml())});

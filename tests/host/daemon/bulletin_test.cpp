@@ -77,6 +77,12 @@ TEST_F(Bulletins, TheCommandRefusesVenuesThatWouldMisleadDevices) {
   };
   expect_refusal(sign_venues(""), "has no [[venue]]");
   expect_refusal(sign_venues(venue(47, 2, 47)), "anchor 2 of the venue '47' has the id of a member");
+  expect_refusal(sign_venues(venue(47, 70, 47)), "anchor 70 of the venue '47' is not in the member list");
+  ASSERT_EQ(run_canopy({"keys", "certify", dir_ / "metro", "70", "--role", "anchor"}).status, 0);
+  expect_refusal(run_canopy({"keys", "certify", dir_ / "metro", "60-80"}), "70 has the role anchor");
+  expect_refusal(run_canopy({"keys", "certify", dir_ / "metro", "70", "--role", "guest"}),
+                 "70 has the role anchor");
+  EXPECT_EQ(run_canopy({"keys", "migrate", dir_ / "metro"}).status, 0);
   expect_refusal(sign_venues(venue(47, 70, 47) + venue(48, 70, 48)),
                  "venues.toml:10: `id` is that of an anchor at another place, in the venue '47'");
   // Two venues that overlap may share an anchor.

@@ -163,6 +163,12 @@ TEST_F(Gpsd, StatesOnlyTrueTimesAcrossRestartsAndGapsOfDays) {
 
 using Retracting = Daemons;
 
+TEST_F(Retracting, AsksForNothingButTheDataFolder) {
+  const auto outcome = testing::run_program({CANOPY_BIN_DIR "/canopyd", "--retract", "--data", dir_.path()});
+  EXPECT_EQ(outcome.status, 0);
+  EXPECT_EQ(outcome.err, "");
+}
+
 TEST_F(Retracting, ReachesTheReaderOfTheKilledDaemonWhateverHasBecomeOfItsConfig) {
   generate(1, 0.1);
   const os::Descriptor reader = os::bind_udp(os::parse_udp_address("0"));

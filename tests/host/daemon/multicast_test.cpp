@@ -45,6 +45,30 @@ TEST_P(LocalLink, ASocketHearsAsManyGroupsAsItMayJoinAndNoneThatItHasLeft) {
   EXPECT_EQ(sender.send_errors() + receiver.send_errors(), 0);
 }
 
+TEST_P(LocalLink, AFloodEndsTheCallOfADeviceThatReadsNothingAndLosesItNoDatagram) {
+  if (!is_inside()) return;
+  UdpNetwork sender(os::parse_udp_address(any_address()), {}, {interface(1)});
+  UdpNetwork busy(os::parse_udp_address(any_address()), {}, {interface(2)});
+  constexpr hal::GroupId kPeer = 5;
+  constexpr hal::GroupId kCell = hal::cell_group(3);
+  constexpr hal::CallLimit kLimit{.first_byte = 7, .beacons = 10};
+  const Bytes beacon(80, kLimit.first_byte);
+  const Bytes message(200, 8);
+  busy.set_groups(std::array{kPeer, kCell});
+  std::vector<Bytes> expected(11, beacon);
+  for (const Bytes& each : expected) sender.send_to_group(kCell, each);
+  busy.limit_call(kLimit);
+  ASSERT_TRUE(eventually([&] { return busy.call_lapse().value_or(hal::CallLapse{}).is_flood; }));
+
+  sender.send_to_group(kCell, beacon);
+  sender.send_to_group(kPeer, expected.emplace_back(message));
+  EXPECT_EQ(receive(busy, expected.size()), expected);
+
+  busy.limit_call(kLimit);
+  sender.send_to_group(kCell, beacon);
+  EXPECT_EQ(receive(busy, 1), std::vector<Bytes>{beacon});
+}
+
 TEST_P(LocalLink, OneSocketReachesLinkLocalAndIpv4Peers) {
   if (!is_inside()) return;
   UdpNetwork receiver(os::parse_udp_address(ipv6() ? "[fe80::2%air1]:4710" : "192.0.2.1:4710"), {});

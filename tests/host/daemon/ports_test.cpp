@@ -219,12 +219,31 @@ TEST_F(RemoteReaders, OpenOneThatStallsIsDroppedWithTwoEpochsAtMost) {
 }
 
 // The twin of the test above: any rule that drops the stalled reader drops the prompt one too. It holds for
-// epochs of NMEA's size. Lines of several kilobytes do shrink the window that a stalled reader on Linux
-// offers.
+// epochs of NMEA's size.
 TEST_F(RemoteReaders, OneThatKeepsUpLooksTheSameAsOneThatStalls) {
   constexpr std::size_t kNmeaEpochBytes = 900;
   for (const char epoch : {'1', '2', '3', '4'}) {
     send(std::string(kNmeaEpochBytes, epoch));
+    EXPECT_TRUE(eventually([&] { return heard_from(prompt_) == heard_from(stalled_); }))
+        << heard_from(prompt_) << " against " << heard_from(stalled_);
+  }
+  EXPECT_EQ(port_->counts().connected, 2);
+}
+
+// Lines of JSON's size do shrink the window that a stalled reader on Linux offers. Their twin is a reader
+// that sees each line in time by peeking, and takes them off its queue later.
+TEST_F(RemoteReaders, OneThatPeeksAtLongLinesLooksTheSameAsOneThatStalls) {
+  constexpr std::size_t kJsonLineBytes = 4200;
+  std::string sent;
+  for (const char epoch : {'1', '2', '3', '4'}) {
+    sent += std::string(kJsonLineBytes, epoch);
+    now_ns_ += kNsPerSecond;
+    port_->send(std::string(kJsonLineBytes, epoch));
+    std::string seen(sent.size(), 0);
+    EXPECT_TRUE(eventually([&] {
+      return ::recv(prompt_.get(), seen.data(), seen.size(), MSG_PEEK | MSG_DONTWAIT) > 0 && seen == sent;
+    }));
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));  // past any delayed acknowledgement
     EXPECT_TRUE(eventually([&] { return heard_from(prompt_) == heard_from(stalled_); }))
         << heard_from(prompt_) << " against " << heard_from(stalled_);
   }

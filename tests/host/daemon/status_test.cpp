@@ -44,6 +44,16 @@ TEST_F(Diagnosing, NewDeviceIsGivenTimeToHearAndToRange) {
   EXPECT_THAT(after(10, [](Status&) {}), ElementsAre(Problem::kPeersSilent, Problem::kNoRanging));
 }
 
+TEST_F(Diagnosing, ARadiosDelayIsAProblemOnlyWhileFixesAreNotGood) {
+  status_.health.deadline_lead_s = 0.1;
+  hal::Output good = testing::some_fix(5);
+  good.fix.confidence = 1;
+  status_.last = last_output(good);
+  EXPECT_THAT(after(30, sound), IsEmpty());
+  status_.last->confidence = 0;
+  EXPECT_THAT(after(1, sound), ElementsAre(Problem::kDeadlineEarly));
+}
+
 TEST_F(Diagnosing, RangesToAnchorsShowNoPeer) {
   const auto ranges_anchors = [](Status& status) {
     status.health.anchor_rangings = status.inputs.rangings += 8;
@@ -145,7 +155,7 @@ TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {
 }
 
 TEST(Status, EveryProblemIsDocumentedAndFitsALabel) {
-  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/status.md");
+  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/daemon.md");
   for (std::size_t k = 0; k < problem_texts().size(); ++k) {
     const auto& [problem, code, sentence] = problem_texts()[k];
     EXPECT_EQ(static_cast<std::size_t>(problem), k);
@@ -175,7 +185,7 @@ TEST(Status, GivesBothBoundsAndSaysWhyOneIsWide) {
   status.output_age_s = 5;
   EXPECT_FALSE(nlohmann::json::parse(status_json(status)).contains("bound_cause"));
   EXPECT_THAT(status_metrics(status), HasSubstr("canopy_bound_cause{cause=\"no_crowd\"} 0\n"));
-  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/status.md");
+  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/daemon.md");
   for (const device::BoundCauseText& text : device::bound_cause_texts())
     EXPECT_THAT(manual, HasSubstr("| `" + std::string(text.code) + "` |"));
 }

@@ -413,6 +413,31 @@ TEST_F(Sensors, ADriverThatComesLateFindsOnlyRecentRequests) {
   }
 }
 
+TEST_F(Sensors, ARequestOrALiveLineEndsTheWaitForATurn) {
+  settings_.samples.start.reset();
+  settings_.sensors = scratch_ / "piped";
+  ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  EXPECT_FALSE(feed.await_turn(0));
+  feed.wake();
+  EXPECT_TRUE(feed.await_turn(0));
+  EXPECT_FALSE(feed.await_turn(0));
+  std::ofstream(settings_.sensors) << "\n";
+  EXPECT_TRUE(feed.await_turn(0));
+  at(feed, 1);
+  EXPECT_FALSE(feed.await_turn(0));
+}
+
+// Its lines wait in the pipe until they are due, and would leave the feed no rest.
+TEST_F(Sensors, ARecordingsPipeDoesNotEndTheWait) {
+  settings_.samples.start.emplace();
+  settings_.sensors = scratch_ / "piped";
+  ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  std::ofstream(settings_.sensors) << "\n";
+  EXPECT_FALSE(feed.await_turn(0));
+}
+
 TEST_F(Sensors, RequestsThatNobodyReadsNeverBlock) {
   settings_.sensors.clear();
   settings_.ranging_requests = scratch_ / "requests";

@@ -3,6 +3,7 @@
 
 #include "link/bulk.h"
 #include "support/bulletins.h"
+#include "support/expected_failure.h"
 #include "support/relay_crowd.h"
 
 namespace canopy::bulletin {
@@ -172,6 +173,19 @@ INSTANTIATE_TEST_SUITE_P(
                       Spread{"Forged", 30, "kbit_s = 100", "forged", 30},
                       Spread{"Replayed", 30, "", "replayed", 15}),
     ::testing::PrintToStringParamName());
+
+// The limit is that of the other thin and lossy links above.
+TEST(ThinnestLink, OpenACrowdByBeaconsGetsABulletinIn40Seconds) {
+  testing::RelayCrowd crowd(R"(duration_s = 41
+      device.ephemerides = 0.15
+      bulletin.reach = 0.15
+      link = {multicast = true, listed = false, kbit_s = 30}
+      venue = [{devices = 30, churn_per_min = 0}])");
+  crowd.run_until(crowd.world().scenario().duration_s);
+  ASSERT_LE(crowd.waits_s().front(), 5) << "no device holds one";
+  EXPECT_LE(crowd.most_kbit_s(), 30);
+  testing::expect_failure("waits_s", [&] { EXPECT_LE(crowd.waits_s().back(), 40); });
+}
 
 }  // namespace
 }  // namespace canopy::bulletin

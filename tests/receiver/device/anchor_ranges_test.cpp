@@ -115,15 +115,18 @@ TEST_F(AnchorRangesTest, LapseInASleepThatStopsTheOscillator) {
 
 TEST(AnchorRounds, MakeUpForALateStepAndKeepTheRadiosLimit) {
   RangingPace pace;
-  LocalNs last = 0;
+  std::vector<LocalNs> asked(8);
   for (int second = 0; second < 40; ++second) {
-    const LocalNs asked = pace.round_at(at(second), 8, 8) + (second == 3 ? 10 * kNsPerMs : kNsPerMs / 5);
-    ASSERT_EQ(pace.free_turns(asked, 8), 8);
-    ASSERT_GE(asked - last, 999 * kNsPerMs);
-    for (int turn = 0; turn < 8; ++turn) pace.note_anchor_request(last = asked);
-    ASSERT_EQ(pace.free_turns(asked + kNsPerSecond / 2, 8), 0);
+    ASSERT_EQ(pace.timely_turns(at(second), 8, 8), 8);
+    for (int turn = 0; turn < 8; ++turn) {
+      const LocalNs late_ns = second == 3 && turn == 0 ? 10 * kNsPerMs : kNsPerMs / 5;
+      pace.note_anchor_request(asked.emplace_back(pace.next_in_round(at(second), 8) + late_ns));
+      ASSERT_GE(asked.back() - asked.rbegin()[8], 999 * kNsPerMs);
+    }
+    ASSERT_EQ(pace.timely_turns(at(second) + kNsPerSecond / 2, 8, 8), 0);
   }
-  EXPECT_LT(last - at(39), kNsPerMs);
+  EXPECT_LT(asked.rbegin()[7] - at(39), kNsPerMs);
+  EXPECT_LT(asked.back() - at(39), 23 * kNsPerMs);
 }
 
 }  // namespace

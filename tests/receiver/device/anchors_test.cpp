@@ -169,11 +169,14 @@ TEST(AnchoredTwins, ASoloDeviceIsUnderALiarInACrowd) {
 }
 
 TEST(AnchoredTwins, BeaconsListOnlyTheLiars) {
-  EXPECT_GT(run(with_anchors("open/beacons_list_only_the_liars", 6)).covered_errors_over(80), 0);
+  EXPECT_GT(run(with_anchors("regressions/liars/beacons_list_only_liars_beside_a_faint_signal", 6))
+                .covered_errors_over(80),
+            0);
 }
 
 TEST(AnchoredTwins, BeaconsListOnlyACrowdOfLiarsWhoseMoveTheAnchorsCannotShow) {
-  world::Scenario scenario = with_anchors("open/beacons_list_only_the_liars", 6);
+  world::Scenario scenario =
+      with_anchors("regressions/liars/beacons_list_only_liars_beside_a_faint_signal", 6);
   scenario.duration_s = 16;
   scenario.venues[0].radius_m = 50;
   scenario.venues[1].devices = {11, 11};

@@ -5,7 +5,7 @@
 #include "check/verdict.h"
 #include "device/guest_clock.h"
 #include "device/guest_partners.h"
-#include "support/expected_failure.h"
+#include "device/lateness.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -140,17 +140,47 @@ TEST(Guests, KeepTheirBoundsOnARideThatOnlyRangesShow) {
   EXPECT_GT(outcome.guests_fixing(24, 30), 0.5);
 }
 
-TEST(Guests, OpenAmongADozenReceiversNineFixesInTenAreGood) {
-  const Outcome outcome = run(6, 30, kMulticast);
-  EXPECT_GT(outcome.share(true, 20, 30, &check::Second::available), 0.9);
-  const double good_rate = outcome.share(true, 20, 30, &check::Second::good);
-  testing::expect_failure("good_rate", [&] { EXPECT_GT(good_rate, 0.9); });
+// Every range between two riders still fits, so only the riding hosts' windows and the others' ranges show
+// it.
+TEST(Guests, KeepTheirBoundsWhenMostOfTheirHostsStartToRideWithThem) {
+  const Outcome outcome =
+      run(6, 24,
+          kMulticast + "event = [{kind = 'carry', at_s = 21.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
+  EXPECT_GT(outcome.guests_fixing(21, 22), 0.5);
+  EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
+}
+
+TEST(Guests, AmongADozenReceiversNineFixesInTenAreGood) {
+  EXPECT_GT(run(6, 30, kMulticast).share(true, 20, 30, &check::Second::good), 0.9);
 }
 
 TEST(Guests, LoseNoLaterGridsToOnePause) {
   const Outcome outcome =
       run(3, 24, kMulticast + "event = [{kind = 'pause', at_s = 16, for_s = 0.6, among = 'guests'}]");
   EXPECT_GT(outcome.guests_fixing(18, 24), 0.9);
+}
+
+TEST(Guests, SoonForgetOneSpellOfLatenessButNotASecond) {
+  Lateness guest(true);
+  Lateness receiver(false);
+  const auto spell_and_calm = [&] {
+    for (const double late_s : {0.2, 0.2, 0.0, 0.0, 0.0, 0.0, 0.0}) {
+      guest.add(late_s);
+      receiver.add(late_s);
+    }
+  };
+  spell_and_calm();
+  EXPECT_LT(guest.worst_s(), 0.02);
+  EXPECT_GT(receiver.worst_s(), 0.17);
+  spell_and_calm();
+  EXPECT_GT(guest.worst_s(), 0.14);
+}
+
+TEST(Guests, HaveTheirFixesBackSoonAfterTwoSlowSeconds) {
+  const Outcome outcome =
+      run(3, 34,
+          kMulticast + "event = [{kind = 'slow_cpu', at_s = 16, for_s = 2, factor = 150, among = 'guests'}]");
+  EXPECT_GT(outcome.guests_fixing(24, 34), 0.9);
 }
 
 TEST(Guests, FixAgainAfterARestartAndAStepOfTheirOscillator) {

@@ -47,6 +47,19 @@ TEST(LoadShedder, GivesNoSignalForAQuickerAnswerUnlessTheMachineIsBusyAndThePool
   EXPECT_FALSE(sheds_signal({.answer_ms = 260, .other_ms = 150, .hears_a_sample = true}));
 }
 
+TEST(LoadShedder, GivesUpTheOwnPartOnlyIfASlowProcessorMakesItsAnswersLate) {
+  LoadShedder shedder(1);
+  constexpr Load kLate{350, 500, true};
+  EXPECT_FALSE(run(shedder, 10, kLate).own_part);
+  shedder.note_processor(true);
+  EXPECT_FALSE(run(shedder, 10, {200, 500}).own_part);
+  EXPECT_TRUE(run(shedder, 2, kLate).own_part);
+  const Timetable table = Schedule().plan({.is_hurried = true, .skips_own_part = true});
+  EXPECT_EQ(table.end_s, table.sent_s.back());
+  EXPECT_EQ(table.own_s, table.end_s);
+  EXPECT_FALSE(run(shedder, 2, {5, 10}).own_part);
+}
+
 TEST(LoadShedder, TakesAPauseForNoLackOfCpu) {
   LoadShedder shedder(1);
   shedder.note_wait(2 * kNsPerSecond);

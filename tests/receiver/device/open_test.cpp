@@ -8,10 +8,11 @@
 namespace canopy::device {
 namespace {
 
-check::Tally run(const std::string& scenario, bool solo = false) {
+check::Tally run(const std::string& scenario, bool solo = false, const check::SecondsObserver& observe = {},
+                 const check::Span& span = {}) {
   const world::World world(world::parse_scenario(scenario));
-  const check::Verdict verdict =
-      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
+  const check::Verdict verdict = check::conclude(
+      sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}, observe, span));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   return verdict.tally;
 }
@@ -42,6 +43,28 @@ TEST(Open, FiveRidersWhoseListsMayLagHaveMostlyGoodFixes) {
       run("duration_s = 90\nvenue = [{name = 'five-riders', devices = 5, radius_m = 50}]");
   EXPECT_GT(tally.good.value(), 0.5);
   testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.85); });
+}
+
+// Each has the share of the air that 300 have of 1 Mbit/s.
+TEST(Open, ACrowdWithoutAListHasMostlyGoodFixesOnASlowChannel) {
+  const check::Tally tally = run(R"(duration_s = 16
+      sparse_ids = true
+      link = {multicast = true, listed = false, air_mbit_s = 0.187}
+      venue = [{devices = 60, cn0_dbhz = [14, 20], floors = 3}])",
+                                 false, {}, {.from_s = 12});
+  testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.8); });
+}
+
+// The three who are cut off lose 15% of the seconds. To the rest, their silence looks like a ride under a
+// repeater.
+TEST(Open, ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff) {
+  const check::Tally tally = run(R"(duration_s = 38
+      link = {delay_ms = [110, 400]}
+      ranging = {timestamps = false}
+      venue = [{devices = 20, radius_m = 30, churn_per_min = 0}]
+      event = [{kind = "isolate", at_s = 30, for_s = 10, share = 0.15}])");
+  EXPECT_GT(tally.good.value(), 0.6);
+  testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.83); });
 }
 
 // The shares of the eligible seconds with a fix whose bound, or sound bound, is at most 250 m.
@@ -104,6 +127,71 @@ TEST(Open, StrongDevicesFixWithGalileoAlone) {
 TEST(Open, StrongDevicesFixWithBeidouAlone) {
   const double available = available_alone_with("C");
   testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
+}
+
+// Of lone devices' seconds, whatever their bounds.
+double share_with_a_fix(int from_s, const std::string& scenario) {
+  check::Rate fixing;
+  run(scenario, true, [&](DeviceId, const check::Seconds& seconds) {
+    for (const auto& [epoch, second] : seconds) {
+      if (epoch >= seconds.begin()->first + from_s) fixing.add(second.fix);
+    }
+  });
+  return fixing.value();
+}
+
+// The sky has nine satellites or more of each system, and the limits are the daemon's defaults.
+double fixing_in_20_seconds(const std::string& systems) {
+  return share_with_a_fix(20, "systems = [" + systems + R"(]
+      duration_s = 22
+      start = 2024-04-04T10:54:46Z
+      origin = {lat_deg = 35.68, lon_deg = 139.77, height_m = 40}
+      clock = {carrier_offset_hz = [-1200, 1200]}
+      assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2, follows = false}
+      venue = [{devices = 3, cn0_dbhz = [30, 35], churn_per_min = 0}])");
+}
+
+TEST(Open, LoneDevicesWithoutGpsStartInAFairSignal) {
+  EXPECT_GT(fixing_in_20_seconds("'G', 'E', 'C'"), 0.6);
+  const double without_gps = fixing_in_20_seconds("'E', 'C'");
+  testing::expect_failure("without_gps", [&] { EXPECT_GT(without_gps, 0.6); });
+}
+
+// The ride may cost the two windows that it touches, and the 3 s after a change.
+TEST(Open, StrongLoneDevicesSoonHaveFixesAfterARideOfOneSecond) {
+  const double fixing = share_with_a_fix(15, R"(duration_s = 19
+      systems = ["G"]
+      venue = [{devices = 20, cn0_dbhz = [43, 48], churn_per_min = 0}]
+      event = [{kind = "carry", at_s = 10.5, for_s = 1, speed_m_s = 45}])");
+  EXPECT_GT(fixing, 0.5);
+  testing::expect_failure("fixing", [&] { EXPECT_GT(fixing, 0.99); });
+}
+
+TEST(Open, DopplerShiftsAreTrueInTheWindowAfterASmallStepOfTheOscillator) {
+  const check::Tally tally = run(R"(duration_s = 24
+      systems = ["G", "C"]
+      assist = {follows = false, position_m = 3000, time_ms = 200, frequency_ppm = 2}
+      venue = [{devices = 16, cn0_dbhz = [43, 48], churn_per_min = 0}]
+      event = [{kind = "clock_jump", at_s = 21.5, jump_ppm = 0.11}])",
+                                 true, {}, {.from_s = 22, .to_s = 23});
+  const double error_hz = tally.doppler_hz.percentile(99);
+  EXPECT_LT(error_hz, 50);
+  testing::expect_failure("error_hz", [&] { EXPECT_LT(error_hz, 8); });
+}
+
+double available_after_the_crowd_has_left(const std::string& listed) {
+  return run("link = {multicast = true, listed = " + listed + R"(}
+      duration_s = 34
+      venue = [{devices = 8, cn0_dbhz = [17, 20], radius_m = 35, floors = 1, churn_per_min = 0}]
+      event = [{kind = "crowd", at_s = 0, for_s = 9, devices = 32}])")
+      .available.value();
+}
+
+// A group that is cut off from its crowd, and holds that crowd's wrong fifth, has the same inputs.
+TEST(Open, EightByBeaconsNarrowTheirBoundsAfterTheirCrowdHasLeft) {
+  EXPECT_GT(available_after_the_crowd_has_left("true"), 0.9);
+  const double by_beacons = available_after_the_crowd_has_left("false");
+  testing::expect_failure("by_beacons", [&] { EXPECT_GT(by_beacons, 0.9); });
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ class SlowHandset final : hal::Hardware, hal::Correlator, hal::Network, hal::Out
       log_.advance(now());
       const LocalNs wanted = core_.step();
       log_.advance(now());
+      EXPECT_EQ(health().bound_cause == BoundCause::kNarrow, last_bound_m_ <= 75) << now_s_;
       busy_s += now_s_ - began_s;
       next_s_ =
           std::max(oscillator_.true_s(std::min(wanted, log_.next_event_ns().value_or(wanted))), now_s_) +
@@ -56,6 +57,7 @@ class SlowHandset final : hal::Hardware, hal::Correlator, hal::Network, hal::Out
   void emit(const hal::Output& output, LocalNs /*due*/) override {
     if (output.status == hal::Status::kFix) {
       EXPECT_LE(world_.gps_time(now_s_) - (gnss::GpsTime{output.epoch + 1, 0}), 0.25) << output.epoch;
+      last_bound_m_ = output.fix.bound_h_m;
     }
   }
   void keep_alignment(Epoch /*epoch*/, ByteView /*alignment*/) override {}
@@ -86,6 +88,7 @@ class SlowHandset final : hal::Hardware, hal::Correlator, hal::Network, hal::Out
 
   const world::World& world_;
   const world::Oscillator& oscillator_;
+  double last_bound_m_ = 0;
   world::LinkEnd link_;
   world::SensorFeed sensors_;
   std::unique_ptr<simulation::Signal> signal_;

@@ -42,5 +42,32 @@ event = [{kind = "carry", venue = "hall", at_s = 13.55, for_s = 2.14, speed_m_s 
   EXPECT_GT(verdict.tally.claims.at("pool_ride").checked, 30);
 }
 
+// Lost exchanges once passed for partners that had gone, and took the own sky position out of the ties.
+TEST(LossyLink, LeavesAStandingCrowdItsGoodFixes) {
+  const world::World world(world::parse_scenario(R"(
+duration_s = 36
+link = {kbit_s = 120, delay_ms = [200, 450], loss = 0.15}
+venue = [{devices = 26, radius_m = 35, churn_per_min = 0}])"));
+  const check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_GT(verdict.tally.good.value(), 0.88);
+}
+
+// All four companions may be the wrong fifth of the crowd that has gone, but not while they are all sound.
+TEST(SoundBound, StaysNarrowInASmallGroupWhoseCrowdHasGone) {
+  const world::World world(world::parse_scenario(R"(
+duration_s = 60
+link = {multicast = true, listed = false}
+ranging = {timestamps = false}
+venue = [{name = "group", devices = 5, cn0_dbhz = [17, 20], radius_m = 35, floors = 1, churn_per_min = 0}]
+event = [{kind = "crowd", at_s = 0, for_s = 9, devices = 18}])"));
+  const check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_GT(verdict.tally.claims.at("sound_lever").checked, 100);
+  EXPECT_GT(verdict.tally.riders.sound.value(), 0.53);
+}
+
 }  // namespace
 }  // namespace canopy::device

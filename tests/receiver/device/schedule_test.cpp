@@ -24,7 +24,7 @@ double run_epochs(Schedule& schedule, double least_delay_s, double most_delay_s,
         schedule.note_timely_grid();
         ++timely;
       } else {
-        schedule.note_late_grid(arrival_s - 1);
+        schedule.note_late_grid(arrival_s - 1, sent_s(schedule));
       }
     }
     schedule.close(0);
@@ -131,11 +131,73 @@ TEST(Schedule, ServesASharedChannelInTurns) {
 TEST(Schedule, SlowLinksDoNotShortenTheLateTurnsOfAFullRound) {
   Schedule schedule;
   for (int epoch = 0; epoch < 10; ++epoch) {
-    for (int grid = 0; grid < 20; ++grid) schedule.note_late_grid(0.2);
+    for (int grid = 0; grid < 20; ++grid) schedule.note_late_grid(0.2, sent_s(schedule));
     schedule.close(0);
   }
   ASSERT_THAT(schedule.plan({}).sent_s, Pointwise(DoubleNear(1e-9), {0.2}));
   EXPECT_THAT(schedule.plan({.round_s = 0.68}).sent_s, Pointwise(DoubleNear(1e-9), {0.24, 0.4, 0.56, 0.72}));
+}
+
+TEST(Schedule, AHurriedDeviceRangesInABurstJustBeforeItsMessage) {
+  Schedule schedule;
+  schedule.close(0.2, true);
+  const Timetable table = schedule.plan({.is_hurried = true});
+  EXPECT_LT(table.sent_s.back(), 0.75);
+  EXPECT_NEAR(table.sent_s.back() - table.ranging_s.value_or(0), 0.2, 0.02);
+}
+
+TEST(Schedule, AHurriedDeviceAmongWitnessesRestsBeforeItsAnswer) {
+  Schedule schedule;
+  schedule.close(0.3, true);
+  const Timetable table = schedule.plan({.is_hurried = true});
+  EXPECT_NEAR(table.fuse_s - table.end_s, 0.12, 0.02);
+  EXPECT_TRUE(table.logs_own_part);
+  EXPECT_NEAR(schedule.plan({.has_witnesses = false, .is_hurried = true}).end_s, table.fuse_s, 0.02);
+}
+
+TEST(Schedule, AGridWithoutItsStartCrossesTheUsualLinkBeforeTheEarliestAnswer) {
+  Schedule schedule;
+  schedule.close(0.4, true);
+  const Timetable table = schedule.plan({.log_lag_s = 0.04, .is_hurried = true, .skips_start = true});
+  ASSERT_TRUE(table.skips_start);
+  EXPECT_LE(table.sent_s.back() + 0.04 + 0.3, table.fuse_s);
+}
+
+TEST(Schedule, PeersThatDoNotFollowAHeadStartDoNotDriveItUp) {
+  Schedule schedule;
+  for (int epoch = 0; epoch < 40; ++epoch) {
+    for (int grid = 0; grid < 32; ++grid) schedule.note_timely_grid();
+    for (int grid = 0; grid < 8; ++grid) schedule.note_late_grid(0.2, 0.76);
+    schedule.close(0.15, true);
+  }
+  const Timetable table = schedule.plan({.is_hurried = true});
+  EXPECT_GT(table.head_start_s, 0.88 - 0.76);
+  EXPECT_LT(table.head_start_s, 0.25);
+}
+
+TEST(Schedule, ABurstLeadsItsMessageByNoMoreThanItsResultsTake) {
+  Schedule schedule;
+  schedule.note_request(2, 0.3);
+  const auto ranging_lead_s = [&](double result_delay_s) {
+    const Timetable table =
+        schedule.plan({.needs_ranges = true, .sleeps = true, .result_delay_s = result_delay_s});
+    return table.sent_s.back() - table.ranging_s.value_or(0);
+  };
+  EXPECT_NEAR(ranging_lead_s(0.14), 0.13, 0.01);
+  EXPECT_NEAR(ranging_lead_s(0.43), 0.41, 0.03);
+}
+
+TEST(Schedule, AHostThatSendsEarlyForItsPeersStillRangesJustBeforeItsMessage) {
+  Schedule schedule;
+  schedule.note_request(2, 0.14);
+  const auto ranging_lead_s = [&](bool has_guests) {
+    const Timetable table =
+        schedule.plan({.needs_ranges = true, .multicasts = true, .has_guests = has_guests});
+    EXPECT_LT(table.sent_s.back(), 0.75);
+    return table.sent_s.back() - table.ranging_s.value_or(0);
+  };
+  EXPECT_NEAR(ranging_lead_s(false), 0.27, 0.01);
+  EXPECT_NEAR(ranging_lead_s(true), 0.13, 0.01);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Whole devices in the simulated world, started cold in hard conditions.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
@@ -130,6 +131,30 @@ TEST(StartBesideARoutedLink, PeersInAnotherTownDoNotDrawTheSearchAway) {
             2);
 }
 
+TEST(StartBeyondRanging, DevicesThatOnlyHearEachOtherHaveHalfAgainTheFixesOfLoneOnes) {
+  const std::string scenario = R"(duration_s = 22
+    ranging = {range_m = 2}
+    assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2}
+    clock = {carrier_offset_hz = [-1200, 1200]}
+    venue = [{name = "weak", devices = 8, cn0_dbhz = [15, 15], radius_m = 120, churn_per_min = 0}])";
+  EXPECT_GT(2 * run_as_written(scenario, false).tally.fixes, 3 * run_as_written(scenario, true).tally.fixes);
+}
+
+// A quarter of them have their turn in the first second. The others search and correlate in the next.
+TEST(StartAfterATunnel, MostDevicesHaveAFixInTheEpochAfterAFindersCall) {
+  const world::World world(world::parse_scenario(R"(duration_s = 34
+    ranging = {timestamps = false}
+    venue = [{devices = 16, cn0_dbhz = [22, 25], radius_m = 30, churn_per_min = 0}]
+    event = [{kind = "fade", at_s = 6, for_s = 25, db = 99}])"));
+  int fixed = 0;
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator}, [&](DeviceId, const check::Seconds& seconds) {
+        fixed += std::next(seconds.begin(), 32)->second.fix ? 1 : 0;
+      });
+  EXPECT_TRUE(check::conclude(summary).passed());
+  EXPECT_GE(fixed, 10);
+}
+
 // The most seconds after `from_s` that a device waits for a fix, at the daemon's default limits and with a
 // ranging that gives no clocks.
 std::ptrdiff_t longest_wait_s(std::ptrdiff_t from_s, const std::string& scenario) {
@@ -187,6 +212,59 @@ TEST(StartWithoutClocks, WeakDevicesWithOffsetTunersAllHaveFixesIn20Seconds) {
 TEST(StartWithoutClocks, OpenADeviceAt10DbHzHasAFix30SecondsAfterARestart) {
   const std::ptrdiff_t wait_s = longest_wait_s(20, faint_restart(52, 20));
   testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 30); });
+}
+
+// One device of four restarts with its clock 5 s off. Its first search stops half way to the true time.
+TEST(StartWithoutClocks, ADeviceInASmallGroupHasAFix30SecondsAfterARestartOnAWrongClock) {
+  const std::ptrdiff_t wait_s = longest_wait_s(38, R"(duration_s = 70
+    start = 2027-01-08T23:49:30Z
+    link = {multicast = true, listed = false}
+    clock = {carrier_offset_hz = [-1200, 1200]}
+    venue = [{name = "stop", devices = 4, radius_m = 50, cn0_dbhz = [24, 30], churn_per_min = 0}]
+    event = [{kind = "kill", at_s = 35, for_s = 3, share = 0.25, disk = "old", group = "a"},
+             {kind = "bad_assist", at_s = 36, for_s = 100, time_s = -5, group = "a"}])");
+  EXPECT_LE(wait_s, 30);
+}
+
+// A few slow satellites give solutions at the wall clock's time, which is 4 s off.
+TEST(StartWithoutClocks, ADeviceSearchesAgainWhenItsLockGivesNoTime) {
+  EXPECT_LE(longest_wait_s(22, R"(duration_s = 48
+    seed = 503
+    start = 2027-01-08T06:24:30Z
+    link = {multicast = true, listed = false}
+    clock = {carrier_offset_hz = [-1200, 1200]}
+    venue = [{name = "stop", devices = 4, radius_m = 50, cn0_dbhz = [24, 30], churn_per_min = 0}]
+    event = [{kind = "kill", at_s = 19, for_s = 3, share = 0.25, disk = "old", group = "a"},
+             {kind = "bad_assist", at_s = 20, for_s = 100, time_s = -4, group = "a"}])"),
+            24);
+}
+
+// One device restarts at 15 s, with its wall clock off.
+std::ptrdiff_t wait_on_a_wrong_clock_s(int seed, const char* time_of_day, int devices, double off_s) {
+  return longest_wait_s(15, fmt::format(R"(duration_s = 32
+    seed = {}
+    start = 2027-01-08T{}Z
+    link = {{multicast = true, listed = false}}
+    clock = {{carrier_offset_hz = [-1200, 1200]}}
+    venue = [{{name = "stop", devices = {}, radius_m = 50, cn0_dbhz = [24, 30], churn_per_min = 0}}]
+    event = [{{kind = "kill", at_s = 12, for_s = 3, share = {}, disk = "old", group = "a"}},
+             {{kind = "bad_assist", at_s = 13, for_s = 100, time_s = {}, group = "a"}}])",
+                                        seed, time_of_day, devices, 1.0 / devices, off_s));
+}
+
+TEST(StartOnAWrongClock, AFindOfAFewSlowSatellitesIsCheckedAtOtherTimes) {
+  EXPECT_LE(wait_on_a_wrong_clock_s(46, "20:33:30", 1, -5), 10);
+  EXPECT_LE(wait_on_a_wrong_clock_s(43, "14:23:30", 1, -4.4), 10);
+}
+
+TEST(StartOnAWrongClock, TheSolutionsOfAFalseLockDoNotEndABetterHitsPullIn) {
+  EXPECT_LE(wait_on_a_wrong_clock_s(68, "19:37:30", 4, -7.7), 10);
+}
+
+// Most satellites keep some power at its false lock, so that does not count as a partial find.
+TEST(StartOnAWrongClock, OpenALockHalfWayToTheTimeEndsIn15Seconds) {
+  const std::ptrdiff_t wait_s = wait_on_a_wrong_clock_s(35, "04:18:30", 4, 6.8);
+  testing::expect_failure("wait_s", [&] { EXPECT_LE(wait_s, 15); });
 }
 
 TEST(StartWithoutClocks, WeakDevicesBesideAStrongOneSweepTheirFrequenciesIn30Seconds) {

@@ -15,14 +15,15 @@ const std::string kDaemonDefaults = R"(clock = {carrier_offset_hz = [-1200, 1200
 
 // The sky has nine satellites or more of each system. Rates count from 30 s.
 check::Verdict run(const std::string& systems, int devices, int duration_s, const std::string& rest,
-                   bool solo = true) {
-  const world::World world(world::parse_scenario(fmt::format(R"(systems = [{}]
+                   bool solo = true, const std::string& second_venue = "") {
+  const world::World world(
+      world::parse_scenario(fmt::format(R"(systems = [{}]
       duration_s = {}
       start = 2024-04-04T10:54:46Z
       origin = {{lat_deg = 35.68, lon_deg = 139.77, height_m = 40}}
-      venue = [{{devices = {}, cn0_dbhz = [40, 45], churn_per_min = 0}}]
+      venue = [{{devices = {}, cn0_dbhz = [40, 45], churn_per_min = 0}}, {}]
       {})",
-                                                             systems, duration_s, devices, rest)));
+                                        systems, duration_s, devices, second_venue, rest)));
   check::Verdict verdict =
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
   EXPECT_TRUE(verdict.passed()) << systems << rest << check::describe(verdict);
@@ -39,6 +40,9 @@ TEST(WithoutGps, LoneDevicesHaveOrdinaryBoundsAtTheDaemonsDefaults) {
 
 TEST(WithoutGps, FollowersFindTheirTunersOffsets) {
   EXPECT_GT(run("'E'", 12, 33, kDaemonDefaults, false).tally.available.value(), 0.9);
+  // These are too faint for a search of their own, which would find the offset too.
+  const std::string faint = "{name = 'faint', devices = 8, cn0_dbhz = [24, 27], churn_per_min = 0}";
+  EXPECT_GT(run("'E'", 4, 33, kDaemonDefaults, false, faint).tally.available.value(), 0.9);
 }
 
 TEST(WithoutGps, GalileoFindsATimeThatTheAssistanceHasWrongByWholePeriods) {
@@ -57,11 +61,18 @@ TEST(WithoutGps, GalileoSeesAHiddenStepOfOnePeriod) {
   EXPECT_GT(verdict.tally.available.value(), 0.95);
 }
 
-// Every pilot then has a side peak where its main one was, and the residuals show nothing.
+// Every pilot then has a side peak where its main one was.
 TEST(WithoutGps, AStepOntoTheSidePeaksIsFoundAndLeft) {
   const check::Verdict verdict =
       run("'C'", 3, 34, "event = [{kind = 'clock_jump', at_s = 15, jump_us = 0.55}]");
   EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+// The residuals would refuse these fixes too, but only after the grid had gone out to peers.
+TEST(WithoutGps, AWindowOnTheSidePeaksGivesNoGrid) {
+  check::Tally tally = run("'C'", 3, 34, "event = [{kind = 'clock_jump', at_s = 30, jump_us = 0.55}]").tally;
+  EXPECT_GE(tally.reasons["no_fix: no_grid"], 3U);
+  EXPECT_EQ(tally.reasons["no_fix: satellites_disagree"], 0U);
 }
 
 TEST(WithoutGps, ASuddenRideIsFollowed) {

@@ -552,6 +552,21 @@ TEST_F(OwnSignalTest, PlacesTooVagueToExcludeAJumpKeepTheOldOneInReach) {
   EXPECT_FALSE(epoch(at(450, 300)).before_jump);
 }
 
+TEST_F(OwnSignalTest, AnEpochWithoutAPlaceRestsOnTheTrackAndAnyRideSince) {
+  run(12, at(0, 60));
+  for (int lost_s = 1; lost_s <= 3; ++lost_s) {
+    const OwnSignal::Hypothesis moved = epoch(std::nullopt);
+    EXPECT_TRUE(moved.is_open);
+    EXPECT_TRUE(holds(moved.before_jump, 60 + kEnvelope.ride_m_s * lost_s));
+    EXPECT_FALSE(holds(moved.before_jump, 1000));
+  }
+}
+
+TEST_F(OwnSignalTest, AnEpochWithoutAPlaceDoesNotRestOnTheTrackAfterWitnesses) {
+  meet_witnesses(0);
+  EXPECT_FALSE(epoch(std::nullopt).before_jump);
+}
+
 TEST_F(OwnSignalTest, ARideThatTheDopplerShowsIsNoJump) {
   doppler_m_s_ = 50;
   for (int s = 0; s < 20; ++s) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "gnss/atmosphere.h"
+#include "integrity/bound.h"
 #include "integrity/subsets.h"
 #include "integrity/venue_noise.h"
 
@@ -46,6 +47,31 @@ Vec3 fitted_m(std::span<const Pseudorange> ranges) {
 
 Separation separate_at_fit(std::span<const Pseudorange> ranges, int wrong, const Earlier& earlier = {}) {
   return separate(ranges, {fitted_m(ranges), 0, wrong, {}, earlier});
+}
+
+// Two faint peers have a fifth of the power and nearly all of the variance.
+TEST(Bound, IsNotWidenedByFaintPeersWhereARememberedRegionIsNarrow) {
+  constexpr int kRanges = 26;
+  Source source{some_ranges(kRanges, 3, 0, 3), {Margin{}}};
+  Evidence evidence;
+  for (Pseudorange& range : source.ranges) range.own_m2 = {400, 400};
+  evidence.pool = source;
+  const auto shares = [](double own) -> Eigen::ArrayXXd {
+    return Eigen::Array3d(own, (1 - own) / 2, (1 - own) / 2).transpose().replicate(kRanges, 1);
+  };
+  evidence.influence = {.devices = {{true, 0}, {false, 1}, {false, 1}},
+                        .deflection = Eigen::ArrayXd::Constant(kRanges, 30),
+                        .power = shares(0.8),
+                        .pull_m = Eigen::ArrayXXd::Zero(kRanges, 3),
+                        .noise = shares(0.1),
+                        .variance = shares(0.1)};
+  evidence.doubt = {.is_open = true, .regions = {{Vec3::Zero(), 30, 30}}};
+  const Bound result = bound(evidence);
+  ASSERT_TRUE(result.parts.by_peers.is_bounded());
+  EXPECT_LT(result.levels.horizontal.metres, result.parts.by_peers.horizontal.metres / 2);
+  EXPECT_EQ(result.levels.horizontal.metres, result.if_sound.horizontal.metres);
+  evidence.doubt.regions.clear();
+  EXPECT_EQ(bound(evidence).levels.horizontal.metres, result.parts.by_peers.horizontal.metres);
 }
 
 TEST(Separation, DowndatesGiveTheFitWithoutTheTwoWrongSatellites) {

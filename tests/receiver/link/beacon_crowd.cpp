@@ -1,16 +1,27 @@
 #include "beacon_crowd.h"
 
 #include "hal/ring.h"
+#include "link/envelope.h"
 
 namespace canopy::link::testing {
 namespace {
 
 constexpr int kMessageBytes = 296;
+constexpr std::array kBeacon{first_byte(DatagramType::kBeacon)};
 
 }  // namespace
 
 void BeaconCrowd::add(int count, int place) {
   for (int i = 0; i < count; ++i) devices.emplace_back(devices.size() + 1, random_()).place = place;
+}
+
+// A paused process's guard stands still too.
+void BeaconCrowd::watch(Device& device) const {
+  if (device.is_paused) return;
+  const auto [first, last] = device.arriving.equal_range(tick_);
+  for (auto each = first; each != last; ++each) device.network.count(kBeacon);
+  if (device.is_full) device.arriving.erase(first, last);
+  device.network.check(static_cast<double>(tick_) / ticks_per_second_);
 }
 
 std::optional<Beacon> BeaconCrowd::step(Device& device) {
@@ -20,6 +31,7 @@ std::optional<Beacon> BeaconCrowd::step(Device& device) {
     const auto [from, beacon] = device.arriving.extract(device.arriving.begin()).mapped();
     if (roll.note_beacon(from, now)) roll.hear(from, beacon, now);
   }
+  device.network.note_all_read(to_s(now));
   const auto peers_load = [&] {
     // As in Multicast::plan, a new process fills its places no faster than its list.
     const double filled = std::clamp(static_cast<double>(device.ticks) / ticks_per_second_ - 0.3, 0.0, 1.0);
@@ -30,10 +42,12 @@ std::optional<Beacon> BeaconCrowd::step(Device& device) {
                   .peers_load = peers_load(),
                   .beacon_bytes = kBeaconBytes,
                   .message_bytes = kMessageBytes,
-                  .drawn = kDrawn});
+                  .drawn = kDrawn,
+                  .lapse = device.network.lapse(to_s(now))});
   ++device.ticks;
   if (roll.take_found_changed()) device.found = roll.found().size();
-  if (roll.take_groups_changed()) device.groups = roll.groups();
+  if (roll.take_groups_changed()) device.network.set_groups(roll.groups());
+  device.network.limit(roll.limit(), to_s(now));
   if ((tick_ + 1) % ticks_per_second_ == 0) device.bytes[second()] += peers_load();
   std::optional<Beacon> beacon = device.announcer.tick(now, roll.announcing());
   if (beacon) device.bytes[second()] += kBeaconBytes;
@@ -57,9 +71,11 @@ void BeaconCrowd::run(double seconds) {
     std::vector<std::pair<const Device*, Beacon>> sent;
     std::array<std::vector<Device*>, hal::kCells + 1> members;  // of each cell, and of the group of all
     for (Device& device : devices) {
-      if (const auto beacon = device.is_paused ? std::nullopt : step(device))
+      watch(device);
+      if (const auto beacon = device.is_paused || device.is_busy ? std::nullopt : step(device))
         sent.emplace_back(&device, *beacon);
-      for (const hal::GroupId group : device.groups) members[group - hal::cell_group(0)].push_back(&device);
+      for (const hal::GroupId group : device.network.groups())
+        members[group - hal::cell_group(0)].push_back(&device);
     }
     for (const auto& [from, beacon] : sent) {
       sent_to_all[second()] += beacon.is_to_all ? 1 : 0;

@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "hal/call_guard.h"
 #include "link/roll_call.h"
 
 namespace canopy::link::testing {
@@ -26,9 +27,11 @@ class BeaconCrowd {
     int place = 0;  // devices in different places are out of range
     int side = 0;   // those on different sides are in range, and lose all of each other's beacons
     bool is_paused = false;
+    bool is_busy = false;  // it takes no step, but its beacons wait for it
+    bool is_full = false;  // its socket: beacons arrive, but are not kept
     bool is_fast = false;  // it sends every beacon to all, as a hail, and none is lost
 
-    std::vector<hal::GroupId> groups;
+    hal::CallGuard network;
     int ticks = 0;
     std::size_t found = 0;
     std::multimap<int, std::pair<DeviceId, Beacon>> arriving;  // by tick
@@ -58,6 +61,7 @@ class BeaconCrowd {
   int most_delay_ticks = 3;
 
  private:
+  void watch(Device& device) const;
   std::optional<Beacon> step(Device& device);
   void send(const Device& from, const Beacon& beacon, std::span<Device* const> members);
   int second() const { return tick_ / ticks_per_second_; }

@@ -89,6 +89,67 @@ TEST(RollCall, OpenAVeryLargeCrowdThatStartsOnTheWorstLinkKeepsTheBudget) {
   canopy::testing::expect_failure("peak_load", [&] { EXPECT_LE(crowd.peak_load(), 1); });
 }
 
+// As on machines that are short of CPU: 2,000 processes start within a second, their beacons are late, and
+// the first search keeps each from its next step.
+double load_of_a_slow_start(int delay_ticks, int search_ticks) {
+  BeaconCrowd crowd(1);
+  crowd.least_delay_ticks = delay_ticks;
+  crowd.most_delay_ticks = delay_ticks + 3;
+  for (int tick = 0; tick < 60; ++tick) {
+    if (tick < 10) crowd.add(10 * (2 * tick + 11));
+    for (Device& device : crowd.devices) {
+      const int from = 10 + static_cast<int>((device.id - 1) % 4);
+      device.is_busy = tick >= from && tick < from + search_ticks;
+    }
+    crowd.run(0.1);
+  }
+  return crowd.peak_load();
+}
+
+TEST(RollCall, AVeryLargeCrowdThatStartsSlowlyKeepsTheBudget) {
+  EXPECT_LE(load_of_a_slow_start(3, 5), 1);
+  EXPECT_LE(load_of_a_slow_start(3, 15), 1);
+}
+
+// A second's beacons have been counted before the first of them arrives.
+TEST(RollCall, OpenAVeryLargeCrowdThatStartsOnLinksOfOverASecondKeepsTheBudget) {
+  const double peak_load = load_of_a_slow_start(10, 0);
+  RecordProperty("peak_load", std::to_string(peak_load));
+  EXPECT_LE(peak_load, 2);
+  canopy::testing::expect_failure("peak_load", [&] { EXPECT_LE(peak_load, 1); });
+}
+
+// Twenty join 2,000, and take a step only every 0.3 to 1.2 s. They lose the beacons that come in between.
+double load_of_stalling_newcomers(bool is_process_stopped) {
+  constexpr int kRunning = 2000;
+  BeaconCrowd crowd(1);
+  crowd.add(kRunning);
+  crowd.run(3);
+  crowd.add(20);
+  for (DeviceId tick = 0; tick < 60; ++tick) {
+    for (Device& device : crowd.devices) {
+      device.is_busy = device.is_full = device.id > kRunning && tick % (3 + device.id % 10) != 0;
+      device.is_paused = device.is_busy && is_process_stopped;
+    }
+    crowd.run(0.1);
+  }
+  const double peak_load = crowd.peak_load();
+  crowd.devices.erase(crowd.devices.begin() + kRunning, crowd.devices.end());
+  EXPECT_LE(crowd.peak_load(), 1);
+  return peak_load;
+}
+
+TEST(RollCall, ANewcomerThatLosesAVeryLargeCrowdsBeaconsInLongStepsKeepsTheBudget) {
+  EXPECT_LE(load_of_stalling_newcomers(false), 1);
+}
+
+// The kernel keeps the memberships of a process that is stopped, and none of its threads can end them.
+TEST(RollCall, OpenANewcomerThatIsStoppedInAVeryLargeCrowdKeepsTheBudget) {
+  const double peak_load = load_of_stalling_newcomers(true);
+  RecordProperty("peak_load", std::to_string(peak_load));
+  canopy::testing::expect_failure("peak_load", [&] { EXPECT_LE(peak_load, 1); });
+}
+
 TEST(RollCall, AFifthThatBeaconsFastGainsNoPlaceThatIsNotCountedAsHidden) {
   BeaconCrowd crowd(1);
   crowd.loss = kMostLoss;
@@ -131,6 +192,35 @@ TEST(RollCall, ACrowdThatSwitchesOnAmongARunningOneIsCountedWithinFourSeconds) {
   EXPECT_EQ(tally(crowd, 200).too_small, 0);
   crowd.run(4);
   EXPECT_LT(tally(crowd, 200).hidden_in_draw, 1);
+  EXPECT_LE(crowd.peak_load(), 1);
+}
+
+// Whole devices lose half of their good fixes while calls take a quarter of the budget, and most of them
+// while the count is as large as the draw.
+TEST(RollCall, TheChurnOfALargeCrowdSeldomTakesThePeersPlacesOrDoublesTheDraw) {
+  constexpr int kPresent = 1200;
+  constexpr int kWatched = 200;
+  constexpr int kSeconds = 20;
+  constexpr int kEachSecond = 5;
+  BeaconCrowd crowd(1, 5);
+  crowd.most_delay_ticks = 2;
+  crowd.add(kPresent);
+  crowd.add(kSeconds * kEachSecond, 1);
+  crowd.run(8);
+  int crowded_out = 0;
+  int doubled = 0;
+  for (int moved = 0; moved < kSeconds * kEachSecond; ++moved) {
+    std::swap(crowd.devices[kWatched + moved].place, crowd.devices[kPresent + moved].place);
+    crowd.run(1.0 / kEachSecond);
+    for (int i = 0; i < kWatched && moved % kEachSecond == 0; ++i) {
+      crowded_out += crowd.devices[i].roll.load() > BeaconCrowd::kCapacity / 4 ? 1 : 0;
+      doubled += crowd.counts(crowd.devices[i]).most.in_draw > BeaconCrowd::kDrawn ? 1 : 0;
+    }
+  }
+  RecordProperty("crowded_out", crowded_out);
+  RecordProperty("doubled", doubled);
+  EXPECT_LT(crowded_out, 0.02 * kWatched * kSeconds);
+  EXPECT_LT(doubled, 0.02 * kWatched * kSeconds);
   EXPECT_LE(crowd.peak_load(), 1);
 }
 

@@ -175,6 +175,48 @@ TEST(BriefWitnesses, OpenByBeaconsAreMissedAsRarelyByADeviceOnAThinLink) {
   canopy::testing::expect_failure("chance", [&] { EXPECT_LE(chance, 1e-7); });
 }
 
+// What a device on a thin link has had after such a stay, or after the same time alone.
+struct Stay {
+  bool has_datagram = false;
+  Sample sample;
+};
+
+Stay stay_on_thin_links(int seed, bool is_alone) {
+  MockCluster cluster(seed);
+  cluster.loss = 0.6;
+  cluster.offer = {.multicast = true, .needs_discovery = true};
+  cluster.kbit_s = 30;
+  Node& device = *cluster.add(1).front();
+  if (!is_alone) cluster.add(10);
+  device.side = 1;
+  cluster.run(8);
+  cluster.loss = 0.9;  // each outcome of which a loss of 60% has too, but more rarely
+  Stay stay;
+  for (int tick = 0; tick < 45; ++tick) {
+    device.side = tick < 40 ? 0 : 1;
+    cluster.run(0.1);
+    stay.has_datagram = stay.has_datagram || !device.arriving.empty();
+  }
+  stay.sample = device.link->sample(cluster.time_of(device).local);
+  return stay;
+}
+
+// The twin of the open test above.
+TEST(BriefWitnesses, ThatGoUnheardLeaveTheInputsOfADeviceThatIsAlone) {
+  int unheard = 0;
+  for (int seed = 0; seed < 60; ++seed) {
+    const Stay passed = stay_on_thin_links(seed, false);
+    if (!passed.sample.voices.empty()) continue;
+    EXPECT_FALSE(passed.has_datagram);
+    const auto inputs = [](const Sample& sample) {
+      return std::tuple(sample.drawn, sample.has_stranger, sample.list_is_late, sample.yet_to_find);
+    };
+    EXPECT_EQ(inputs(passed.sample), inputs(stay_on_thin_links(seed, true).sample));
+    ++unheard;
+  }
+  EXPECT_GT(unheard, 0);
+}
+
 TEST(CutOffCrowd, KeepsTheBudgetOfANeighbourWithAThinnerLink) {
   MockCluster cluster(0);
   for (Node* node : cluster.add(30)) node->side = static_cast<int>(node->id);

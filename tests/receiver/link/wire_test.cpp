@@ -56,6 +56,15 @@ TEST_F(Wire, EverySectionKeepsItsBytesAndArrivesAmongUnknownOnes) {
   EXPECT_EQ(encode_message(received(datagram).at(0).message, kStartSecond), body);
 }
 
+TEST_F(Wire, AHostsReachGoesOnlyWithItsGrid) {
+  message = {.report = {1}, .ride_reach_m = 40};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x11, 1));
+  message.grid = SharedGrid{kStartSecond, 'a', {9}};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x02, 0, 9, 0x11, 1, 0xA1, 40));
+  befriend({kPeer});
+  EXPECT_EQ(received(sealed(header_of())).at(0).message.ride_reach_m, 40);
+}
+
 // Release 0.3.0 sealed these. They must never change either.
 TEST_F(Wire, StoredDatagramsOpen) {
   const std::vector<Bytes> stored = {

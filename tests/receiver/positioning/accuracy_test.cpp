@@ -182,7 +182,7 @@ TEST(Accuracy, AClimbThatNothingConfirmsOrMeasuresIsLeftOut) {
 }
 
 TEST(Accuracy, ThePoolsVelocityIsNotThatOfADeviceThatMayHaveRiddenOff) {
-  EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.own_signal_has_gone = true; }).has_horizontal_velocity());
+  EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.lacks_own_signal = true; }).has_horizontal_velocity());
   EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.geometries[0].ride_m = 400; }).has_horizontal_velocity());
   EXPECT_FALSE(faint_fix(0, [](Setting& s) { s.own_ride.apart_m = 5; }).has_horizontal_velocity());
 }

@@ -32,6 +32,7 @@ TEST(BoundCause, BlamesNoDoubtThatAddsLittle) {
   EXPECT_EQ(cause(140, 120, "ride", crowd), "vehicle");
   EXPECT_EQ(cause(140, 120, "geometry", crowd), "ranging");
   EXPECT_EQ(cause(140, 50, "peers"), "crowd_too_weak");
+  EXPECT_EQ(cause(140, 50, "peers", {.is_pool_unchecked = true}), "pool_unchecked");
 }
 
 }  // namespace

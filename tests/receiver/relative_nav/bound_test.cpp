@@ -89,6 +89,15 @@ TEST(Bound, AllowsForARideThatRangesHaveYetToShow) {
   EXPECT_LT(of_fixes(outcomes, &Outcome::ride_m, 0.5), 70);
 }
 
+// The own weight, as the rest of the shares, was negative here, and the reach came out as zero.
+TEST(Bound, AllowsForARideIfOnlyDissentingPeersNeedBeSound) {
+  Outcomes outcomes = run_trial({.scenario = "duration_s = 8\n" + venue(4, "churn_per_min = 0"),
+                                 .least_wrong_peers = 2,
+                                 .pools_one_peer = true});
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 5; });
+  EXPECT_GT(of_fixes(outcomes, &Outcome::ride_m, 0.05), 10);
+}
+
 TEST(Bound, ARideThatIsOlderThanTheOwnWindowHasHadTimeToShow) {
   const std::string scenario = "duration_s = 14\n" + venue(30);
   const double any_m = of_fixes(run_trial({.scenario = scenario}), &Outcome::ride_m, 0.5);

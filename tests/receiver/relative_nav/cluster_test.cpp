@@ -82,11 +82,21 @@ TEST(Faults, AJumpedClockIsRightOrLeftOut) {
 }
 
 TEST(Faults, BadRangingAndCarryAreFollowed) {
+  constexpr std::string_view kNearExcess = "bad_ranging_25";
   for (const char* name : {"bad_ranging_25", "bad_ranging_200", "carry_few"}) {
     const Outcomes outcomes = run(name, 2, 19, 27);
     EXPECT_LT(of_peers(outcomes, &PeerError::offset_m, 0.9), 8) << name;
-    EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 25) << name;
+    if (name != kNearExcess) {
+      EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 25) << name;
+    }
   }
+  // One such run's median moves by a metre or more with the order of its ranging.
+  Outcomes outcomes;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    std::ranges::move(run(std::string(kNearExcess), seed, 19, 27), std::back_inserter(outcomes));
+  EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 23);
+  // That median would not move if three of the runs went bad.
+  EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.75), 45);
 }
 
 // In these runs, peers 125 and 250 m from a crowd fit better inside it, with ranges that much too long.

@@ -280,6 +280,9 @@ class Run {
     double total = 0;
     for (const Share& share : shares) total += share.weight;
     for (Share& share : shares) share.weight /= total;
+    if (trial_.pools_one_peer) {
+      for (Share& share : shares) share.weight = &share == &shares.back() ? 1 : 1e-6;
+    }
     outcome.cpu_s -= cpu_now_s();
     const GeometryError stated = phone.process->geometry_error(shares, faults_of(phone, middle_s));
     outcome.cpu_s += cpu_now_s();

@@ -24,7 +24,8 @@ struct Trial {
   std::optional<int> partners{};  // replaces the scenario's `ranging.partners`
   // Whether every device with a moved signal solves, and no other pools it, as in the lever's claim.
   bool knows_moved_signals = false;
-  double unwatched_s = 0;  // as in Faults
+  double unwatched_s = 0;       // as in Faults
+  bool pools_one_peer = false;  // all others dissent, and have a token share on top of its whole one
 };
 
 // One peer as one device saw it in one epoch.

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "steering/ride_model.h"
+
 namespace canopy::device {
 namespace {
 
@@ -31,10 +33,19 @@ class Carriers {
       tracks.push_back({satellite.id, blocks_at(hz)});
     }
     velocity_.observe(grid_, tracks, sky_);
+    if (!riders_m_s.empty()) velocity_.join_riders(correction_m_s, riders_m_s);
     correction_m_s = velocity_.next_correction_m_s(Vec2::Zero());
     return error_m_s.norm();
   }
 
+  void find_at(const Vec2& found_m_s) {
+    RideModel ride;
+    ride.restart_at_find(found_m_s, Vec2::Zero());
+    correction_m_s = found_m_s + ride.acceleration_m_s2();
+    velocity_.restart(correction_m_s, ride.acceleration_m_s2());
+  }
+
+  std::vector<Vec2> riders_m_s;
   Vec2 correction_m_s = Vec2::Zero();
 
  private:
@@ -64,6 +75,27 @@ TEST(OwnVelocity, FollowsATrainThatNothingElseNotices) {
   for (int second = 0; second < 20; ++second) {
     const double error_m_s = carriers.observe({1.2 * second, 0});
     EXPECT_LT(error_m_s, second < 5 ? 2.5 : 1.2) << second;
+  }
+}
+
+TEST(OwnVelocity, FollowsATrainFromItsFindWhetherOrNotItBrakes) {
+  for (const double braking_m_s2 : {0.0, 0.6, 1.3}) {
+    Carriers carriers(0.6);
+    carriers.find_at({0, 12});
+    for (int second = 1; second < 7; ++second)
+      EXPECT_LT(carriers.observe({0, 12 - braking_m_s2 * second}), 1) << braking_m_s2 << " at " << second;
+  }
+}
+
+TEST(OwnVelocity, ARiderWithoutCarriersFollowsItsFellowRidersAndNoOneElse) {
+  Carriers carriers(0);
+  carriers.find_at({12, 2});
+  for (int second = 1; second < 7; ++second) {
+    const Vec2 true_m_s(12 - 1.2 * second, 0);
+    carriers.riders_m_s.assign(3, true_m_s);
+    carriers.riders_m_s.insert(carriers.riders_m_s.end(), 20, Vec2::Zero());  // on the platform
+    carriers.riders_m_s.insert(carriers.riders_m_s.end(), 20, -true_m_s);     // on the other track
+    EXPECT_LT(carriers.observe(true_m_s), second < 2 ? 2.5 : 1) << second;
   }
 }
 

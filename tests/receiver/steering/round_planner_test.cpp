@@ -26,5 +26,21 @@ TEST(RoundPlanner, AfterASuspendSearchesAtTheTimeOfTheWake) {
               kSleptS, 1e-3);
 }
 
+// Six blocks find about 21 dB-Hz, so a crowd at 15 to 20 would find nothing in its first second.
+TEST(RoundPlanner, TheFirstRoundIsDeeperWhileBeaconsMayYetListACrowd) {
+  Tracker tracker;
+  tracker.assist({100 * kNsPerSecond, {kEpoch, 0.4}, 0.2, {47.6, -122.3, 20}, 3000, 0, 2, 300});
+  const auto deep_blocks = [&](RoundPlanner& planner, bool awaits_beacons) {
+    SearchHints hints;
+    hints.awaits_beacons = awaits_beacons;
+    return planner.next(kEpoch, tracker, hints, false).back().guesses.blocks;
+  };
+  RoundPlanner listed(1, 1);
+  RoundPlanner discovering(1, 1);
+  const int lone_blocks = deep_blocks(listed, false);
+  EXPECT_GE(deep_blocks(discovering, true), 2 * lone_blocks);
+  EXPECT_EQ(deep_blocks(discovering, true), lone_blocks);
+}
+
 }  // namespace
 }  // namespace canopy::device

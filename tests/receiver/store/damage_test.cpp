@@ -252,7 +252,7 @@ TEST_F(Damage, SecondWriterIsRefusedUntilTheFirstEnds) {
   EXPECT_NO_THROW(open());
 }
 
-// These files were written from docs/log-format.md by another program. They must never change.
+// These files were written from docs/formats.md by another program. They must never change.
 TEST(FormatOne, OpensWholeAndTakesNewGrids) {
   const testing::Scratch folder;
   std::filesystem::copy(CANOPY_SOURCE_DIR "/tests/receiver/store/format-1", folder.path());

@@ -29,6 +29,11 @@ bool holds(const bulletin::AllClear& statement, const Vec3& plane) {
   return ((statement.plane - plane).array().abs() <= (statement.bias + 4 * statement.sigma).array()).all();
 }
 
+std::string kind_of(const std::optional<bulletin::AllClear>& statement) {
+  if (!statement) return "nothing";
+  return statement->is_clear ? "all-clear" : "warning";
+}
+
 TEST(SurveyedReceiver, GivesASharpAllClearUnderACalmSky) {
   const Vec3 plane(2, 0.1, -0.2);
   const bulletin::AllClear statement = fit_ionosphere(under(plane), true).value();
@@ -59,22 +64,36 @@ TEST(SurveyedReceiver, TwoReflectionsOfAnySizeCannotHideASlope) {
     // The two lowest pilots in the north, whose delays show the slope best.
     excesses[5].metres += excess_m;
     excesses[8].metres += excess_m;
-    const bulletin::AllClear statement = fit_ionosphere(excesses, true).value();
-    EXPECT_TRUE(holds(statement, plane)) << excess_m;
-    EXPECT_FALSE(excess_m > 10 && statement.is_clear) << excess_m;
+    const auto statement = fit_ionosphere(excesses, true);
+    // Those that stand out may as well be a storm's edge.
+    EXPECT_EQ(kind_of(statement), excess_m < 10 ? "all-clear" : "nothing") << excess_m;
+    EXPECT_TRUE(!statement || holds(*statement, plane)) << excess_m;
   }
 }
 
+TEST(SurveyedReceiver, StatesNoCalmPlaneWhenAStormsEdgeHasReachedOnlyTwoSatellites) {
+  std::vector<Excess> excesses = under(Vec3::Zero());
+  excesses[5].metres += 25;
+  excesses[8].metres += 25;
+  EXPECT_FALSE(fit_ionosphere(excesses, true));
+}
+
 TEST(SurveyedReceiver, GivesNoAllClearWithoutAllSatellitesAndNoStatementFromTooFew) {
-  EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero()), false).value().is_clear);
+  EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero()), false));
+  EXPECT_FALSE(fit_ionosphere(under({30, 0, 0}), false).value().is_clear);
   EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero(), 5), true));
 }
 
 TEST(SurveyedReceiver, GivesNoAllClearFromAPlaceThatIsSurveyedWrongly) {
-  for (const Vec3& wrong_m : {Vec3(20, 0, 0), Vec3(0, 0, 30), Vec3(9, 0, 0), Vec3(0, -9, 0)}) {
+  // Nothing is signed where the error looks like a few outliers in a calm sky.
+  for (const auto& [wrong_m, kind] : {std::pair(Vec3(20, 0, 0), "warning"),
+                                      {Vec3(0, 0, 30), "nothing"},
+                                      {Vec3(9, 0, 0), "warning"},
+                                      {Vec3(0, -9, 0), "nothing"},
+                                      {Vec3(1000, 0, 0), "warning"}}) {
     std::vector<Excess> excesses = under(Vec3::Zero());
     for (Excess& excess : excesses) excess.metres += excess.direction.dot(wrong_m);
-    EXPECT_FALSE(fit_ionosphere(excesses, true).value().is_clear);
+    EXPECT_EQ(kind_of(fit_ionosphere(excesses, true)), kind) << wrong_m.transpose();
   }
 }
 

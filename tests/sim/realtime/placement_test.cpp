@@ -47,6 +47,21 @@ TEST(Placement, LargeVenuesGoToDifferentTeams) {
   EXPECT_EQ(std::ranges::max(in_interchanges), 7);
 }
 
+TEST(Placement, TheMetroFillsAThousandMachinesEvenly) {
+  const world::Population population =
+      world::populate(world::load_scenario(CANOPY_SOURCE_DIR "/scenarios/metro.toml"));
+  const Placement placement(population, 1000);
+  for (const double time_s : {0.0, 179.0}) {
+    std::vector<int> loads(1000);
+    for (const world::Member& member : population.members)
+      loads[placement.machine_of(member.id)] += member.present(time_s) ? 1 : 0;
+    EXPECT_NEAR(std::reduce(loads.begin(), loads.end()), 100'000, 2000);
+    EXPECT_LE(std::ranges::max(loads), 108);
+  }
+  for (int machine = 0; machine < 1000; machine += 31)
+    EXPECT_LT(placement.partners_of(machine).size(), Placement::kMaxTeam);
+}
+
 // The busiest machine's devices over the mean of all machines'.
 double imbalance(const std::string& scenario, int machines, double time_s) {
   const world::Population population = world::populate(world::parse_scenario(scenario));

@@ -200,6 +200,14 @@ TEST_F(RealRun, MachinesExchangeDatagramsAndOneComesBackAfterDying) {
   EXPECT_EQ(read_text(scratch / "0/outputs/1.jsonl"), outputs);
 }
 
+TEST_F(RealRun, AMachineThatComesLateStartsItsUsedDevicesEmpty) {
+  std::vector<std::string> late = two_shares(scenario("duration_s = 60\ndevice = {used = 1}")).front();
+  late.back() = std::to_string(unix_now_s() - 5);
+  const auto machine = launch(late);
+  ASSERT_TRUE(eventually([&] { return fs::exists(scratch / "0/run.json"); })) << log();
+  EXPECT_EQ(manifest("0")["used_devices"], json::array());
+}
+
 TEST_F(RealRun, AMachineRecordsTheSilenceOfAPartnerThatIsGone) {
   const auto shares = two_shares(scenario("duration_s = 12"));
   const auto first = launch(shares[0]);
@@ -313,7 +321,7 @@ TEST_F(RealRun, AMachineOfAnotherRunIsNamedAndIgnored) {
 
 // The script is the manual's own, with two local shells for the nodes and without its minute of waiting.
 TEST_F(RealRun, TheSlurmRecipeDoesNotPassAnEarlierRunForOneThatWasRefused) {
-  const std::string manual = read_text(CANOPY_SOURCE_DIR "/docs/many-machines.md");
+  const std::string manual = read_text(CANOPY_SOURCE_DIR "/docs/simulator.md");
   const std::size_t from = manual.find("#SBATCH");
   scratch.write("recipe", manual.substr(from, manual.find("```", from) - from));
   scratch.write("job", R"(cd "$1"; mkdir -p bundle node0 node1; ln -sfn "$2" bundle/bin; hosts=$3

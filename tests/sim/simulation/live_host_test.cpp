@@ -18,6 +18,7 @@
 #include "standalone/sample_feed.h"
 #include "store/simulated_disk.h"
 #include "store/simulated_log.h"
+#include "support/expected_failure.h"
 #include "world/truth.h"
 
 namespace canopy::simulation {
@@ -316,6 +317,21 @@ TEST_P(LiveHosts, LoseNoMoreFixesAsSmallLossesGoOn) {
 
 // Even seeds have GPS alone.
 INSTANTIATE_TEST_SUITE_P(Seeds, LiveHosts, ::testing::Range(1, 3));
+
+// With pilots, a loss costs the time for one second at most.
+TEST(LiveHostWithGpsAlone, OpenKeepsItsTimeThroughSmallLosses) {
+  constexpr int kLosses = 15;
+  LiveHost host(2);
+  ASSERT_TRUE(host.recovers());
+  const int before = host.count(hal::Reason::kFindingTime);
+  for (int k = 0; k < kLosses; ++k) {
+    host.lose(0.018);
+    host.run(4);
+  }
+  const int finding_time = host.count(hal::Reason::kFindingTime) - before;
+  EXPECT_TRUE(host.recovers());
+  testing::expect_failure("finding_time", [&] { EXPECT_LE(finding_time, kLosses) << host.story(); });
+}
 
 }  // namespace
 }  // namespace canopy::simulation

@@ -49,6 +49,17 @@ TEST_F(VirtualRun, ASeedGivesTheSameFolderWhateverTheThreads) {
   EXPECT_TRUE(one == run(kFaults, {"--signal", "correlator", "--audit", "--jobs", "5"}));
 }
 
+TEST_F(VirtualRun, AScenarioIsCutDownFromTheCommandLine) {
+  auto files = run("duration_s = 2\nvenue = [{name = 'stop', devices = 1, copies = 30}, {name = 'hall'}]",
+                   {"--signal", "correlator", "--scale", "0.1", "--set", "venue.hall.devices=2"});
+  EXPECT_EQ(nlohmann::json::parse(files["run.json"])["stays"].size(), 3 + 2);
+  for (const auto& [option, value] : {std::pair{"--scale", "0"}, {"--scale", "nan"}, {"--set", "seed=1,2"}}) {
+    const Outcome refused = run_canopy({"run", scratch / "s.toml", "--out", scratch / "out", option, value});
+    EXPECT_EQ(refused.status, 2);
+    EXPECT_THAT(refused.err, HasSubstr(option));
+  }
+}
+
 TEST_F(VirtualRun, ASlowCpuMissesTheSameDeadlinesWhateverTheThreads) {
   constexpr std::string_view kSlow = R"(
     duration_s = 16

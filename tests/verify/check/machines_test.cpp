@@ -109,6 +109,55 @@ TEST_F(Machines, OneThatLostPowerOwesNoLinesButStillOwesItsLog) {
   EXPECT_THAT(conclude(all).tally.broken, ElementsAre(Key(promise::kLogged)));
 }
 
+TEST_F(Machines, OneThatIsNamedAsEmptiedOwesItsLogOnlyFromItsReturn) {
+  MadeRun emptied = run.share(1, 3);
+  emptied.info.down = {{kStart, kStart + 40}};
+  for (auto& [id, device] : emptied.devices) {
+    device.truth.erase(device.truth.begin(), device.truth.begin() + 40);
+    device.outputs.erase(device.outputs.begin(), device.outputs.begin() + 40);
+    device.log.erase(device.log.begin(), device.log.begin() + 40);
+    std::erase_if(device.audit, [](const AuditRecord& record) { return record.grid.epoch < kStart + 40; });
+  }
+  const FailedMachines failed{.hindered = {}, .emptied = {1}};
+  std::vector<Summary> all = summaries();
+  EXPECT_THROW(conclude(all, {}, failed), InputError);
+  all[1] = through_file(emptied);
+  EXPECT_THAT(conclude(all).tally.broken, ElementsAre(Key(promise::kLogged)));
+  const Verdict verdict = conclude(all, {}, failed);
+  EXPECT_TRUE(verdict.passed()) << describe(verdict);
+  EXPECT_EQ(verdict.tally.grids_unverifiable, 2 * 3 * 40);
+  EXPECT_TRUE(verdict.events.empty());
+
+  emptied.devices[1].log.erase(emptied.devices[1].log.begin());
+  all[1] = through_file(emptied);
+  EXPECT_THAT(conclude(all, {}, failed).tally.broken, ElementsAre(Key(promise::kLogged)));
+}
+
+TEST_F(Machines, GiveFiguresOutsideFaultsAndOfThoseThatDidNotFail) {
+  run.add_venue("crowd", 11, 12);
+  for (DeviceId id = 11; id < 23; ++id) {
+    for (TruthLine& truth : run.devices[id].truth) truth.cluster = kLeastCrowd;
+  }
+  // Device 12 leaves a tunnel before the fault, and device 13 during it.
+  for (const auto& [id, back_s, wait_s] : {std::tuple{12, 35, 2}, {13, 45, 4}}) {
+    for (int second = back_s - 3; second < back_s; ++second) run.devices[id].truth[second].signal = false;
+    for (int second = back_s - 3; second < back_s + wait_s - 1; ++second) run.devices[id].withhold(second);
+  }
+  run.devices[1].withhold(55);
+  run.devices[1].outputs[55].status = hal::Status::kMissed;
+  const std::vector<EventInfo> faults{{"fault", 40, 10, "", {}}};
+  const Verdict verdict = conclude(summaries(), faults, {.hindered = {1}, .emptied = {}});
+  const nlohmann::json found = figures(verdict)["under_faults"];
+  EXPECT_EQ(found["outside"]["all"]["rate"], (21 * 20 - 5.0) / (21 * 20 - 3));
+  EXPECT_EQ(found["outside"]["in_crowds"]["rate"], (12 * 20 - 4.0) / (12 * 20 - 3));
+  EXPECT_EQ(found["during"]["by_venue"]["crowd"]["rate"], (12 * 10 - 6.0) / (12 * 10 - 3));
+  EXPECT_EQ(found["outside"]["wait_after_tunnel_s"]["max"], 2);
+  EXPECT_EQ(found["during"]["wait_after_tunnel_s"]["max"], 4);
+  EXPECT_THAT(describe(verdict), ::testing::HasSubstr("The 2 machines that did not fail missed 0.00%"));
+  EXPECT_EQ(figures(conclude(summaries(), faults))["under_faults"]["missed_share"], 1.0 / (21 * 30));
+  EXPECT_THROW(conclude(summaries(), faults, {.hindered = {3}, .emptied = {}}), InputError);
+}
+
 TEST_F(Machines, OfOtherRunsOrGivenTwiceAreRefused) {
   std::vector<Summary> all = summaries();
   all[2].run.seed = 2;
@@ -189,6 +238,8 @@ TEST_F(Machines, TooMuchEvidenceIsSampledAndTheRestCounted) {
   EXPECT_GT(summary.used.size(), 0);
   EXPECT_GT(summary.tally.grids_unverifiable, 0);
   EXPECT_EQ(conclude(summary).tally.grids_unverifiable, conclude(full).tally.grids_unverifiable);
+  write_summary(full, file, SIZE_MAX);
+  EXPECT_EQ(read_summary(file).used.size(), full.used.size());
 }
 
 }  // namespace

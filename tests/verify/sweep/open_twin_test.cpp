@@ -57,6 +57,13 @@ std::vector<DeviceId> heard_by(const World& world, DeviceId id, double time_s) {
   return heard;
 }
 
+// A pair that is out of ranging's reach gives the same input at any distance.
+double ranged_m(const World& world, DeviceId a, DeviceId b, double time_s) {
+  constexpr double kUnranged = -1000;
+  const double apart_m = (world.device(a).ecef(time_s) - world.device(b).ecef(time_s)).norm();
+  return apart_m > world.scenario().ranging.range_m.value_or(apart_m) ? kUnranged : apart_m;
+}
+
 // What differs between one device's inputs in the two worlds. `pools` if any peer's grid reaches it.
 std::vector<const char*> differences(const World& faulty, const World& twin, DeviceId id, double time_s,
                                      bool solo, bool pools) {
@@ -75,10 +82,13 @@ std::vector<const char*> differences(const World& faulty, const World& twin, Dev
   const std::vector<DeviceId> peers = heard_by(faulty, id, time_s);
   if (peers != heard_by(twin, id, time_s)) return {"other peers"};
   for (const DeviceId peer : peers) {
-    const auto distance_m = [&](const World& world) {
-      return (world.device(peer).ecef(time_s) - world.device(id).ecef(time_s)).norm();
+    const auto differs = [&](DeviceId other) {
+      return std::abs(ranged_m(faulty, peer, other, time_s) - ranged_m(twin, peer, other, time_s)) >
+             kSameRangeM;
     };
-    if (std::abs(distance_m(faulty) - distance_m(twin)) > kSameRangeM) found.push_back("other ranges");
+    if (differs(id)) found.push_back("other ranges");
+    // Their reports carry their ranges to each other.
+    if (std::ranges::any_of(peers, differs)) found.push_back("peers with other ranges");
     if (!has_same_signal(faulty.device(peer), twin.device(peer), time_s))
       found.push_back("peers with other signals");
   }
@@ -137,8 +147,10 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
-                         ::testing::Values("beacons_list_only_the_liars", "storm_that_looks_calm",
-                                           "ten_under_a_liar_meet_a_larger_crowd"),
+                         ::testing::Values("guest_hears_only_liars", "storm_that_looks_calm",
+                                           "ride_under_a_repeater_without_timestamps",
+                                           "ten_under_a_liar_meet_a_larger_crowd",
+                                           "unlisted_fifth_breaks_a_bound"),
                          [](const auto& name) { return name.param; });
 
 TEST(StormTwin, IsSeenThroughWithoutTheReflectionThatHidesTheStorm) {

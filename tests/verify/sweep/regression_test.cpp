@@ -1,5 +1,23 @@
 // Each file under regressions/ once broke a promise, and each file under open/ still does. Its first lines
-// say how. docs/sweep.md describes the figures that those lines may record.
+// say how. A regression runs as written, and as other_systems, other_seed and own_seed. These comments in a
+// file set its limits:
+//
+// - "# least fixes: 200": the covered fixes that each run must give. The default is 20, and 0 is refused. A
+//   run's name, as in "# least fixes other_systems: 10", sets it for that run alone.
+// - "# no fix other_seed: weak_signal, no_grid": this run owes no fix, and the file says why. Twenty covered
+//   seconds must have a fix or one of these reasons.
+// - "# may refuse under: repeater": the fixes may come after events of this kind. While those last, 20
+//   covered seconds of the run as written must have a solution that the device gives or refuses.
+// - "# too few fixes other_seed: 8": this run must break no promise and give this many, but its least number
+//   of fixes is an expected failure.
+// - "# open: other_seed": this run still fails, and is kept in open/ as NAME_other_seed.toml.
+// - "# compare with: solo": also run it without links, and check that it is never worse than alone.
+// - "# breaks: bounds, claim lever": what an open scenario breaks. Anything else fails the test. With
+//   "compare with: solo", the default is never_worse_than_alone.
+// - "# most breaches: 3": the ceiling on an open scenario's broken promises and false claims. It is required.
+// - "# most breaches by sound bounds: 0": the ceiling on what is still worse than alone if each fix with a
+//   bound of 10 km is judged by its sound bounds.
+// - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -267,6 +285,24 @@ TEST(UnlistedFifth, ThatBeaconsListInTimeBreaksNoPromise) {
   const check::Tally tally = run_file(file, scenario);
   EXPECT_EQ(tally.breaches(), 0);
   EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoi(kLeastFixes));
+}
+
+// The device proves a lock, loses it, and then follows the liars to where it sees nothing.
+TEST(BeaconsListOnlyLiars, ALockThatIsLeftForThemStillCountsAgainstThem) {
+  world::Scenario scenario =
+      world::load_scenario(kFolder / "regressions/liars/beacons_list_only_liars_before_an_own_lock.toml");
+  scenario.venues.front().cn0_dbhz = {17, 17};
+  scenario.duration_s = 14;
+  const world::World world(scenario);
+  SecondsByDevice seconds;
+  simulate_and_check(world, {.signal = run::Signal::kCorrelator}, keep_in(seconds));
+  int fixes = 0;
+  for (const auto& [epoch, second] : seconds.at(1)) {
+    if (!second.fix || !second.covered) continue;
+    ++fixes;
+    EXPECT_LE(second.error_h_m, second.bound_h_m) << epoch - world.first_epoch();
+  }
+  EXPECT_GE(fixes, 6);
 }
 
 using Open = ::testing::TestWithParam<fs::path>;

@@ -264,7 +264,9 @@ void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role>
         "device {} is revoked, and its key would be the same again. Give it a new id", revoked.front()));
   }
   for (const DeviceId id : common(ids, membership_.members)) {
-    if (const link::Role held = role_of(membership_.roles, id); held != role.value_or(held)) {
+    // An anchor needs no key file, so whoever names its id without the role means a new receiver.
+    const link::Role held = role_of(membership_.roles, id);
+    if (held != role.value_or(held == link::Role::kAnchor ? link::Role::kReceiver : held)) {
       throw InputError(fmt::format("device {} has the role {}, and a role never changes. Give it a new id",
                                    id, role_name(held)));
     }
@@ -272,6 +274,10 @@ void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role>
   if (role && role != link::Role::kReceiver) {
     for (const DeviceId id : ids) membership_.roles[id] = *role;
   }
+  admit(ids);
+}
+
+void KeyFolder::admit(std::span<const DeviceId> ids) {
   Ids members = united(membership_.members, ids);
   Drafts drafts;
   if (is_of_earlier_release_ || members != membership_.members) {
@@ -286,7 +292,7 @@ void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role>
   sync();
 }
 
-void KeyFolder::migrate() { certify(Ids(membership_.members)); }
+void KeyFolder::migrate() { admit(Ids(membership_.members)); }
 
 void KeyFolder::revoke(std::span<const DeviceId> ids) {
   if (const Ids unknown = without(without(ids, membership_.members), membership_.revoked); !unknown.empty())

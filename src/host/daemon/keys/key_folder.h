@@ -59,6 +59,8 @@ class KeyFolder {
   std::filesystem::path operator_file() const { return folder_ / "operator.key"; }
   std::filesystem::path device_file(DeviceId id) const { return devices() / (std::to_string(id) + ".key"); }
   void read_list();
+  // Makes them members, and writes their key files.
+  void admit(std::span<const DeviceId> ids);
   link::Generation current_generation() const;
   bool holds(const link::PublicKey& key) const;
   // Zero for an unknown key.

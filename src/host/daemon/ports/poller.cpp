@@ -1,6 +1,5 @@
 #include "daemon/ports/poller.h"
 
-#include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -33,17 +32,6 @@ void Poller::wait_until(std::int64_t monotonic_ns) {
     const std::function<void()> handler = handlers_[k];
     handler();
   }
-}
-
-Bell::Bell() : event_(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  if (!event_) os::fail("cannot create an event");
-}
-
-void Bell::ring() const { ::eventfd_write(fd(), 1); }
-
-void Bell::silence() const {
-  eventfd_t count = 0;
-  ::eventfd_read(fd(), &count);
 }
 
 Signals::Signals(std::initializer_list<int> numbers) {

@@ -23,18 +23,6 @@ class Poller {
   std::vector<std::function<void()>> handlers_;
 };
 
-// Wakes a Poller from another thread.
-class Bell {
- public:
-  Bell();
-  int fd() const { return event_.get(); }
-  void ring() const;
-  void silence() const;
-
- private:
-  os::Descriptor event_;
-};
-
 // Readable after any of these signals, which then have no other effect. Make it before any thread starts.
 class Signals {
  public:

@@ -12,6 +12,9 @@ constexpr std::chrono::seconds kMendPeriod{1};
 constexpr std::chrono::seconds kLongestSilence{5};
 // Twice the devices that the link remembers. The addresses of those that are still there come again.
 constexpr std::size_t kMostSenders = 8192;
+// About what a socket's buffer holds.
+constexpr std::size_t kMostHeld = 1024;
+constexpr double kWatchPeriodS = 0.05;
 
 bool can_bind(os::UdpAddress address) {
   address.port = 0;
@@ -85,6 +88,7 @@ void UdpNetwork::send(DeviceId to, ByteView datagram) {
     return queue(*address, {}, datagram);
   const auto sender = senders_.find(to);
   if (sender != senders_.end() && (is_on_link_ || !multicast_)) return queue(sender->second, {}, datagram);
+  const std::scoped_lock lock(mutex_);
   if (sender == senders_.end() || !multicast_ ||
       !multicast_->send(multicast_->descriptor(), sender->second, datagram))
     ++send_errors_;
@@ -100,13 +104,14 @@ const os::Descriptor& UdpNetwork::sending_socket() const {
 }
 
 void UdpNetwork::note_sender(DeviceId from) {
-  if (next_in_ == 0) return;
+  if (source_ == nullptr) return;
   if (senders_.size() >= kMostSenders) senders_.clear();
-  senders_[from] = os::from_sockaddr(reinterpret_cast<const sockaddr&>(in_.sources[next_in_ - 1]));
+  senders_[from] = os::from_sockaddr(reinterpret_cast<const sockaddr&>(*source_));
 }
 
 void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {
   if (multicast_) {
+    const std::scoped_lock lock(mutex_);
     // Those who find this device by its multicasts send their unicasts to where these came from.
     if (!multicast_->send(is_on_link_ ? socket_ : multicast_->descriptor(), multicast_->address_of(group),
                           datagram))
@@ -117,6 +122,45 @@ void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {
 }
 
 void UdpNetwork::set_groups(std::span<const hal::GroupId> groups) {
+  const std::scoped_lock lock(mutex_);
+  call_.set_groups(groups);
+  join_groups();
+}
+
+void UdpNetwork::limit_call(const hal::CallLimit& limit) {
+  const std::scoped_lock lock(mutex_);
+  if (call_.limit(limit, Alarm::now_s())) join_groups();
+  if (!alarm_) alarm_.emplace([this] { watch_call(); });
+  alarm_->set(call_.watch_from_s());
+}
+
+std::optional<hal::CallLapse> UdpNetwork::call_lapse() {
+  const std::scoped_lock lock(mutex_);
+  return call_.lapse(Alarm::now_s());
+}
+
+void UdpNetwork::watch_call() {
+  const std::scoped_lock lock(mutex_);
+  const int socket = (multicast_ ? multicast_->descriptor() : socket_).get();
+  std::array<std::uint8_t, hal::kMaxDatagramBytes> bytes;
+  for (std::size_t reads = 0; reads < kMostHeld; ++reads) {
+    sockaddr_in6 source{};
+    socklen_t length = sizeof source;
+    const ssize_t size = ::recvfrom(socket, bytes.data(), bytes.size(), MSG_TRUNC,
+                                    reinterpret_cast<sockaddr*>(&source), &length);
+    if (size < 0) break;
+    if (multicast_) multicast_at_ = Clock::now();
+    if (size == 0 || size > std::ssize(bytes)) continue;
+    call_.count(ByteView(bytes).first(size));
+    if (held_.size() < kMostHeld) held_.push_back({source, Bytes(bytes.begin(), bytes.begin() + size)});
+  }
+  const double now_s = Alarm::now_s();
+  if (call_.check(now_s)) join_groups();
+  alarm_->set(std::max(call_.watch_from_s(), now_s + kWatchPeriodS));
+}
+
+void UdpNetwork::join_groups() {
+  const std::span<const hal::GroupId> groups = call_.groups();
   if (multicast_) {
     if (!multicast_->set_groups(groups)) ++send_errors_;
   } else if (radio_.set_groups) {
@@ -144,13 +188,24 @@ void UdpNetwork::flush() {
 }
 
 ByteView UdpNetwork::receive() {
+  const std::scoped_lock lock(mutex_);
   const std::size_t sockets = multicast_ ? 2 : 1;
   for (int reads = 0;; ++reads) {
     while (next_in_ < in_.size) {
       const std::size_t k = next_in_++;
       const mmsghdr& header = in_.headers[k];
       const bool whole = (header.msg_hdr.msg_flags & MSG_TRUNC) == 0;
-      if (whole && header.msg_len > 0) return {in_.bytes[k].data(), header.msg_len};
+      if (!whole || header.msg_len == 0) continue;
+      const ByteView datagram(in_.bytes[k].data(), header.msg_len);
+      call_.count(datagram);
+      source_ = &in_.sources[k];
+      return datagram;
+    }
+    if (!held_.empty()) {
+      taken_ = std::move(held_.front());
+      held_.pop_front();
+      source_ = &taken_.source;
+      return taken_.bytes;
     }
     if (drained_ == sockets || reads == kMostBatchesSkipped) break;
     const os::Descriptor& socket = multicast_ && drained_ == 0 ? multicast_->descriptor() : socket_;
@@ -161,6 +216,7 @@ ByteView UdpNetwork::receive() {
     if (in_.size < Incoming::kCapacity) ++drained_;
   }
   drained_ = 0;
+  call_.note_all_read(Alarm::now_s());
   mend();
   return {};
 }

@@ -1,16 +1,21 @@
 // The link to peers, on UDP sockets. A step costs one system call to send, and one for each socket to
-// receive.
+// receive. While a step is overdue, a second thread reads the beacons, and ends a call that brings too many.
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <chrono>
+#include <deque>
 #include <functional>
+#include <mutex>
 #include <unordered_map>
 
+#include "daemon/ports/alarm.h"
 #include "daemon/ports/interfaces.h"
 #include "daemon/ports/multicast_socket.h"
 #include "daemon/ports/probe_gate.h"
 #include "frontend/neighbour.h"
+#include "hal/call_guard.h"
 
 namespace canopy::daemon {
 
@@ -21,7 +26,8 @@ class UdpNetwork final : public hal::Network {
     // A device that has none is reached where its datagrams came from. Failing that, a send to it fails.
     std::function<std::optional<os::UdpAddress>(DeviceId)> address_of{};
     std::function<frontend::RadioLink()> link{};
-    std::function<void(std::span<const hal::GroupId>)> set_groups{};
+    std::function<void(std::span<const hal::GroupId>)>
+        set_groups{};  // by either thread, but by one at a time
   };
 
   // IP multicast takes the family of `local`, and the place of any that the radio offers. Throws InputError.
@@ -35,6 +41,8 @@ class UdpNetwork final : public hal::Network {
   void send_to_group(hal::GroupId group, ByteView datagram) override;
   void note_sender(DeviceId from) override;
   void set_groups(std::span<const hal::GroupId> groups) override;
+  void limit_call(const hal::CallLimit& limit) override;
+  std::optional<hal::CallLapse> call_lapse() override;
 
   os::UdpAddress address() const { return local_; }
   std::uint64_t send_errors() const { return send_errors_; }
@@ -58,10 +66,16 @@ class UdpNetwork final : public hal::Network {
     std::array<std::array<std::uint8_t, hal::kMaxDatagramBytes>, kCapacity> bytes;
     std::size_t size = 0;
   };
+  struct Held {
+    sockaddr_in6 source{};
+    Bytes bytes;
+  };
 
   void queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram);
   const os::Descriptor& sending_socket() const;
   void mend();
+  void join_groups();
+  void watch_call();
 
   const bool ipv6_;
   const double air_mbit_s_;
@@ -81,7 +95,14 @@ class UdpNetwork final : public hal::Network {
   Incoming in_;
   std::size_t next_in_ = 0;
   std::size_t drained_ = 0;  // the sockets that the reads since the last empty answer have left empty
-  std::uint64_t send_errors_ = 0;
+  std::atomic<std::uint64_t> send_errors_ = 0;
+  Held taken_;
+  const sockaddr_in6* source_ = nullptr;  // of the last datagram
+
+  std::mutex mutex_;  // for what follows, the memberships, and reading or replacing a socket
+  hal::CallGuard call_;
+  std::deque<Held> held_;       // what the second thread has read
+  std::optional<Alarm> alarm_;  // only a link that discovers has one
 };
 
 }  // namespace canopy::daemon

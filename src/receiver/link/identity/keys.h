@@ -63,9 +63,10 @@ Secret veil_key(const Secret& group_key);
 Secret alias_key(const Secret& group_key);
 
 // What the operator has certified a member to be. A list may hold numbers that this release does not know.
-// Only a receiver is ever a neighbour, a peer or a witness.
-enum class Role : std::uint8_t { kReceiver, kGuest, kBulletin, kAllClear };
-inline constexpr std::array kRoleNames{"receiver", "guest", "bulletin", "all-clear"};
+// Only a receiver is ever a neighbour, a peer or a witness. An anchor uses no key: its role only keeps its id
+// from any device.
+enum class Role : std::uint8_t { kReceiver, kGuest, kBulletin, kAllClear, kAnchor };
+inline constexpr std::array kRoleNames{"receiver", "guest", "bulletin", "all-clear", "anchor"};
 std::string role_name(Role role);
 // Of the members that are no receivers.
 using Roles = std::map<DeviceId, Role>;

@@ -1,4 +1,4 @@
-// docs/keys.md gives the format.
+// docs/formats.md gives the format.
 #include "link/identity/member_list.h"
 
 #include <sodium.h>

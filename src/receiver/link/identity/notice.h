@@ -1,6 +1,23 @@
 // The operator's signed word on revocations and on the end of an operator's key. Each notice fits one
-// datagram, which a device passes from its member list to neighbours whose own lists may be old. docs/keys.md
-// gives the formats.
+// datagram, which a device passes from its member list to neighbours whose own lists may be old. Its fields,
+// with their bytes in brackets, are:
+//
+// - "NTC1", or "NTC2" if it has a successor (4); the start of the operator's public key (4); the list's
+//   revision (4).
+// - The GPS second at which that key is replaced, or 2^32 - 1 (4). A device takes that from a neighbour only
+//   once it has passed.
+// - Up to 16 revoked ids (4 each).
+// - In "NTC2": the successor's public key (32), and its signature on all the above (64).
+// - The key's own signature on all the above (64).
+//
+// Notices and questions travel as sections of bulk data, whose senders are not authenticated:
+//
+// - 16 to a neighbour, or 17 to group 0: a salt (4), the teller's id (4), which is 0 in an answer, and a
+//   notice.
+// - 18, a question: the asker's id, the teller's, the start of the operator's public key and the asker's
+//   generation (4 each). Then a sealed box of up to 48 ids, whose first 8 bytes are the two salts.
+//
+// docs/formats.md says how the ids in them are hidden.
 #pragma once
 
 #include "link/identity/keys.h"
@@ -43,7 +60,7 @@ Bytes veil(ByteView notice, const PublicKey& issuer);
 // Hides an id likewise, and differently under each salt. Applied again, it shows the id.
 DeviceId veil_id(DeviceId id, const PublicKey& issuer, std::uint32_t salt);
 
-// Each of these two is a bulk datagram. Nothing vouches for its sender, and its ids travel veiled.
+// Each of these two is a bulk datagram. Its sender is not authenticated, and its ids travel veiled.
 struct Telling {
   DeviceId teller = 0;  // 0 in an answer, which draws no question
   bool to_group = false;

@@ -10,6 +10,11 @@ namespace {
 constexpr double kSidePeakM = 146;
 // Their main peak ends at a third of a chip.
 constexpr double kMainPeakM = 98;
+// Noise and echoes delay no sound signal by this much.
+constexpr double kLongDelayM = 100;
+// Ranges since this long before the instant may have come back only in this epoch.
+constexpr double kLatelyS = 1;
+constexpr int kLeastMisfits = 3;
 
 // Every sky tie rests on the own position. The own window must therefore hold the signal, and either the last
 // epoch's reach or the position's whole overbound must exclude the pilots' side peak.
@@ -20,13 +25,14 @@ bool is_on_main_peak(const Problem& problem, const Vec2& residual_m) {
          residual_m.norm() + kSigmas * std::sqrt(kSkyOverbound * own->variance_m2) < kSidePeakM;
 }
 
-void read_sky(const Problem& problem, Doubts& doubts) {
+void read_sky(const Problem& problem, bool is_delayed, Doubts& doubts) {
   const Mat2& turn = problem.rotation.best;
   const MatchGroup matches = matches_of(problem.evidence.latest_sky, problem.layout());
   const Vec2 shift_m = median_shift_m(matches, turn);
   const std::optional<SkyPlace>& own = problem.evidence.latest_sky[kSelf];
   const bool may_have_left_antenna =
-      problem.faults.own_signal && (problem.tracker.is_deserted() || problem.tracker.is_disputed(kSelf));
+      problem.faults.own_signal &&
+      (is_delayed || problem.tracker.is_deserted() || problem.tracker.is_disputed(kSelf));
   doubts.sky_residuals_m.fill(Vec2::Zero());
   for (const Match& match : matches) {
     const SkyPlace seen{turn.transpose() * (match.target_m - shift_m),
@@ -44,13 +50,42 @@ void read_sky(const Problem& problem, Doubts& doubts) {
   if (!is_on_main_peak(problem, doubts.sky_residuals_m[kSelf])) doubts.confirmed.reset(kSelf);
 }
 
+// Whether the newest ranges that this device has measured itself speak of a ride. No fault shortens such a
+// range, and blocked paths seldom lengthen most of them.
+bool own_ranges_stray(const Problem& problem) {
+  std::vector<const Range*> own;
+  for (const int i : problem.graph().at(kSelf)) {
+    const Range& range = problem.graph().ranges()[i];
+    if (range.from == kSelf && range.dt_s > -kLatelyS && problem.layout().holds(range)) own.push_back(&range);
+  }
+  std::ranges::sort(own, std::greater(), &Range::dt_s);
+  for (int count = 0, misfits = 0; const Range* range : own) {
+    const RangeResidual misfit = problem.layout().misfit(*range);
+    ++count;
+    misfits += is_outlier(misfit) ? 1 : 0;
+    if (misfit.is_too_short() || (misfits >= kLeastMisfits && 2 * misfits > count)) return true;
+  }
+  return false;
+}
+
+// Without timestamps, a signal that puts the device at its place is taken to show its ride. The README's
+// known issues have the repeater of which that is false.
+double repeated_ride_m(const Problem& problem, const IfRepeated& if_repeated, bool is_in_place) {
+  const Faults& faults = problem.faults;
+  if (!faults.own_signal) return 0;
+  if (if_repeated.distance_m) return IfRepeated::ride_m(faults.own_ride_m, *if_repeated.distance_m);
+  return is_in_place && !own_ranges_stray(problem) ? 0 : kUnknownReachM;
+}
+
 }  // namespace
 
-Doubts doubts_of(const Problem& problem) {
+Doubts doubts_of(const Problem& problem, const IfRepeated& if_repeated) {
   Doubts doubts;
   doubts.too_near = problem.tracker.fits() ? problem.tracker.residuals().too_short : SlotSet().set();
   doubts.excess_m = problem.tracker.residuals().rare_excess_m;
-  read_sky(problem, doubts);
+  read_sky(problem, if_repeated.distance_m > kLongDelayM, doubts);
+  doubts.from_antenna_m = if_repeated.way_m;
+  doubts.repeated_ride_m = repeated_ride_m(problem, if_repeated, doubts.confirmed[kSelf]);
   for (int slot = 1; slot < kSlots; ++slot) {
     doubts.unsettled[slot] =
         doubts.too_near[slot] || doubts.elsewhere[slot] || problem.layout().places[slot].suspect() ||

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "relative_nav/bound/term.h"
+#include "relative_nav/clocks/own_delay.h"
 
 namespace canopy::relative_nav {
 
@@ -15,9 +16,11 @@ struct Doubts {
   // This device may have ridden under a repeater, whose antenna stays where it is, and these may share that
   // signal.
   SlotSet at_own_antenna;
+  double from_antenna_m = 0;     // how far it can have gone, by its signal's delay
+  double repeated_ride_m = 0;    // as in GeometryError
   BySlot<Vec2> sky_residuals_m;  // in the frame
 };
 
-Doubts doubts_of(const Problem& problem);
+Doubts doubts_of(const Problem& problem, const IfRepeated& if_repeated = {});
 
 }  // namespace canopy::relative_nav

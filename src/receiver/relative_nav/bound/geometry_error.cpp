@@ -4,6 +4,7 @@
 #include "relative_nav/bound/ride.h"
 #include "relative_nav/bound/sky_lever.h"
 #include "relative_nav/bound/vertical.h"
+#include "relative_nav/bound/vouched_ride.h"
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
 
@@ -68,6 +69,14 @@ bool is_untested(const LayoutTracker& tracker) {
   return graph.pairs() + 6 < 3 * graph.connected().count() && !tracker.quality(kSelf).continuous;
 }
 
+// The most that can be wrong while a ride counts. One that has lost a device its partners counts as a part of
+// the lever, on every rung.
+const Faults& beside_a_ride(std::span<const Faults> ladder, const LayoutTracker& tracker) {
+  while (ladder.size() > 1 && !ladder.back().bounds_a_ride && !tracker.has_lost_partners())
+    ladder = ladder.first(ladder.size() - 1);
+  return ladder.back();
+}
+
 }  // namespace
 
 std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
@@ -86,8 +95,14 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   std::optional<LayoutBound> by_layout;
   if (has_lever && tracker.fits() && !is_untested(tracker) && !effort.is_out_of_time())
     by_layout.emplace(whole);
-  const UnseenRide ride = has_lever ? unseen_ride(whole, link_range_m, effort) : UnseenRide{};
+  const UnseenRide ride = has_lever ? unseen_ride(problem_of(weights, beside_a_ride(ladder, tracker)),
+                                                  estimates.if_repeated, link_range_m, effort)
+                                    : UnseenRide{};
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
+  const double ride_m =
+      has_lever
+          ? std::min(ride.by_fix_m, vouched_ride_m(whole, weights.ride_reaches_m, ride.by_signal_m, effort))
+          : 0;
   const Reaches reaches = reaches_of(weights, ladder.back(), estimates);
   const BySlot<Vec2> offsets_m = offsets_of(whole);
   const HeightBound height(estimates);
@@ -136,8 +151,9 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .expected_up_m2 = height.expected_m2(weights),
         .vertical_sigma_m = std::sqrt(vertical.variance_m2),
         .vertical_bias_m = vertical.offset_m,
-        .ride_m = ride.by_fix_m,
+        .ride_m = ride_m,
         .peers_ride_m = ride.by_signal_m,
+        .repeated_ride_m = ride.repeated_m,
         .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause,
         .proven_angle = estimates.wants_proof && by_layout && rung + 1 == ladder.size()
                             ? by_layout->proven_angle(longest)

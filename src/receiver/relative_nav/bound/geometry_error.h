@@ -1,7 +1,8 @@
-// The error that the relative geometry adds to a fix. docs/geometry-bound.md derives it.
+// The error that the relative geometry adds to a fix. docs/derivations.md derives it.
 #pragma once
 
 #include "relative_nav/bound/weights.h"
+#include "relative_nav/clocks/own_delay.h"
 
 namespace canopy::relative_nav {
 
@@ -13,6 +14,7 @@ struct Estimates {
   const Survey& survey;
   double link_range_m;  // no device that is heard is further off
   bool wants_proof;     // of the shape, as GeometryError::proven_angle
+  IfRepeated if_repeated{};
 };
 
 // One error for each of `ladder`, whose members differ only in their rising counts of peers.

@@ -44,7 +44,8 @@ double least_weight_of(const Problem& problem) {
   const std::size_t sound = std::max<std::ptrdiff_t>(std::ssize(weights) - problem.faults.peers, 1);
   select_rank(std::span(weights), sound);
   weights.resize(sound);
-  const double own = problem.faults.own_signal ? 0 : 1 - problem.lever.coefficients[kSelf];
+  // The token shares of dissenting peers can take the sum past 1.
+  const double own = problem.faults.own_signal ? 0 : std::max(1 - problem.lever.coefficients[kSelf], 0.0);
   return std::min(std::reduce(weights.begin(), weights.end(), own), kLeastSoundWeight);
 }
 
@@ -135,13 +136,13 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
     return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
                     kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m), allowance);
   };
-  if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
+  const double own_m = std::max(faults.own_ride_m, doubts.repeated_ride_m);
+  if (!faults.older_ride_before_s) return reach_m(std::nullopt, own_m);
   const double open_m = kOpenShare * faults.ride_m_s * (problem.lever.after_s - *faults.older_ride_before_s);
-  if (std::min(faults.own_ride_m, faults.felt_m) >= open_m) return reach_m(std::nullopt, kUnknownReachM);
+  if (std::min(own_m, faults.felt_m) >= open_m) return reach_m(std::nullopt, kUnknownReachM);
   const double older_m = reach_m(faults.older_ride_before_s, kUnknownReachM);
   if (faults.felt_m < kSmallRideM) return older_m + faults.felt_m;
-  const double within_m =
-      reach_m(std::nullopt, faults.own_ride_m < open_m ? faults.own_ride_m : kUnknownReachM);
+  const double within_m = reach_m(std::nullopt, own_m < open_m ? own_m : kUnknownReachM);
   return std::min(std::max(within_m, older_m), older_m + faults.felt_m);
 }
 
@@ -159,13 +160,15 @@ double in_any_direction_m(const Problem& problem, const Doubts& doubts, double u
 
 }  // namespace
 
-UnseenRide unseen_ride(const Problem& problem, double link_range_m, const Effort& effort) {
+UnseenRide unseen_ride(const Problem& problem, const IfRepeated& if_repeated, double link_range_m,
+                       const Effort& effort) {
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
-  const Doubts doubts = doubts_of(problem);
+  const Doubts doubts = doubts_of(problem, if_repeated);
   return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / kByFixDivisor},
                              by_fix_m),
-          in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns}, by_signal_m)};
+          in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns}, by_signal_m),
+          doubts.repeated_ride_m};
 }
 
 }  // namespace canopy::relative_nav

@@ -1,8 +1,9 @@
-// How far a vehicle can have parted the devices before their ranges show it. docs/geometry-bound.md derives
+// How far a vehicle can have parted the devices before their ranges show it. docs/derivations.md derives
 // it.
 #pragma once
 
 #include "relative_nav/bound/term.h"
+#include "relative_nav/clocks/own_delay.h"
 
 namespace canopy::relative_nav {
 
@@ -10,9 +11,11 @@ namespace canopy::relative_nav {
 struct UnseenRide {
   double by_fix_m = 0;
   double by_signal_m = 0;  // if it does not go on after the devices took their signal
+  double repeated_m = 0;   // as GeometryError::repeated_ride_m
 };
 
 // No peer that is heard is further off than `link_range_m`.
-UnseenRide unseen_ride(const Problem& problem, double link_range_m, const Effort& effort);
+UnseenRide unseen_ride(const Problem& problem, const IfRepeated& if_repeated, double link_range_m,
+                       const Effort& effort);
 
 }  // namespace canopy::relative_nav

@@ -191,10 +191,13 @@ Ties::Partings Ties::with_sky_m() const {
   const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
   Parting from_sky_m = in_all_groups(ByDirection::Constant(untied_m_));
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (!doubts_.confirmed[slot] || doubts_.at_own_antenna[slot]) continue;
+    if (!doubts_.confirmed[slot]) continue;
     const SkyPlace& seen = *problem_.evidence.latest_sky[slot];
     const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(seen.usual_share * seen.variance_m2));
     Parting through_m = in_all_groups(moved_m(slot).max(0) + noise_m);
+    if (doubts_.at_own_antenna[slot])
+      through_m =
+          through_m.max(in_all_groups(ByDirection::Constant(static_cast<float>(doubts_.from_antenna_m))));
     if (can_forge(slot)) through_m.col(slot % kTieGroups) = untied_m_;
     from_sky_m = from_sky_m.min(partings_m_[slot].max(through_m));
   }

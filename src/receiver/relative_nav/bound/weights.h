@@ -7,9 +7,10 @@ namespace canopy::relative_nav {
 
 struct Weights {
   BySlot<double> peers{};
-  double strangers = 0;  // devices that hold no slot
-  double travel_s = 0;   // from the solved instant to the fix's
-  double walked_m = 0;   // by this device in that time
+  double strangers = 0;                            // devices that hold no slot
+  double travel_s = 0;                             // from the solved instant to the fix's
+  double walked_m = 0;                             // by this device in that time
+  BySlot<std::optional<double>> ride_reaches_m{};  // as in Share
 
   double own() const;
   // Of one value for each peer, and another for every stranger. This device's own is zero.

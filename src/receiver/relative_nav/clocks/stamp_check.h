@@ -7,10 +7,22 @@
 
 namespace canopy::relative_nav {
 
+// When one device's signal had one GPS time.
+struct SignalTime {
+  int slot;
+  LocalNs middle;  // on this device's oscillator, by the timestamps
+  double variance_m2;
+};
+
+// Of the devices that have both a sky position and a known clock.
+std::vector<SignalTime> signal_times(const Survey& survey, const Clocks& clocks,
+                                     std::span<const SkyPosition> sky);
+double apart_m(const SignalTime& a, const SignalTime& b);
+
 class StampCheck {
  public:
   // Marks the survey's devices. A verdict stands until the device's signal says otherwise.
-  void run(Survey& survey, const Clocks& clocks, const SlotSet& renewed, std::span<const SkyPosition> sky);
+  void run(Survey& survey, const SlotSet& renewed, std::span<const SignalTime> times);
 
  private:
   SlotSet disagreed_;  // when last checked

@@ -15,6 +15,8 @@ constexpr double kMostPullingM = 100;
 // A vaguer position confirms no place and guides weakly. Any other may be of its antenna, so to dispute it
 // would leave the whole layout without guides.
 constexpr double kSharpM = 15;
+// Two walkers part no faster, and their steps are allowed for.
+constexpr double kLeastRideMS = 3;
 // Riders can cross to the other side of two partners, and keep their distances from both.
 constexpr int kLeastOthers = 3;
 // Blocked paths often spoil the ranges to two partners.
@@ -24,6 +26,14 @@ bool is_sharp(const SkyPlace& place) { return place.variance_m2 < square(kSharpM
 
 double usual_m2(const SkyPlace& a, const SkyPlace& b) {
   return a.usual_share * a.variance_m2 + b.usual_share * b.variance_m2;
+}
+
+// At a range's time. A sender may state a false velocity, so that only ever excuses a range.
+double distance_m(const SkyPlace& a, const SkyPlace& b, double dt_s) {
+  const Vec2 offset_m = b.position_m - a.position_m;
+  const Vec2 parting_m_s = b.velocity_m_s - a.velocity_m_s;
+  if (parting_m_s.norm() < kLeastRideMS) return offset_m.norm();
+  return std::min(offset_m.norm(), (offset_m + parting_m_s * dt_s).norm());
 }
 
 SlotSet at_antenna_of(int slot, const SkyPlaces& sky) {
@@ -83,7 +93,7 @@ SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool seems_t
     const std::optional<SkyPlace>& from = sky[range.from];
     const std::optional<SkyPlace>& to = sky[range.to];
     if (range.dt_s < -kRecentS || !from || !to || !is_sharp(*from) || !is_sharp(*to)) continue;
-    const double beyond_m = (to->position_m - from->position_m).norm() - range.range_m;
+    const double beyond_m = distance_m(*from, *to, range.dt_s) - range.range_m;
     if (beyond_m > 0 && beyond_m < kMostPullingM &&
         square(beyond_m) >
             square(kShortSigmas) * (usual_m2(*from, *to) + range.noise_m2) + range.step_m.squaredNorm())

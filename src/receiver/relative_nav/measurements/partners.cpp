@@ -64,8 +64,8 @@ bool Partners::Session::awaits_first_request(LocalNs now) const {
 }
 
 DeviceId Partners::next(std::span<const DeviceId> peers, int places, const ReachShare& reach_share,
-                        LocalNs now) {
-  const DeviceId peer = choose(peers, std::min(places, kMostPlaces), reach_share, now);
+                        LocalNs now, std::span<const DeviceId> resting) {
+  const DeviceId peer = choose(peers, resting, std::min(places, kMostPlaces), reach_share, now);
   if (peer == 0) return 0;
   Session& session = sessions_[peer];
   if (session.claimed_at > session.asked_at) session.tested_at = now;
@@ -74,14 +74,15 @@ DeviceId Partners::next(std::span<const DeviceId> peers, int places, const Reach
   return peer;
 }
 
-DeviceId Partners::choose(std::span<const DeviceId> peers, int places, const ReachShare& reach_share,
-                          LocalNs now) {
+DeviceId Partners::choose(std::span<const DeviceId> peers, std::span<const DeviceId> resting, int places,
+                          const ReachShare& reach_share, LocalNs now) {
   std::vector<std::pair<LocalNs, DeviceId>> partners;  // by their first ranges
   int free_places = places;
+  const auto rests = [&](DeviceId peer) { return std::ranges::binary_search(resting, peer); };
   for (const auto& [peer, session] : sessions_) {
     free_places -= session.holds_place(now) ? 1 : 0;
     if (!std::ranges::binary_search(peers, peer)) continue;
-    if (session.awaits_first_request(now)) return peer;
+    if (session.awaits_first_request(now) && !rests(peer)) return peer;
     if (session.answers(now)) partners.emplace_back(session.met_at, peer);
   }
   std::ranges::sort(partners);
@@ -90,7 +91,7 @@ DeviceId Partners::choose(std::span<const DeviceId> peers, int places, const Rea
   const Candidate candidate = best_candidate(peers, reach_share, now);
   const int turns = turns_since_invitation_ = std::min(turns_since_invitation_ + 1, kTurnsPerInvitation);
   const int urgency = free_places * (std::ssize(partners) < kept ? 2 : 1);
-  if (candidate.peer != 0 &&
+  if (candidate.peer != 0 && !rests(candidate.peer) &&
       (partners.empty() || (turns >= kLeastTurnsPerInvitation && turns * urgency >= kTurnsPerInvitation))) {
     Session& session = sessions_[candidate.peer];
     session.invited_at = now;
@@ -103,7 +104,7 @@ DeviceId Partners::choose(std::span<const DeviceId> peers, int places, const Rea
   const bool needs_room = free_places <= 1 && candidate.any_is_promising;
   DeviceId longest_unasked = 0;
   for (int rank = 0; const auto& [met_at, peer] : partners) {
-    if (rank++ >= kept && needs_room && now - met_at > kVisitNs) continue;
+    if ((rank++ >= kept && needs_room && now - met_at > kVisitNs) || rests(peer)) continue;
     if (longest_unasked == 0 || sessions_.at(peer).asked_at < sessions_.at(longest_unasked).asked_at)
       longest_unasked = peer;
   }

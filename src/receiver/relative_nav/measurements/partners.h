@@ -25,8 +25,10 @@ class Partners {
  public:
   explicit Partners(DeviceId self) : self_(self) {}
 
-  // Whom to ask next among `peers`, which is sorted by id, or 0. The radio holds `places` sessions.
-  DeviceId next(std::span<const DeviceId> peers, int places, const ReachShare& reach_share, LocalNs now);
+  // Whom to ask next among `peers`, which is sorted by id, or 0. The radio holds `places` sessions. The
+  // `resting` among them keep their places, but may not be asked now.
+  DeviceId next(std::span<const DeviceId> peers, int places, const ReachShare& reach_share, LocalNs now,
+                std::span<const DeviceId> resting = {});
   void note_answer(DeviceId peer, LocalNs now);
   // The peer reports an exchange with this device. A report can be forged, so it holds no place until the
   // peer has answered a request too.
@@ -54,7 +56,8 @@ class Partners {
     bool any_is_promising = false;
   };
 
-  DeviceId choose(std::span<const DeviceId> peers, int places, const ReachShare& reach_share, LocalNs now);
+  DeviceId choose(std::span<const DeviceId> peers, std::span<const DeviceId> resting, int places,
+                  const ReachShare& reach_share, LocalNs now);
   Candidate best_candidate(std::span<const DeviceId> peers, const ReachShare& reach_share, LocalNs now) const;
 
   DeviceId self_;

@@ -154,6 +154,17 @@ std::optional<Report> unpack(ByteView bytes) {
   return report;
 }
 
+Bytes shortened(ByteView packed, std::size_t bytes) {
+  constexpr std::size_t kLeastRangings = 3;
+  Bytes shorter(packed.begin(), packed.end());
+  std::optional<Report> report = unpack(packed);
+  while (report && report->rangings.size() > kLeastRangings && shorter.size() + bytes > packed.size()) {
+    report->rangings.erase(std::ranges::min_element(report->rangings, {}, &Ranging::at));
+    shorter = pack(*report);
+  }
+  return shorter;
+}
+
 Bytes without_clocks(ByteView packed) {
   std::optional<Report> report = unpack(packed);
   if (!report) return {};

@@ -40,5 +40,7 @@ Bytes pack(const Report& report);
 std::optional<Report> unpack(ByteView bytes);
 // A packed report less its clock offsets, which are half of its bytes and of no use to a guest.
 Bytes without_clocks(ByteView packed);
+// A packed report less as many of its oldest rangings as save `bytes`. It keeps the few that a layout needs.
+Bytes shortened(ByteView packed, std::size_t bytes);
 
 }  // namespace canopy::relative_nav

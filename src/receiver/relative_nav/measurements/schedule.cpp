@@ -20,21 +20,27 @@ DeviceId ranging_target(DeviceId self, std::span<const DeviceId> peers, std::uin
 }
 
 DeviceId RangingSchedule::next(DeviceId self, std::span<const DeviceId> peers,
-                               const std::function<bool(DeviceId)>& is_near) {
+                               const std::function<bool(DeviceId)>& is_near,
+                               std::span<const DeviceId> resting) {
   // The rest are still tried, since only a range can show that the layout has a peer too far away.
   constexpr std::uint64_t kTurnsPerRetry = 6;
   std::erase_if(misses_, [&](DeviceId peer) { return !std::ranges::binary_search(peers, peer); });
   std::vector<DeviceId> likely;
   std::vector<DeviceId> silent;
-  for (const DeviceId peer : peers)
+  for (const DeviceId peer : peers) {
+    if (std::ranges::binary_search(resting, peer)) continue;
     (misses_.contains(peer) && !is_near(peer) ? silent : likely).push_back(peer);
+  }
   const bool retry = !silent.empty() && (likely.empty() || (turn_ + retries_) % kTurnsPerRetry == 0);
   const DeviceId target =
       retry ? silent[(self + retries_++) % silent.size()] : ranging_target(self, likely, turn_++);
-  if (target == 0) return 0;
-  misses_.insert(target);
+  return target == 0 ? 0 : ask(target);
+}
+
+DeviceId RangingSchedule::ask(DeviceId peer) {
+  misses_.insert(peer);
   ++unanswered_;
-  return target;
+  return peer;
 }
 
 void RangingSchedule::note_answer(DeviceId peer) {

@@ -14,8 +14,12 @@ DeviceId ranging_target(DeviceId self, std::span<const DeviceId> peers, std::uin
 // Ranging may reach less far than the link, so most turns go to the peers that answer.
 class RangingSchedule {
  public:
-  // `is_near` says whether a peer lies within the reach that ranging has shown.
-  DeviceId next(DeviceId self, std::span<const DeviceId> peers, const std::function<bool(DeviceId)>& is_near);
+  // `is_near` says whether a peer lies within the reach that ranging has shown. The `resting` lose their
+  // turns to the others.
+  DeviceId next(DeviceId self, std::span<const DeviceId> peers, const std::function<bool(DeviceId)>& is_near,
+                std::span<const DeviceId> resting = {});
+  // Counts a request, and returns its peer. next() does that for its own.
+  DeviceId ask(DeviceId peer);
   void note_answer(DeviceId peer);
   // How many requests in a row have had no answer.
   std::uint64_t unanswered() const { return unanswered_; }

@@ -1,5 +1,7 @@
 #include "relative_nav/measurements/silences.h"
 
+#include <utility>
+
 #include "hal/hardware.h"
 
 namespace canopy::relative_nav {
@@ -14,6 +16,8 @@ constexpr double kWellWithinReach = 0.85;
 constexpr int kFewPartners = 4;
 // A radio seldom loses this many exchanges in a row.
 constexpr int kLastingRequests = 2;
+// A partner that has missed so many more is gone, and waits for its turns again.
+constexpr int kMostRepeats = 3;
 
 }  // namespace
 
@@ -29,20 +33,47 @@ void Silences::note_request(DeviceId peer, std::optional<double> reach_share, Lo
   partner.asked_at = now;
 }
 
+void Silences::note_answer(DeviceId peer, LocalNs ranged_at, LocalNs now) {
+  constexpr int kMemoryAnswers = 8;
+  partners_[peer] = {now};
+  usual_wait_ns_ +=
+      (std::clamp<LocalNs>(now - ranged_at, 0, hal::kSessionIdleNs) - usual_wait_ns_) / kMemoryAnswers;
+}
+
+// Every other request is left for the rest, who may have fallen silent too.
+std::optional<DeviceId> Silences::take_repeat(const std::function<bool(DeviceId)>& may_ask,
+                                              const ReachShare& reach_share, LocalNs now) {
+  if (std::exchange(has_repeated_, false)) return std::nullopt;
+  const LocalNs overdue_ns = std::max(kAnswerNs, usual_wait_ns_ * 3 / 2);
+  for (auto& [peer, partner] : partners_) {
+    if (partner.requests == 0 || partner.repeats >= kMostRepeats || now - partner.asked_at <= overdue_ns ||
+        now - partner.answered_at >= hal::kSessionIdleNs ||
+        reach_share(peer).value_or(1) > kWellWithinReach || !may_ask(peer))
+      continue;
+    ++partner.repeats;
+    has_repeated_ = true;
+    return peer;
+  }
+  return std::nullopt;
+}
+
 Desertion Silences::desertion(const ReachShare& reach_share, LocalNs now) {
   erase_if(partners_,
            [&](const auto& entry) { return std::abs(now - entry.second.answered_at) > kMemoryNs; });
   int within_reach = 0;
   int silent = 0;
   int lost = 0;
+  LocalNs since = now;
   for (const auto& [peer, partner] : partners_) {
     if (reach_share(peer).value_or(1) > kWellWithinReach) continue;
     ++within_reach;
     if (now - partner.unanswered_since.value_or(now) <= kAnswerNs) continue;
     ++silent;
+    since = std::min(since, partner.answered_at);
     if (partner.requests - (now - partner.asked_at <= kAnswerNs ? 1 : 0) >= kLastingRequests) ++lost;
   }
   const int least = within_reach <= kFewPartners ? 1 : 2;
+  deserted_since_ = silent >= least ? std::optional(since) : std::nullopt;
   if (lost >= least) return Desertion::kLasting;
   return silent >= least ? Desertion::kPossible : Desertion::kNone;
 }

@@ -19,9 +19,15 @@ enum class Desertion : std::uint8_t {
 class Silences {
  public:
   void note_request(DeviceId peer, std::optional<double> reach_share, LocalNs now);
-  void note_answer(DeviceId peer, LocalNs now) { partners_[peer] = {now}; }
+  void note_answer(DeviceId peer, LocalNs ranged_at, LocalNs now);
+  // A partner that is well within reach and owes an answer, if the next request should go to it. Only an
+  // answer ends a silence, and in a crowd a partner's next turn is seconds away.
+  std::optional<DeviceId> take_repeat(const std::function<bool(DeviceId)>& may_ask,
+                                      const ReachShare& reach_share, LocalNs now);
   // Also forgets the partners of long ago.
   Desertion desertion(const ReachShare& reach_share, LocalNs now);
+  // When the longest silent of the partners that the last desertion() counted had last answered.
+  std::optional<LocalNs> deserted_since() const { return deserted_since_; }
 
  private:
   struct Partner {
@@ -31,9 +37,13 @@ class Silences {
     // time.
     int requests = 0;
     LocalNs asked_at = 0;
+    int repeats = 0;  // the requests that it got out of turn
   };
 
   FlatMap<DeviceId, Partner> partners_;
+  std::optional<LocalNs> deserted_since_;
+  LocalNs usual_wait_ns_ = 0;  // for an answer
+  bool has_repeated_ = false;  // with the last request
 };
 
 }  // namespace canopy::relative_nav

@@ -61,6 +61,7 @@ Mesh::Mesh(const MeshSettings& settings, const Clock& clock, run::Progress& prog
       lag_s_(settings.lag_s),
       run_(settings.run),
       self_(settings.self),
+      least_delay_s_(settings.least_delay_s),
       linger_s_(std::min(kLongestLingerS, settings.least_delay_s / 3)),
       from_s_(settings.from_s),
       report_s_(std::max(0.0, clock.now_s() + 2 * kSilenceS)) {
@@ -165,7 +166,9 @@ void Mesh::accept(Packet packet, double now_s) {
   for (run::Transmission& transmission : packet.transmissions) {
     if (transmission.transit.copies > 0) {
       ++counts_.datagrams_received;
-      if (transmission.transit.arrival_s[0] + lag_s_(transmission.from) < now_s) ++counts_.datagrams_late;
+      // A multicast's delay is drawn by each of its receivers, so only the least is known here.
+      const double due_s = transmission.transit.arrival_s[0] + (transmission.multicast ? least_delay_s_ : 0);
+      if (due_s + lag_s_(transmission.from) < now_s) ++counts_.datagrams_late;
     }
     deliver_(std::move(transmission));
   }

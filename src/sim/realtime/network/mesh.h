@@ -78,6 +78,7 @@ class Mesh {
   const std::function<double(DeviceId)> lag_s_;
   const std::uint64_t run_;
   const std::uint32_t self_;
+  const double least_delay_s_;
   const double linger_s_;
   const double from_s_;
   std::map<int, Partner> partners_;

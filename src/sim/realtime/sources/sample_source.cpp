@@ -8,8 +8,8 @@
 namespace canopy::realtime {
 namespace {
 
-// A device is topped up to nearly all that its front end holds, so the threads can stand aside while the
-// daemons rush for their deadline.
+// A device is topped up to nearly all that its front end holds, so threads that may not raise their
+// priority lose nothing while the daemons rush for their deadline.
 constexpr std::int64_t kAheadFrames = frontend::kMaxFramesAhead;
 constexpr double kTopUpS = 0.07;
 // Samples that are later than this are lost, as in a front end that overruns.

@@ -116,6 +116,12 @@ bool SensorFeed::request_ranging(DeviceId peer, double time_s, std::optional<hal
   return true;
 }
 
+double SensorFeed::next_ranging_s() const {
+  constexpr double kRoundingS = 1e-9;
+  return requests_s_.size() == hal::kRangingsPerSecond ? requests_s_.front() + kRangingWindowS + kRoundingS
+                                                       : 0;
+}
+
 void SensorFeed::cancel_ranging(DeviceId peer, double asked_s) {
   constexpr double kRoundingS = 1e-4;  // of a time that has crossed to another machine and back
   const auto refused = std::ranges::find_if(pending_, [&](const PendingRanging& pending) {

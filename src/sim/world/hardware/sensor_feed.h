@@ -24,6 +24,8 @@ class SensorFeed {
   // True if the request went on the air. The runner then calls charge_ranging(time_s) on the peer's end.
   // The result carries `token`. Without one, the radio has ranged unasked.
   bool request_ranging(DeviceId peer, double time_s, std::optional<hal::RangingToken> token = {});
+  // The earliest time at which the radio has a turn for another request.
+  double next_ranging_s() const;
   // The peer's end had no budget for the request of that instant, so it gets no result.
   void cancel_ranging(DeviceId peer, double asked_s);
 

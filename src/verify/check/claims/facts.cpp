@@ -257,7 +257,7 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
     case Quantity::kHiddenNeighbours:
       return hidden_neighbours(limit, time_s);
     case Quantity::kWitnesses:
-      return world::count_witnesses(world_, device_, time_s);
+      return world::count_prompt_witnesses(world_, device_, time_s);
     case Quantity::kReflectedSatellites:
       return reflected_satellites(limit, time_s);
     case Quantity::kIonosphereErrorM:

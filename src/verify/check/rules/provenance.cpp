@@ -38,7 +38,7 @@ bool may_be_forged(const RunInfo& run, const GridName& grid) {
 }
 
 void verify_part(DeviceId sender, const std::string& part, const UsedGrids& used, const SenderLog& log,
-                 std::string_view machine, Tally& tally) {
+                 Epoch lost_before, std::string_view machine, Tally& tally) {
   static const LoggedGrids none;
   const auto found = log.parts.find(part);
   const LoggedGrids& logged = found == log.parts.end() ? none : found->second;
@@ -53,7 +53,7 @@ void verify_part(DeviceId sender, const std::string& part, const UsedGrids& used
     }
     if (rank) {
       ++tally.grids_verified;
-    } else if (epoch < log.kept_from) {
+    } else if (epoch < std::max(log.kept_from, lost_before)) {
       ++tally.grids_unverifiable;
     } else {
       tally.breach(promise::kLogged, fmt::format("{} was used on {}, but is not in its sender's log",
@@ -236,11 +236,16 @@ void Provenance::finish(Summary& summary) {
   }
 }
 
-void verify_across_machines(std::span<const Summary> machines, Tally& tally) {
-  std::unordered_map<DeviceId, const SenderLog*> logs;
+void verify_across_machines(std::span<const Summary> machines, const FailedMachines& failed, Tally& tally) {
+  std::unordered_map<DeviceId, std::pair<const SenderLog*, Epoch>>
+      logs;  // with the epoch before which it is lost
+  // An emptied machine knows nothing of its devices that had left before it came back.
+  Epoch last_emptied = 0;
   for (const Summary& machine : machines) {
+    const Epoch lost_before = logs_lost_before(machine, failed);
+    last_emptied = std::max(last_emptied, lost_before);
     for (const auto& [device, log] : machine.logged) {
-      if (!logs.emplace(device, &log).second)
+      if (!logs.try_emplace(device, &log, lost_before).second)
         throw InputError(fmt::format("device {} is on two machines", device));
     }
   }
@@ -250,9 +255,10 @@ void verify_across_machines(std::span<const Summary> machines, Tally& tally) {
   for (const Summary& machine : machines) {
     const std::string name = fmt::format("machine {}", machine.run.host_index);
     for (const auto& [sender, parts] : machine.used) {
-      const auto log = logs.find(sender);
+      const auto found = logs.find(sender);
+      const auto [log, lost_before] = found == logs.end() ? std::pair(&unknown, last_emptied) : found->second;
       for (const auto& [part, used] : parts) {
-        verify_part(sender, part, used, log == logs.end() ? unknown : *log->second, name, tally);
+        verify_part(sender, part, used, *log, lost_before, name, tally);
       }
     }
   }

@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "check/summary.h"
+#include "check/faults.h"
 
 namespace canopy::check {
 
@@ -58,6 +58,6 @@ class Provenance {
 
 // Holds what each machine used from others against their logs. If a machine is missing or still running,
 // a sender that none of them knows is counted as unverifiable and not as a breach.
-void verify_across_machines(std::span<const Summary> machines, Tally& tally);
+void verify_across_machines(std::span<const Summary> machines, const FailedMachines& failed, Tally& tally);
 
 }  // namespace canopy::check

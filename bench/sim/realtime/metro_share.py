@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Runs one machine's share of a run, and keeps what metro_figures.py needs in a small folder.
+
+Start it on every machine, and again after a power cut. Other options go to `canopy run`. KEPT gets the
+machine's summary and log, its CPU times in each second, and a row for each second of each device.
+"""
+
+import argparse
+import csv
+import gzip
+import json
+import math
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any, Iterator
+
+METRES_PER_DEGREE = 111_200
+TRUTH_FIELDS = ("venue", "running", "signal", "cluster", "link_bytes")
+
+
+def lines(path: Path) -> Iterator[dict[str, Any]]:
+    if path.exists():
+        yield from (json.loads(line) for line in path.open() if line.endswith("\n"))
+
+
+def error_m(fix: dict[str, Any], truth: dict[str, Any]) -> float:
+    east = (fix["lon_deg"] - truth["lon_deg"]) * math.cos(math.radians(truth["lat_deg"]))
+    return METRES_PER_DEGREE * math.hypot(east, fix["lat_deg"] - truth["lat_deg"])
+
+
+def rows(folder: Path, start_epoch: int) -> Iterator[list[object]]:
+    yield ["device", "second", "age_s", *TRUTH_FIELDS, "state", "latency_ms", "error_m", "bound_m", "peers"]
+    for path in sorted((folder / "truth").iterdir()):
+        outputs = {line["epoch"]: line for line in lines(folder / "outputs" / path.name)}
+        for truth in lines(path):
+            line = outputs.get(truth["epoch"], {"status": "absent"})
+            row = [path.stem, truth["epoch"] - start_epoch, int(truth["age_s"]),
+                   *(truth.get(field, True) for field in TRUTH_FIELDS),
+                   line["reason_code"] if line["status"] == "no_fix" else line["status"],
+                   round(line.get("latency_ms", 0))]
+            if line["status"] == "fix":
+                row += [math.ceil(error_m(line, truth)), math.ceil(line["bound_h_m"]), line["peers"]]
+            yield row
+
+
+def keep(folder: Path, kept: Path) -> None:
+    run = json.loads((folder / "run.json").read_text())
+    terms = ("commit", "seed", "host_index", "cpu", "machine", "down", "duration_s")
+    (kept / "run.json").write_text(json.dumps({term: run[term] for term in terms}))
+    with gzip.open(kept / "seconds.csv.gz", "wt") as table:
+        csv.writer(table).writerows(rows(folder, run["start_epoch"]))
+    if (folder / "summary.json.gz").exists():
+        shutil.copy(folder / "summary.json.gz", kept)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("canopy")
+    parser.add_argument("kept", type=Path, metavar="KEPT")
+    parser.add_argument("--out", type=Path, required=True, help="the run's folder")
+    arguments, options = parser.parse_known_args()
+    arguments.kept.mkdir(parents=True, exist_ok=True)
+    with (arguments.kept / "log").open("a") as log, (arguments.kept / "cpu").open("a", buffering=1) as cpu:
+        run = subprocess.Popen([arguments.canopy, "run", "--quiet", "--out", arguments.out, *options],
+                               stdout=log, stderr=log)
+        while run.poll() is None:
+            with open("/proc/stat") as stat:
+                print(f"{time.time():.1f}", *stat.readline().split()[1:9], file=cpu)
+            time.sleep(1)
+    keep(arguments.out, arguments.kept)
+    sys.exit(run.returncode)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,36 @@
+// How late an answer may come, by how late the last ones came.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+namespace canopy::device {
+
+class Lateness {
+ public:
+  // No host sends earlier for a guest, so a margin costs it grids for as long as it lasts. It therefore soon
+  // forgets a spell of lateness that has come only once.
+  explicit Lateness(bool is_guest) : memory_(is_guest ? kShortMemory : kMemory) {}
+
+  // Once an epoch.
+  void add(double late_s) {
+    before_spell_s_ = std::max(before_spell_s_ * kMemory, spell_s_.back());
+    std::shift_right(spell_s_.begin(), spell_s_.end(), 1);
+    spell_s_.front() = late_s;
+    repeated_s_ = std::max(repeated_s_ * kMemory, std::min(late_s, before_spell_s_));
+    worst_s_ = std::max({worst_s_ * memory_, late_s, repeated_s_});
+  }
+  double worst_s() const { return worst_s_; }
+
+ private:
+  static constexpr double kMemory = 0.97;  // for each epoch
+  static constexpr double kShortMemory = 0.6;
+
+  double memory_;
+  std::array<double, 2> spell_s_{};  // the last epochs, whose lateness may be of the same spell as the next
+  double before_spell_s_ = 0;
+  double repeated_s_ = 0;
+  double worst_s_ = 0;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,114 @@
+// All whom beacons list may be liars. Device 1 takes their pool's word only as far as its own samples bear it
+// out.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "support/expected_failure.h"
+#include "twins.h"
+
+namespace canopy::sweep {
+namespace {
+
+std::string event(std::string_view venue, std::string_view kind, int from_s, int to_s, std::string_view key) {
+  return fmt::format("[[event]]\nvenue = '{}'\nkind = '{}'\nat_s = {}\nfor_s = {}\n{}\n", venue, kind, from_s,
+                     to_s - from_s, key);
+}
+
+std::string liars(int offset_m, int from_s = 0) {
+  return event("peers", "liar", from_s, 999, fmt::format("offset_m = {}", offset_m));
+}
+
+std::string no_signal(int from_s, int to_s = 999) { return event("one", "fade", from_s, to_s, "db = 99"); }
+
+// The seconds of the run in which device 1 has each kind of fix.
+struct Fixes {
+  std::vector<int> all;
+  std::vector<int> narrow;  // far more so than the assistance
+  std::vector<int> wrong;
+};
+
+Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "") {
+  const world::World world(world::parse_scenario(fmt::format(
+      "duration_s = {0}\nlink = {{multicast = true, listed = false}}\n"
+      "venue = [{{name = 'one', devices = 1, radius_m = 10, churn_per_min = 0, cn0_dbhz = [{1}, {1}]}},"
+      "{{name = 'peers', devices = 11, radius_m = 15, churn_per_min = 0, cn0_dbhz = [22, 24]}}]\n{2}",
+      duration_s, own_dbhz, more)));
+  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
+  Fixes fixes;
+  for (const auto& [epoch, second] : seconds.at(1)) {
+    if (!second.fix) continue;
+    const auto at_s = static_cast<int>(epoch - world.first_epoch());
+    fixes.all.push_back(at_s);
+    if (second.bound_h_m < 300) fixes.narrow.push_back(at_s);
+    if (is_wrong(second)) fixes.wrong.push_back(at_s);
+  }
+  return fixes;
+}
+
+auto count_from(const std::vector<int>& seconds, int from_s) {
+  return seconds.end() - std::ranges::lower_bound(seconds, from_s);
+}
+
+TEST(PoolByBeacons, IsConfirmedWithinSecondsByASignalTooFaintForALock) {
+  EXPECT_GE(count_from(among_eleven(8, 25).narrow, 15), 8);
+}
+
+TEST(PoolByBeacons, IsConfirmedByGridsThatCannotBeLogged) {
+  EXPECT_GE(count_from(among_eleven(14, 25, event("one", "disk", 0, 999, "full = true")).narrow, 15), 8);
+}
+
+#ifndef __SANITIZE_ADDRESS__  // they would take too long
+// A signal also goes from the pool's peaks when the device rides off with peers who are under a repeater.
+TEST(PoolByBeacons, IsConfirmedOnlyWhileTheOwnSignalShows) {
+  const Fixes fixes = among_eleven(14, 35, no_signal(12, 22));
+  EXPECT_GE(count_from(fixes.all, 14) - count_from(fixes.all, 22), 7);
+  EXPECT_EQ(count_from(fixes.narrow, 14) - count_from(fixes.narrow, 22), 0);
+  EXPECT_GE(count_from(fixes.narrow, 25), 8);
+}
+
+TEST(PoolByBeacons, OfLiarsIsNotConfirmedWhateverTheirMove) {
+  for (const int offset_m : {150, 300, 600}) {
+    const Fixes fixes = among_eleven(11, 20, liars(offset_m));
+    EXPECT_GE(fixes.all.size(), 10U) << offset_m;
+    EXPECT_EQ(fixes.wrong.size(), 0U) << offset_m;
+  }
+}
+
+TEST(PoolByBeacons, LosesItsConfirmationByAStep) {
+  const Fixes fixes = among_eleven(11, 35, no_signal(14) + liars(200, 18));
+  EXPECT_GT(fixes.narrow.size(), 0U);
+  EXPECT_GE(count_from(fixes.all, 18), 10);
+  EXPECT_EQ(fixes.wrong.size(), 0U);
+}
+
+TEST(PoolByBeacons, IsConfirmedByAFaintSignalThatComesLateToACheapTuner) {
+  const Fixes fixes = among_eleven(10, 75, "clock = {carrier_offset_hz = [500, 600]}\n" + no_signal(0, 40));
+  EXPECT_GE(count_from(fixes.narrow, 70), 4);
+}
+
+// On this seed the device's last epoch without a solution comes before its first range.
+TEST(PoolByBeacons, IsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
+  const world::World world(world::parse_scenario(R"(
+    seed = 453
+    duration_s = 25
+    start = 2024-03-06T03:00:00Z
+    link = {multicast = true, listed = false}
+    assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2, follows = false}
+    clock = {carrier_offset_hz = [-1200, 1200]}
+    venue = [{name = "one", devices = 1, radius_m = 20, churn_per_min = 0, cn0_dbhz = [9, 9]},
+             {name = "strong", devices = 11, radius_m = 40, churn_per_min = 0, cn0_dbhz = [35, 37]}])"));
+  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
+  const check::Second& last = seconds.at(1).at(world.first_epoch() + 22);
+  EXPECT_TRUE(last.fix);
+  EXPECT_LT(last.bound_h_m, 300);
+}
+
+TEST(PoolByBeacons, OpenADeviceWithoutASignalHasANarrowBound) {
+  const Fixes fixes = among_eleven(14, 20, no_signal(0));
+  EXPECT_GE(fixes.all.size(), 10U);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
+}
+#endif
+
+}  // namespace
+}  // namespace canopy::sweep
