@@ -40,8 +40,12 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Predicting the GPS message](signal/gps-message.md)
 - [Ordinary fixes with Galileo alone or BeiDou alone](signal/one-pilot-system.md)
 - [Searching a tunnel in turns](signal/searching-in-turns.md)
+- [A search and a window in one epoch](signal/a-search-and-a-window-in-one-epoch.md)
 - [Only as much signal as the crowd needs](signal/signal-by-need.md)
 - [Integrating the whole window, with GPS's bits wiped off](signal/whole-window.md)
+- [Following a braking train](signal/following-a-braking-train.md)
+- [Where a newcomer's seconds go](signal/a-newcomers-seconds.md)
+- [A crowd's first round](signal/a-crowds-first-round.md)
 
 ## Geometry, fusion and the bounds
 
@@ -98,9 +102,12 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Remembering a proven shape](position/proven-shape.md)
 - [A fallback that an app can use](position/sound-bound.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
+- [The own signal's delay limits a ride under a repeater](position/own-delay.md)
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
+- [Confirming a pool that beacons list](position/confirming-a-pool.md)
 - [The likely floor](position/likely-floor.md)
+- [What limits the good fixes of weak places](position/what-limits-weak-places.md)
 
 ## The link, the daemon and the source
 
@@ -126,13 +133,22 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A range echoes its request](system/range-echoes-its-request.md)
 - [A wire that can change](system/a-wire-that-can-change.md)
 - [An epoch whose cost is bounded](system/bounded-epoch.md)
+- [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
+- [How long a turn to search lasts](system/longer-turns-to-search.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)
 - [Finding a fair draw of any crowd: the roll call](system/roll-call.md)
+- [When calls may take the peers' places](system/urgent-calls.md)
 - [Bulletins: signed items that any device passes on](system/bulletins.md)
 - [Guests](system/guests.md)
+- [Hosts vouch for a guest's ride](position/vouched-rides.md)
 - [Less work between the last grid and the answer](system/less-work-after-the-grids.md)
 - [Timing each command on a small and a large input](system/timing-the-commands.md)
+- [Large crowds, and multicast on a full channel](system/large-crowds-and-a-full-channel.md)
+- [Crowds and overload: asked, measured, and why the rest is missed](system/crowds-asked-and-measured.md)
+- [The same answer for less, outside the correlator's kernels](system/same-answer-for-less.md)
+- [Half the CPU, and a deeper signal: asked and measured](system/cpu-results.md)
+- [A manual of half the size](manual-redesign.md)
 
 ## The simulator and the checks
 
@@ -156,16 +172,27 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The independent hunt](testing/independent-hunt.md)
 - [A review of changed tests and promises](testing/review-of-changed-tests.md)
 - [Hand-started daemons after the redesigns of drivers, time and keys](testing/hand-started-daemons.md)
+- [The audit of hand-started daemons, with equipment](testing/promise-audit-with-equipment.md)
+- [The whole audit, twice, on a crowded machine](testing/promise-audit-on-a-crowded-machine.md)
+- [Breaking the pool's confirmation, the guarded call and the vouched ride](testing/breaking-the-pool-check.md)
 - [The world's keys for a rider's day](testing/riders-day-keys.md)
 - [A rider's figures, and their baseline](testing/riders-figures.md)
 - [Changed tests and promises, from 75deee3a to ed188f0e](testing/second-review-of-changed-tests.md)
 - [Tests that keep up with redesigns](testing/tests-that-follow-redesigns.md)
 - [Changed tests, from 7a44bb58 to 6997ce8b](testing/third-review-of-changed-tests.md)
+- [The wrong answers, before and after the redesigns](testing/wrong-answers-before-and-after.md)
 - [Twins of the wrong answers that stay](testing/twins-of-open-bugs.md)
 - [Changed tests, from b367a66 to 303875db](testing/fourth-review-of-changed-tests.md)
 - [The known bugs' reproducers, after the redesigns](testing/reproducers-after-the-redesigns.md)
 - [Changed tests, from 08e03ce5 to 8ea807cc](testing/fifth-review-of-changed-tests.md)
 - [Changed tests, from 33e5f69e to bb56f374](testing/sixth-review-of-changed-tests.md)
+- [Changed tests, from ef1c6463 to 9974251f](testing/seventh-review-of-changed-tests.md)
+- [Changed tests, from ef1c6463 to 182d96dd](testing/eighth-review-of-changed-tests.md)
+- [Changed tests, from 182d96dd to 1c8733aa](testing/ninth-review-of-changed-tests.md)
+- [Figures of earlier commits](testing/figures-of-earlier-commits.md)
+- [A new user's trial](testing/new-user-trial.md)
 - [Trying to break a rider's day](testing/breaking-the-riders-day.md)
 - [A rider's day and large crowds, with all redesigns together](testing/riders-day-results.md)
 - [Trying to break the optional equipment](testing/breaking-the-equipment.md)
+- [A hunt of five million fixes](testing/hunt-of-five-million-fixes.md)
+- [The metro at rush hour](testing/metro.md)

@@ -15,3 +15,7 @@ The percentile fell to 6 Hz, and one device was still 100 Hz off. The sum is now
 **Figures:** On seeds 1 to 4, the fixes with a shift over 15 Hz off fell from 11 to 2. Those two are of one device whose search of the quarters took the step for a ride of 20 m/s. It stated no velocity, and that is not mended.
 
 **Tests:** That test, unchanged, and `Slice.ReadsTheDopplerShiftOfBlocksThatStraddleChangingBits`.
+
+**Measured again at 182d96dd,** on the same 64 devices. After a step of 0.25 ppm, none lacks a velocity, and one fix has a shift 15 Hz off. A step of 0.11 ppm is worse than was known. In the first whole window after it,
+46 devices have a shift 10 to 49 Hz off, and about half of the 64 state no velocity. The test of that step counts from the second window, and so passes. The cause was not traced.
+`Open.DopplerShiftsAreTrue…` is the expected failure: its 99th percentile is 30 Hz, against 8.

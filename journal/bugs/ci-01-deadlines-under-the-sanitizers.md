@@ -1,6 +1,6 @@
 # Real-time tests failed now and then under the sanitizers
 
-**Found by:** the sanitizers' stage of CI, and the lead, a model, who ran those tests beside other work.
+**Found by:** the sanitizers' stage of CI, and a model that ran those tests beside other work.
 
 **How it showed:** The stage failed in some runs, and the end of its output did not say which test had. On a shared machine
 `LiveDaemon.FixesInEveryEpochFromBuffersOf64Ms…` got 8 fixes in 19 epochs. `Keys.RunningDaemonsLoseNoFix…`,

@@ -11,7 +11,7 @@ needed a run of three minutes. Any `disk` event and any reflection excused a ref
 **Fix:** The old tests stay, and these join them. Both bounds are compared in each second in which the solo run is steady, and one second far too wide
 is a breach. So is one refusal that blames the peers. Losses while the signal is steady are counted apart from gains while it is not, and small losses
 add up over a venue. A p95 of three times the solo one fails in any run. A disk must be full or take a second, and a reflection must exceed the
-envelope's shared excess. [sweep.md](../../docs/sweep.md#never-worse-than-alone) has the rules. Open scenarios now count as expected failures.
+envelope's shared excess. [sweep.md](../../docs/verification.md#never-worse-than-alone) has the rules. Open scenarios now count as expected failures.
 
 **Test:** Seven new `NeverWorse` tests, each of which fails with the old judge.
 

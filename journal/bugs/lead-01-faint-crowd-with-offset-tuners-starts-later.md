@@ -1,6 +1,6 @@
 # A faint crowd with offset tuners starts a little later than in 0.2.0
 
-**Found by:** the lead, a model. This is the rest of [an earlier fix](lead-01-noisy-levels-hide-satellites-at-the-start.md). It is still open.
+**Found by:** a model. This is the rest of [an earlier fix](lead-01-noisy-levels-hide-satellites-at-the-start.md). It is still open.
 
 **How it shows:** Twelve devices at 9 to 14 dB-Hz with tuners up to 500 Hz off, beside one at about 20 dB-Hz, run for 32 s on three systems. The scenario is
 `witnesses_with_offset_tuners`, whose three faults begin in its last 8 s. One seed's count of fixes has a deviation of about 70, so 32 seeds say little.

@@ -1,6 +1,6 @@
 # Noisy levels hid satellites before the first lock, and weak crowds started later
 
-**Found by:** the lead, a model, by bisecting a regression run that had 8 fixes where it owes 20.
+**Found by:** a model, by bisecting a regression run that had 8 fixes where it owes 20.
 
 **How it showed:** Twelve devices at 9 to 14 dB-Hz with offset tuners, beside one stronger one, gave a mean of 66 fixes in their
 first 32 s over 32 seeds. Before this round's later fixes they gave 85.

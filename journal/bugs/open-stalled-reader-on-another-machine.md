@@ -11,7 +11,7 @@ every line since, where one on the same machine finds two at most.
 
 **Test:** `RemoteReaders.OpenOneThatStallsIsDroppedWithTwoEpochsAtMost`, an expected failure. Its twin, `RemoteReaders.OneThatKeepsUpLooksTheSameAsOneThatStalls`, reads the
 port's own sockets: after each epoch both readers have acknowledged the same bytes, sent nothing, and offered the same window. Its epochs have 900 bytes, as NMEA's do. It is no twin for JSON lines of 4,200 bytes,
-where a stalled Linux reader's window fell by 3 to 4 kB with each line after the first, and a prompt one's stayed. Only a reader that answers, or checks `utc` itself, ends it.
+where a stalled Linux reader's window fell by 3 to 4 kB with each line after the first, and a prompt one's stayed. Their twin is `OneThatPeeksAtLongLines…`: a reader that sees each line in time with `MSG_PEEK` offers the stalled one's window. Few readers work so, and it proves only that no rule on the window is safe for all. Only a reader that answers, or checks `utc` itself, ends it.
 
 **What failed:**
 

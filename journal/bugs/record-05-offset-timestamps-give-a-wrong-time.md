@@ -9,7 +9,7 @@ had settled the time, the device never read its own again.
 
 **Fix.** The solver keeps a second range of the time, from the own signal alone, and knows whether peers entered the first. If they did, the deadline and the names of epochs rest on
 the device's own requests for ranging, on that second range, or on an assistance that agrees. While the requests do not show the offset to be nil, the device keeps reading its own
-signal, and a time that differs from the peers' refutes the timestamps. docs/acquisition.md has the rules.
+signal, and a time that differs from the peers' refutes the timestamps. docs/receiver.md has the rules.
 
 **Tests.** `DeafDevice.*` and `TimeSolver.TheOwnSignalRefutesATimeThatOffsetTimestampsGave`.
 

@@ -14,3 +14,6 @@ reference that the tracker would have corrected, and `lever_with_split_skies` fe
 Of twelve seeds, that changes two: from 12 fixes to 16, and from 1 to 26. Their mean is 20, where the old search had 28. **The rest of that gap is not traced.**
 
 **Test:** That regression, unchanged.
+
+**Measured again at 182d96dd,** the gap has gone, so its row has left the known issues. Seeds 20283 to 20294 give 20 to 130 fixes, with a mean of 74 against the old search's 28.
+Without the ride their mean is 106, and as many seconds are `finding_time`. The change that ended it was not sought.

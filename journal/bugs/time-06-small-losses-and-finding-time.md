@@ -12,3 +12,5 @@ assistance shows as a step, and that clears the subframe's tally again. A subfra
 **Not mended.** The second step cannot be dropped, since a loss that the signal has not shown looks the same.
 
 **Test.** `LiveHosts.LoseNoMoreFixesAsSmallLossesGoOn`.
+
+`LiveHostWithGpsAlone.OpenKeepsItsTimeThroughSmallLosses` is the expected failure. Its 15 losses of 18 ms cost 22 s of `finding_time`. With pilots, ten such losses cost 4 s.

@@ -23,7 +23,7 @@ We rejected taking the fifth of the longest list so far. One crowd of 600 would 
 ## Cost and what remains
 
 With `--multicast`, a small group that leaves a large crowd together narrows no bounds of its members. Eight that stayed behind when 32 left had 8% good fixes and a median bound of 150 to 165 m, on two seeds.
-Eight that were never in a crowd have 76% and 58 m. A hardware's list, which shows that the crowd has gone, has no such cost.
+Eight that were never in a crowd have 76% and 58 m. A hardware's list, which shows that the crowd has gone, has no such cost. `Open.EightByBeacons…` is the expected failure.
 
 At first they had 10 km. Six neighbours by beacons count as a crowd, and the witnessed place took a crowd of under ten for a late list, and was dropped. It is now dropped only if the list is late, as
 `BeaconList.SevenThatRemainOfACrowdLeaveTheWitnessedPlaceUnlessAStrangerComes` shows.

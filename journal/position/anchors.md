@@ -67,7 +67,7 @@ then take a crowded station from nearly all good fixes to about two thirds, and 
 
 A crowd with a narrow bound therefore keeps watch, with three exchanges in every third second, and in every second while it has no fix. On `life/station`, cut to 70 s
 under four skies, that took the any-age rate from 86.9 to 84.8%. **What remains:** ten or more that are moved together by less than the region's width, and are a fifth of a crowd
-that none of them hears. `open/crowd_of_liars_within_the_anchors_region` shows it. A bound no narrower than the smaller of the anchors' level and the own grid's would
+that none of them hears. [The own signal has since come to show that](../bugs/beacons-list-only-a-crowd-of-liars.md). A bound no narrower than the smaller of the anchors' level and the own grid's would
 mend it, for every device that uses beacons. That was not built, since it would widen every crowd's bound to about a lone device's.
 
 Faint devices were first exempt among ten, and eleven liars then gave false claims under three skies of three. Next a device counted as faint in any second without a place
@@ -103,3 +103,7 @@ With 24 anchors and a reach of 40 m, a device hears 2.7 on average. If one may b
 | None may be wrong | 97.6% |
 
 So no schedule reaches 85% there. It takes more anchors, or a layout's bound that says where its folds lie and not only how far.
+
+## What a lone device still loses
+
+Later, 16 skies of `equipment/anchors` gave 86.4%, and 57% at worst. The anchors' level spoils 7.6% of the seconds, and errors over 15 m spoil 4%. If no anchor may be wrong, the rate is 92.3%.

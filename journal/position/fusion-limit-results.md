@@ -3,7 +3,7 @@
 These results are of release 0.1.0, with GPS alone, and have not been measured again. `limit_bench` no longer has the rows with data bits.
 
 How much pooling gains, and how far the device is from a receiver that is handed the truth. All figures here use the
-[correlator-level signal](../../docs/signal.md) in virtual time, so they do not depend on the machine.
+[correlator-level signal](../../docs/world.md#signal) in virtual time, so they do not depend on the machine.
 
 ![Median error and availability against C/N0, for 1, 20, 60 and 200 devices, beside the truth-fed limit](fusion-limit.png)
 

@@ -15,7 +15,7 @@ in the window. The tests had been built for a ride's start, and took for granted
 
 ## The choice
 
-An older ride is tested beside every error of the clock rate, in the own window and in the pool alike ([the manual](../../docs/rides.md) has the rule).
+An older ride is tested beside every error of the clock rate, in the own window and in the pool alike ([the manual](../../docs/derivations.md#rides) has the rule).
 A range from after the signal pays for the time back, if either place is new.
 
 Each honest test cost good fixes at first, on one seed of 80 and 100 s:

@@ -1,6 +1,6 @@
 # One test for a wide repeater in each epoch
 
-All runs are in virtual time on the correlator signal. "Before" is commit b367a66. [The manual](../../docs/integrity.md#one-repeater-over-many) has the test as it stands.
+All runs are in virtual time on the correlator signal. "Before" is commit b367a66. [The manual](../../docs/derivations.md#one-repeater-over-many) has the test as it stands.
 
 ## The problem
 

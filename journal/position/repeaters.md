@@ -22,7 +22,7 @@ Printing what the watch saw in each epoch showed one fault with four faces: it t
 ## What replaced it
 
 The hypothesis is now the envelope's own sentence, and evidence has to close it. Whatever is unknown about a neighbour, be it its power, its
-signal's place or its distance, counts as fitting the hypothesis. [The manual](../../docs/integrity.md#one-repeater-over-many) has the rule.
+signal's place or its distance, counts as fitting the hypothesis. [The manual](../../docs/derivations.md#one-repeater-over-many) has the rule.
 
 The test between one place and the ranges' places has no noise model, because none held. Under echoes of 20 dB the places of seven
 devices scattered by 50 to 100 m, several times what their fits claimed. A rigid fit of the layout and a fit of one point each estimate their own variance, and their

@@ -10,7 +10,7 @@ two, and a window that reaches the fix takes that margin away.
 ## A test for each speed and direction
 
 Each block now gives a likelihood ratio for each of 48 rides, and Markov's inequality bounds the chance that a true ride's blocks add up
-to more than a limit ([the manual](../../docs/rides.md) has the rule). These are median reaches in metres, from the blocks of about 200 windows for each row:
+to more than a limit ([the manual](../../docs/derivations.md#rides) has the rule). These are median reaches in metres, from the blocks of about 200 windows for each row:
 
 | Variant | 15 to 20 dB-Hz | 10 to 15 dB-Hz |
 |---|---|---|

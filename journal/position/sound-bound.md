@@ -26,3 +26,19 @@ The risk is a small lie that has just ended, since the sound bound is owed again
 ## Never worse than alone
 
 An open scenario's ceiling on breaches could hide one in the sound bounds. Every scenario that is compared with its solo run must now have none there. All 22 open ones pass.
+
+## A group whose crowd has gone
+
+Later the riders of `life/late-night` had a sound rate of 36%. In a trace of two skies, the pool's level was 36 to 52 m without the geometry's term, and 70 to 115 m with it. The ride's reach added nothing.
+The census remembers that the wrong fifth of a former crowd may have stayed, so all four companions counted as wrong, and nothing oriented the layout.
+
+But the sound bounds are owed only while every peer that the fix names is sound. Their geometry now allows for the neighbours that the fix does not name, or for a fifth of the present neighbours if that is more. The fifth is what a group that never met a crowd allows, for a lie that has just ended.
+The strict bound's geometry is unchanged, and only that one proves a shape for later epochs.
+
+| The riders' sound rate over the first 145 s | Before | After |
+|---|---|---|
+| Sky 1 | 77.2% | 83.4% |
+| Sky 2 | 68.2% | 87.6% |
+
+An audit checks this geometry as the claim `sound_lever`. We aimed 60 audited runs at it. In each, a group of 3 to 8 loses a crowd of 16, while up to three fifths of the group are under a liar or repeater of 15 to 120 m, or range 8 to 50 m long. Those faults end between 2 s before that and 16 s after it.
+None of 8,306 levers and 21,107 sound bounds was false. The worst errors were 0.56 and 0.29 of them.

@@ -29,4 +29,4 @@ The window at the old reference keeps the length that it had, so a short fade en
 | 106557 | 27.6 ms | 9.45 ms | 0.34 | 4 and 3 |
 
 In virtual runs at the daemon's defaults, 62% of riders had a good fix in the third second after a tunnel of 40 s. Now none do, and 75% do in the fourth. With distances alone, 85% in the third became 92% in the fourth.
-That second is the finder's call. A message that carried the found reference could win it back where ranging has timestamps.
+That second is the finder's call. [A call that carries the find](a-search-and-a-window-in-one-epoch.md) later won it back.

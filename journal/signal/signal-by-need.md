@@ -76,6 +76,19 @@ Whole scenarios, with [searching in turns](searching-in-turns.md), against the s
 
 So the limit of 0.3 points holds in `station` and `deep`, and is not shown for `life/`. `commute`, `mall` and the rest were not run.
 
+## Can a large crowd sleep more?
+
+Most of a hall's lost fixes are set by `ride`, so we tried to let those ask the peers for nothing. These are of 150 devices on one seed, from second 14 on, newcomers included.
+
+| Rule | Mean gap, s | Bounds over 75 m |
+|---|---|---|
+| As it is | 0.27 | 0.39% |
+| A fix lost to `ride` raises no request | 0.33 | 1.26% |
+| Nor does any bound that `ride` sets | 0.45 | 0.83% |
+| A fixed gap | 0.60 | 1.54% |
+
+Each costs more than the 0.3 points that are allowed, so none was kept. Even the last would save only about 3 ms of 19: a whole second of signal costs 9, and the other 10 do not shrink with it.
+
 ## What is left
 
 - The hall hardly sleeps, since one of 60 peers is nearly always in trouble, mostly with a ride's reach. A tighter reach by ranges would free that.

@@ -1,6 +1,6 @@
 # Integrating the whole window, with GPS's bits wiped off
 
-[The manual](../../docs/correlator.md#coherent-integration) has the method as it stands. Runs are in virtual time on the correlator signal.
+[The manual](../../docs/receiver.md#the-correlator) has the method as it stands. Runs are in virtual time on the correlator signal.
 
 ## The problem
 

@@ -9,7 +9,7 @@ hiding fields in "a bit edge of no length". Bulletins, anchors and guests all ne
 ## The design
 
 A clear byte gives the version and the type. Typed sections follow the terms, and a reader skips unknown ones. Roles are in the member list. Bulk data is a type of its own.
-`docs/message-format.md` has the bytes.
+`docs/formats.md` has the bytes.
 
 | Choice | Options | Why |
 |---|---|---|

@@ -51,7 +51,7 @@ The head has a hash of each piece. So a damaged piece costs only itself, a devic
 | Multicast, 100 kbit/s | 43.9 | 36.3 | 29.0 | 25.9 | 20.6 | 24.3 | 16.8 |
 | A fifth withhold | 9.6 | 10.2 | 8.4 | 8.2 | 7.1 | 6.1 | 6.3 |
 
-No run passed its budget. A fifth that damage, forge or replay cost under a second. Multicast at 30 kbit/s still takes over a minute.
+No run passed its budget. A fifth that damage, forge or replay cost under a second. Multicast at 30 kbit/s still takes over a minute, and `ThinnestLink.Open…` is its expected failure.
 
 I guessed that short notes starved the long pieces of room, and that lost requests were the rest. The first three changes followed from those guesses and gained less than I expected. A trace showed the main cause.
 A holder without room had none for its refusal either. Its asker then charged itself for four pieces that never came, and had no room to serve the ones it held.

@@ -12,4 +12,7 @@ A model that had written none of it tried bulletins, anchors, the all-clear, gue
 
 Storms covered only the first 200 s of their rise, and nothing was aimed at the wiping of GPS bits.
 
-Two finds are not mended or in the manual. The sample config reports `deadline_early` for good once it has a neighbour. And `canopy keys certify` can give a member an anchor's id, which only the next signing catches.
+Two more finds were mended later:
+
+- The sample config reported `deadline_early` for good once it had a neighbour, since any usual radio's delay passes 70 ms. The problem is now named only while the device has no good fix. The test is `Diagnosing.ARadiosDelayIsAProblemOnlyWhileFixesAreNotGood`.
+- `canopy keys certify` could give a member an anchor's id, because the operator's folder knew of no anchors. An anchor's id is now reserved there by a role, and signing demands it. A note from the signer would not do, since it may run on another machine. The test is `Bulletins.TheCommandRefusesVenuesThatWouldMisleadDevices`.

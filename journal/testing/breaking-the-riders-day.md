@@ -19,7 +19,7 @@ Three smaller things are not mended:
 
 - `no_coasting` fails when a liar's signal of 50 dB-Hz fades exactly at a window's start. The fix is outside the envelope, and 08e03ce5 has it too, in 1 of 7 seeds. The device's window probably
   holds a sliver of that signal, but this was not traced. It has no test.
-- A liar among three, whose other neighbours have been cut off or dead from the start, gives false claims `wrong_peers` and `no_repeater`. That is a [stated limit](../../docs/census.md#limits), and 08e03ce5 has it too.
+- A liar among three, whose other neighbours have been cut off or dead from the start, gives false claims `wrong_peers` and `no_repeater`. That is a [stated limit](../../docs/derivations.md#the-census), and 08e03ce5 has it too.
 - With `sparse_ids`, `tools/audit_promises.py` adds a device's id to a port number. Those daemons refuse the port, and the tool reports a crash.
 
 ## What was tried

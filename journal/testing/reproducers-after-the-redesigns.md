@@ -46,3 +46,27 @@ The control of `clients/14` had too few fixes. On 57ee2387, the recordings of `r
 
 **With the option alone, `clients/10` passes but tests nothing.** Samples that are 0.7 s late from the start, under a stated 0.2 s, give fixes whose deadline is 0.5 s late, and the status says `time_wrong`. That is the manual's limit, and b367a66
 does the same with the option. Without the option it gave `samples_late` from the wall clock, and that guard has gone. With a lag that begins after 8 s, the deadlines stay true, and `canopy watch` passes on 16 of 17 `samples_late`. The script allows one to be lost.
+
+## Again, with every control
+
+All 104 scripts, all 104 controls and the 16 cases ran on **77324c60**. The scripts and cases then ran on **0ea6c282**, but for `stress/03`. Each had its own network namespace, and the five adapted ones were adapted as above.
+Up to 8, and then 13, ran at once on four cores, beside other work. The machine's load was 110 to 150 on 32 cores.
+
+| First result | Scripts, 77324c60 | Controls | Cases | Scripts, 0ea6c282 | Cases |
+|---|---|---|---|---|---|
+| Passed | 100 | 102 | 16 | 99 | 16 |
+| Cannot judge, as at b367a66 | 3 | 1: `specs/01` | | 3 | |
+| Could not judge once | | | | 1: `clients/10` | |
+| Failed | 1: `device/10` | 1: `device/10` | | | |
+
+No bug came back. `long_line` and `client_isolation` now pass, and the control of `reader/03` gave 29 fixes of 30. `clients/10` got too few lines once, which was not traced. It passed on 77324c60, and twice more on 0ea6c282.
+
+**`device/10` fails when it is starved, with or without its trigger.** Both failures gave no fix in 50 s, with `overloaded` and `nothing_found`. To test that cause, the script ran on one core beside busy loops:
+
+| Busy loops | 0 | 1 | 3 | 5 | 8 | 12 |
+|---|---|---|---|---|---|---|
+| Fixes on 77324c60 | 43 | 43 | 43 | 43 | 41 | 0, with the same status |
+| Fixes on b367a66 | 27, 28 | 19 | 0 | | | |
+
+With a thirteenth of a core the device sheds its searches, as it is meant to, and says so. The failed runs' share of a core was not measured. Their neighbours had idle priority, but in sessions of their own,
+which Linux's autogroups weigh equally whatever the priority. With those lowered, the script and its control gave 43 fixes each.

@@ -1,7 +1,6 @@
 # From 10 machines to 1,000
 
-All in real time on samples, on virtual AMD EPYC machines. The current figures are in `docs/many-machines.md` and
-`docs/running.md`; this is what each step showed.
+All in real time on samples, on virtual AMD EPYC machines. The current figures are in `docs/figures.md`; this is what each step showed.
 
 ## 10 machines, with faults: failed
 
@@ -77,3 +76,39 @@ The order of the venues is now spread by the golden ratio. I expected that to gi
 `missed`, and the stations that shared those machines lost 3 points. So the order was the lesser cause, and the greater is that a device among 200 costs too much for 20 to a core.
 The order stays, since no team then fails whole. That the last team never started also shows that an overload does not clear by itself: devices without the signal keep searching,
 which is their dearest state. I read that from the load and the reasons, and did not trace it in a device.
+
+## The mixed metro on 10, 100 and 1,000 machines
+
+On samples, with three systems, device keys and `--audit`, for 150 s, on virtual machines of 2 cores (AMD EPYC, AVX-512) joined by tunnels with an MTU of 1500.
+Their speeds differ by up to a factor of 2. The 1,000 ran `harborline-mixed.toml` whole, with about 38,000 devices at a time. The others ran it cut down in
+proportion, but the 100 kept four of its ten interchanges. The two larger runs have the same device code.
+
+```sh
+canopy run scenarios/harborline-mixed.toml --seed 2403 --audit --out DIR --hosts ... --host-index I --start-at T
+canopy check summaries/* --fault 56:7 --fault 63:32 --fault 70:40
+```
+
+In the runs with faults, 2% of the machines lost power for 5 s, 2% had slow disks for 25 to 30 s, and 10% were cut off. The cut lasted 15 s on 100 machines.
+On 1,000 it took 24 s to set and 13 s to lift.
+
+| Machines | 10 | 100 | 1,000 |
+|---|---|---|---|
+| Seed, commit | 2401, b9f63b7 | 2404, de5fcdd | 2403, 6f9f5d8 |
+| Faults | No | Yes | Yes |
+| Violations, in fixes | 0 in 60,697 | 0 in 521,617 | 0 in 5,248,559 |
+| False claims, broken promises | 0 | 0 | 0 |
+| Good fixes: all, and outside the faults | 81.0% | 90.0%, 91.5% | 90.5%, 92.0% |
+| Good fixes of ordinary stations, outside the faults | 99.6% | 96.0% | 99.0% |
+| Good fixes of the interchanges | | 83.2% | 30.2% |
+| `missed`, on machines that did not fail | 0.03% | 4.8% | 3.1% |
+| Latency p99, p99.9, most (ms) | 220, 235, 247 | 242, 249, 249 | 234, 247, 249 |
+| Link load, of 300 kbit/s | 252 | 286 | 283 |
+| CPU for each device-second: `canopyd`, world (ms) | 16.3, 5.8 | 20.1, 7.3 | 19.9, 7.3 |
+| Bytes between machines, for each device-second | | 10,100 | 9,200 |
+
+Rates leave out a machine's own downtime. A machine that came back had 98% good fixes 5 s after its devices restarted. Venues under half a sky give almost no good fix.
+They hold 2.6% of the metro's devices, and 14% in the run on 10 machines.
+
+Two cores carry about 40 devices of ordinary stations, with little to spare. An interchange's devices have 200 neighbours and cost more, so give its team more cores.
+A team that is short of CPU misses deadlines, and one that is far short never finds the signal. The 1,000 had all ten interchanges on 63 machines. The other machines had 95.4% good
+fixes outside the faults, and those that did not fail had 0.5% `missed` and a p99 of 229 ms. The runner spreads a venue's copies over the teams, but that has been run on 100 machines only.
