@@ -86,15 +86,6 @@ void put_orbit_plane(LnavData& data, const Ephemeris& record) {
   data.semicircles(record.idot, 14, -43);
 }
 
-// Of two records that could be on the air, the one with the later toe is the newer. But an upload also
-// replaces a record by one whose toe is a step or two of 16 s before the same hour.
-std::int64_t recency(const Ephemeris& record) {
-  constexpr std::int64_t kHourS = 3600;
-  constexpr std::int64_t kMostOffsetS = 64;
-  const std::int64_t offset_s = kHourS - record.toe.seconds % kHourS;
-  return record.toe.seconds + (offset_s <= kMostOffsetS ? 2 * offset_s : 0);
-}
-
 }  // namespace
 
 LnavData::LnavData() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -123,6 +124,40 @@ bool is_contradicted(const Ephemeris& eph, std::span<const Ephemeris> records) {
   return votes.disagree > votes.agree;
 }
 
+// Selection counts a warning from when its toe is usually first sent. One that came sooner gets a second toe.
+void date_early_warnings(std::vector<Ephemeris>& records) {
+  constexpr double kSlackS = 60;  // stations date a message by its start or by its end
+  for (std::size_t index = records.size(); index-- > 0;) {
+    const Ephemeris record = records[index];
+    if (usable(record) || !record.sent) continue;
+    const GpsTime usual_toe = *record.sent + rules_of(record).sent_ahead_s;
+    if (record.toe - usual_toe <= kSlackS) continue;
+    records.emplace_back(record).toe = usual_toe;
+    records.back().sqrt_a = 0;  // It is no orbit, so it has no vote.
+  }
+}
+
+// Of one satellite. A warning ends every record that was sent before it, whatever their toes.
+void withdraw_overtaken(std::vector<Ephemeris>& records) {
+  std::ranges::stable_sort(records, {}, &Ephemeris::toe);
+  const Ephemeris* last_by_toe = nullptr;
+  const Ephemeris* last_sent = nullptr;
+  for (Ephemeris& record : records) {
+    const auto withdraw = [&](const Ephemeris& warning) {
+      record.health = warning.health;
+      record.accuracy_m = warning.accuracy_m;
+    };
+    if (!usable(record)) {
+      if (last_by_toe == nullptr || recency(record) > recency(*last_by_toe)) last_by_toe = &record;
+      if (last_sent == nullptr || record.sent > last_sent->sent) last_sent = &record;
+    } else if (last_by_toe != nullptr && recency(*last_by_toe) > recency(record)) {
+      withdraw(*last_by_toe);
+    } else if (last_sent != nullptr && record.sent && last_sent->sent > record.sent) {
+      withdraw(*last_sent);
+    }
+  }
+}
+
 // One satellite's record for one instant.
 class Selection {
  public:
@@ -169,20 +204,29 @@ double excess_sigma_m(const Ephemeris& record) {
   return std::sqrt(std::max(0.0, square(record.accuracy_m) - square(rules_of(record).usual_accuracy_m)));
 }
 
+// Of two records that could be on the air, the one with the later toe is the newer. But an upload of GPS also
+// replaces a record by one whose toe is a step or two of 16 s before the same hour.
+std::int64_t recency(const Ephemeris& record) {
+  constexpr std::int64_t kHourS = 3600;
+  constexpr std::int64_t kMostOffsetS = 64;
+  const std::int64_t offset_s = kHourS - record.toe.seconds % kHourS;
+  return record.toe.seconds + (record.system == System::kGps && offset_s <= kMostOffsetS ? 2 * offset_s : 0);
+}
+
 NavigationData vetted(const NavigationData& data) {
   NavigationData result = data;
   result.ephemerides.clear();
   if (!can_be_sent(data.ionosphere)) result.ionosphere = {};
   std::map<SatelliteId, std::vector<Ephemeris>> by_satellite;
   for (const Ephemeris& eph : data.ephemerides) {
-    if (!has_signal(eph)) continue;
-    if (is_orbit(eph)) {
-      by_satellite[eph.id()].push_back(eph);
-    } else if (!usable(eph)) {
-      result.ephemerides.push_back(eph);
-    }
+    if (has_signal(eph) && (is_orbit(eph) || !usable(eph))) by_satellite[eph.id()].push_back(eph);
   }
   for (auto& [satellite, records] : by_satellite) {
+    date_early_warnings(records);
+    withdraw_overtaken(records);
+    for (Ephemeris& eph : records) eph.sent.reset();
+    std::ranges::remove_copy_if(records, std::back_inserter(result.ephemerides), is_orbit);
+    std::erase_if(records, std::not_fn(is_orbit));
     records = without_copies(std::move(records));
     for (const Ephemeris& eph : records) {
       if (!usable(eph) || !is_contradicted(eph, records)) result.ephemerides.push_back(eph);

@@ -27,6 +27,7 @@ struct Ephemeris {
   // The range error that the system predicts, 1 sigma: URA or SISA. Zero if the record does not say.
   double accuracy_m = 0;
   double a_dot = 0, delta_n_dot = 0;  // only BeiDou's CNV1 message has these
+  std::optional<GpsTime> sent{};      // a time at which it was on the air, if its file says
 
   SatelliteId id() const { return {system, prn}; }
 };
@@ -69,9 +70,13 @@ double usual_accuracy_m(System system);
 // adds to a range's variance.
 double excess_sigma_m(const Ephemeris& record);
 
+// Orders a satellite's records as they were sent, as far as their toes show that.
+std::int64_t recency(const Ephemeris& record);
+
 // Without copies, usable records that are no orbit of their system or that others contradict, and ionosphere
 // terms that cannot be sent. The records that are not usable stay, because they say when their satellite must
-// be left out.
+// be left out. A record that was sent before a warning with an earlier toe becomes a warning too, so from
+// here on the toes alone decide, and no record says when it was sent.
 NavigationData vetted(const NavigationData& data);
 
 // A position takes this many.

@@ -69,6 +69,16 @@ void assign_orbit(const Rows& orbit, Ephemeris& eph) {
   eph.idot = orbit[4][0];
 }
 
+// Writers that do not know it put a blank, zero or 0.9999e9 there.
+std::optional<GpsTime> time_sent(Message message, const Rows& rows, GpsTime toe) {
+  constexpr double kLongestOnAirS = 4 * 3600;
+  const double of_week_s = std::trunc(rows[message == Message::kCnv1 ? 8 : 6][0]);
+  const double after_toe_s = std::remainder(of_week_s - std::trunc(rows[2][0]), kSecondsPerWeek);
+  const bool is_known =
+      of_week_s != 0 && std::abs(of_week_s) < 2 * kSecondsPerWeek && std::abs(after_toe_s) <= kLongestOnAirS;
+  return is_known ? std::optional(toe + after_toe_s) : std::nullopt;
+}
+
 // BeiDou's geostationary satellites and its second generation send no B1C. Until April 2026 the second
 // generation had the PRNs under 19, and its records have a group delay of their own for B2I, which the third
 // does not send. A satellite is left out only where all of that agrees. Otherwise its signal decides.
@@ -294,6 +304,7 @@ class Parser {
     } else {
       eph.sqrt_a = 0;  // It is no orbit, but may still warn that its satellite is unhealthy.
     }
+    eph.sent = time_sent(message, rows, eph.toe);
     if (!assign_status(message, rows, eph) || eph.prn > signal_of(system).max_prn) return;
     if (system == System::kBeidou && sends_no_b1c(eph, message, rows)) eph.health = kSendsNoSignal;
     data_.ephemerides.push_back(eph);

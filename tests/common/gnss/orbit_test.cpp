@@ -115,6 +115,23 @@ TEST(Selection, NoOtherRecordStandsInWhileOneThatIsUnusableIsOnTheAir) {
   }
 }
 
+TEST(Selection, AWarningEndsTheRecordsThatWereSentBeforeIt) {
+  const auto with_warning = [](double toe_s, std::optional<double> sent_s) {
+    std::vector<Ephemeris> records = every_two_hours();
+    for (Ephemeris& record : records) record.sent = record.toe - 7200;
+    Ephemeris& warning = records.emplace_back(reissued(made_up(), toe_s));
+    warning.health = 63;
+    warning.sent = sent_s ? std::optional(made_up().toe + *sent_s) : std::nullopt;
+    return hours_used(records);
+  };
+  EXPECT_EQ(made_up().sent, made_up().toe - 7200);
+  // An upload's toe lies 16 s before that of the record which it replaces.
+  EXPECT_THAT(with_warning(7184, std::nullopt), ::testing::ElementsAre(-1, -1, -1, 4, 4, 4));
+  EXPECT_THAT(with_warning(5400, 3000), ::testing::ElementsAre(-1, -1, -1, 4, 4, 4));
+  EXPECT_THAT(with_warning(0, -7200), ::testing::ElementsAre(-1, 2, 2, 4, 4, 4));
+  EXPECT_THAT(with_warning(14400, 3000), ::testing::ElementsAre(0, -1, -1, -1, -1, -1));
+}
+
 TEST(Selection, APoorRecordIsUsedWithItsSigma) {
   Ephemeris record = made_up();
   EXPECT_EQ(excess_sigma_m(record), 0);

@@ -198,6 +198,7 @@ TEST(Rinex, NoNumberOfOtherRecordsHidesAWarning) {
   Ephemeris& warning = data.ephemerides.emplace_back(sound);
   warning.health = 1;
   warning.toe = warning.toc = kToe + 7200;
+  warning.sent = kToe;
   EXPECT_EQ(vetted(data).ephemerides.size(), 12);
   EXPECT_EQ(select_ephemeris(records_near(vetted(data), kToe + 600, 100), 7, kToe + 600), nullptr);
 }

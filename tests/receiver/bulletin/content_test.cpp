@@ -72,6 +72,25 @@ TEST(Orbits, AWarningInEitherTheBulletinOrTheOwnFileCounts) {
   }
 }
 
+TEST(Orbits, CarryNoRecordThatALaterWarningHasEnded) {
+  NavigationData file = sky(kNow);
+  const gnss::Ephemeris last = *gnss::select_ephemeris(file, 5, kNow + 3600);
+  std::erase_if(file.ephemerides, [&](const gnss::Ephemeris& record) { return record.toe > last.toe; });
+  for (gnss::Ephemeris& record : file.ephemerides) record.sent = record.toe - 7200;
+  const NavigationData older_file = file;
+  gnss::Ephemeris& warning = file.ephemerides.emplace_back(last);
+  warning.health = 63;
+  warning.sent = kNow - 60;
+  for (const double earlier_s : {16, 1800}) {
+    warning.toe = last.toe - earlier_s;
+    const NavigationData held = gnss::vetted(merge_orbits(older_file, carried(file, kNow), kNow));
+    for (int after_s = 0; after_s < 7200; after_s += 300) {
+      EXPECT_EQ(gnss::select_ephemeris(held, 5, kNow + after_s), nullptr) << after_s;
+      EXPECT_NE(gnss::select_ephemeris(held, 6, kNow + after_s), nullptr) << after_s;
+    }
+  }
+}
+
 TEST(Orbits, AStaleFileDoesNotOutvoteABulletin) {
   NavigationData stale = sky(kNow);
   for (gnss::Ephemeris& record : stale.ephemerides) record.toc = record.toe = record.toe - 12 * 3600;
