@@ -16,7 +16,9 @@ constexpr double kLeastReachM = 40;
 constexpr int kReachMemoryS = 60;
 // While too few answer, each anchor within this is tried once as soon as there is a turn.
 constexpr double kSearchM = 1000;
-constexpr std::size_t kMostCandidates = 12;
+// The wider search tries no anchor more often than this, once it has missed as many requests.
+constexpr int kSearchRestS = 3;
+constexpr int kMostCandidates = 12;
 // A round tries to exclude the points that are this far off, so that a blocked path or a lost result still
 // leaves a good fix. None comes of a round that cannot exclude those at the second distance.
 constexpr double kAimM = 25;
@@ -69,6 +71,25 @@ std::vector<integrity::AnchorDisc> AnchorChoice::answering(const ListedAnchors& 
   return discs;
 }
 
+AnchorChoice::Contact AnchorChoice::contact_of(DeviceId anchor) const {
+  const auto known = contacts_.find(anchor);
+  return known == contacts_.end() ? Contact{} : known->second;
+}
+
+AnchorChoice::Quorum AnchorChoice::quorum(const ListedAnchors& listed) const {
+  std::vector<integrity::AnchorDisc> heard = answering(listed);
+  std::ranges::stable_sort(heard, {}, &integrity::AnchorDisc::range_m);
+  Quorum best;
+  for (const integrity::AnchorDisc& disc : heard) {
+    const auto count = static_cast<int>(std::ranges::count(heard, disc.list, &integrity::AnchorDisc::list));
+    const int lacking = std::max(disc.wrong + 1 - count, 0);
+    if (best.list < 0 || lacking < best.lacking) best = {disc.list, disc.wrong + 1, lacking};
+  }
+  return best;
+}
+
+int AnchorChoice::least_round(const ListedAnchors& listed) const { return quorum(listed).size; }
+
 int AnchorChoice::sessions() const {
   return static_cast<int>(
       std::ranges::count_if(contacts_, [&](const auto& entry) { return is_live(entry.second); }));
@@ -95,46 +116,86 @@ void AnchorChoice::note_answer(DeviceId anchor, double range_m) {
   contact = {.asked_s = contact.asked_s, .answered_s = now_s_, .patience = kPatience, .range_m = range_m};
 }
 
-// The nearest first. While too few answer, the device may be elsewhere than it thinks, so it tries all in
-// turn.
+// Those that answer, and the silent ones that are due. The nearest come first.
 std::vector<AnchorChoice::Candidate> AnchorChoice::candidates(const ListedAnchors& listed,
                                                               const Wish& wish) const {
+  const double reach = reach_m();
+  const bool is_searching = quorum(listed).lacking > 0;
   std::vector<Candidate> all;
   for (const auto& [id, disc] : listed) {
-    const double distance_m = (disc.ecef - wish.ecef).norm();
-    if (!(distance_m < kWidestBoundM)) continue;
-    const auto known = contacts_.find(id);
-    all.push_back({id, disc, known == contacts_.end() ? Contact{} : known->second});
+    const double distance_m = (disc.ecef - wish.clues.likely_ecef).norm();
+    const Contact contact = contact_of(id);
+    const bool is_untried = contact.asked_s == kLongAgoS && distance_m < kSearchM;
+    if (!is_live(contact) && now_s_ - contact.asked_s < rest_s(contact.misses, distance_m / reach) &&
+        !(is_searching && is_untried))
+      continue;
+    all.push_back({id, disc, contact});
     all.back().disc.range_m = distance_m;
   }
   std::ranges::sort(all, {},
                     [](const Candidate& anchor) { return std::pair(anchor.disc.range_m, anchor.id); });
-  if (all.empty()) return all;
-
-  const double reach = reach_m();
-  const bool is_searching = std::ssize(answering(listed)) <= all.front().disc.wrong;
-  const Candidate& longest_rested =
-      *std::ranges::min_element(all, {}, [](const Candidate& anchor) { return anchor.contact.asked_s; });
-  const auto is_due = [&](const Candidate& anchor) {
-    const Contact& contact = anchor.contact;
-    const bool is_untried = contact.asked_s == kLongAgoS && anchor.disc.range_m < kSearchM;
-    return now_s_ - contact.asked_s >= rest_s(contact.misses, anchor.disc.range_m / reach) ||
-           (is_searching && (is_untried || &anchor == &longest_rested));
-  };
-  int free_sessions = wish.sessions - sessions();
+  // No silent anchor takes the place of one that answers.
+  int free_places =
+      (wish.sessions > 0 ? std::min(wish.sessions, kMostCandidates) : kMostCandidates) - sessions();
   std::vector<Candidate> worthy;
   for (const Candidate& anchor : all) {
-    if (is_live(anchor.contact) || (is_due(anchor) && (wish.sessions == 0 || free_sessions-- > 0)))
-      worthy.push_back(anchor);
-    if (worthy.size() == kMostCandidates) break;
+    const bool is_nearest = worthy.empty() && wish.sessions == 0;
+    if (is_live(anchor.contact) || free_places-- > 0 || is_nearest) worthy.push_back(anchor);
+    if (std::ssize(worthy) == kMostCandidates) break;
   }
   return worthy;
 }
 
+// Sessions that are opening go on. Then the near anchors that are due and those of the wider search take
+// turns at coming first, so that neither keeps the other out. Those that answer are asked too, since the
+// round counts if enough others do.
+std::vector<DeviceId> AnchorChoice::search(const ListedAnchors& listed, const Wish& wish) {
+  std::vector<DeviceId> round;
+  std::vector<DeviceId> due;
+  std::vector<DeviceId> heard;
+  for (const Candidate& anchor : candidates(listed, wish))
+    (answers(anchor.contact) ? heard : is_live(anchor.contact) ? round : due).push_back(anchor.id);
+  const Quorum best = quorum(listed);
+  const int spare_turns = std::max(wish.turns - (best.size - best.lacking), 1);
+  const bool is_sparing = (wish.only_watches || wish.spares_turns) && heard.empty();
+  const int opening = static_cast<int>(round.size());
+  int room = std::max((is_sparing ? wish.search_turns : spare_turns) - opening, 0);
+  if (wish.sessions > 0) room = std::clamp(wish.sessions - sessions(), 0, room);
+  if (room > 0) searches_far_first_ = !searches_far_first_;
+
+  due.resize(std::clamp(room - (searches_far_first_ ? 1 : 0), 0, static_cast<int>(due.size())));
+  const std::vector<DeviceId> far = search_.next(
+      listed, wish.clues, answering(listed),
+      std::min(room - static_cast<int>(due.size()), wish.search_turns - opening), [&](DeviceId id) {
+        const Contact contact = contact_of(id);
+        return !is_live(contact) && now_s_ - contact.asked_s >= std::min(contact.misses, kSearchRestS) &&
+               std::ranges::count(due, id) == 0;
+      });
+  for (const std::vector<DeviceId>& more : {due, far, heard})
+    round.insert(round.end(), more.begin(), more.end());
+  round.resize(std::min<std::size_t>(round.size(), wish.turns));
+  return round;
+}
+
+// Nearer anchors may be silent, or of other lists. Of those that make the round count, one that has missed
+// its last requests may have died.
+void AnchorChoice::put_first(const Quorum& quorum, std::vector<Candidate>& anchors) const {
+  const auto rank = [&](const Candidate& anchor) {
+    return std::pair(anchor.disc.list != quorum.list || !answers(anchor.contact), anchor.contact.misses);
+  };
+  for (auto place = anchors.begin(); place != anchors.end() && place - anchors.begin() < quorum.size;
+       ++place) {
+    const auto best = std::ranges::min_element(place, anchors.end(), {}, rank);
+    std::rotate(place, best, best + 1);
+  }
+}
+
 // It starts from the nearest, and then adds the exchange that gains most, until the round is good enough.
-std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wish& wish) const {
+std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wish& wish) {
+  const Quorum enough = quorum(listed);
+  if (enough.lacking > 0) return search(listed, wish);
   std::vector<Candidate> anchors = candidates(listed, wish);
-  if (anchors.empty()) return {};
+  put_first(enough, anchors);
   // A majority of so many shows a jump, wherever the wrong ones stand.
   const int watchers =
       std::min({2 * anchors.front().disc.wrong + 1, wish.turns, static_cast<int>(anchors.size())});
@@ -150,7 +211,7 @@ std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wi
     if (answers(anchor.contact)) disc.range_m = std::max(disc.range_m, anchor.contact.range_m - kWalkM);
     if (now_s_ - anchor.contact.answered_s > 2) disc.range_m += kChangeM;
   }
-  integrity::AnchorRegion region(wish.ecef, discs);
+  integrity::AnchorRegion region(wish.clues.likely_ecef, discs);
   for (double left = shortfall(region, kAimM); left > 0 && std::ssize(round) < wish.turns;) {
     work::count_us(1, discs.size());
     std::optional<std::size_t> best;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "hal/network.h"
+
 namespace canopy::device {
 namespace {
 
@@ -22,6 +24,10 @@ constexpr int kFixLifeEpochs = 5;
 // search for the signal.
 constexpr int kGroupTurns = 1;
 constexpr int kCrowdTurns = 3;
+// The most that a device with peers spends on anchors that are probably out of reach. A crowd spends one.
+constexpr int kSearchTurns = 3;
+// A round's ranges serve four fixes.
+constexpr double kLongestSavingS = 3;
 
 }  // namespace
 
@@ -32,8 +38,9 @@ void Anchoring::set_venues(std::shared_ptr<const bulletin::Venues> venues) {
   if (!venues_) return;
   for (int list = 0; const bulletin::Venue& venue : *venues_) {
     const auto& [wrong, anchors] = venue.anchors;
-    // A list whose anchors may all be wrong says nothing.
-    if (std::ssize(anchors) <= wrong) continue;
+    // A list whose anchors may all be wrong says nothing, and no round can outvote more than a second's
+    // turns.
+    if (std::ssize(anchors) <= wrong || wrong >= hal::kRangingsPerSecond) continue;
     for (const bulletin::Anchor& anchor : anchors)
       listed_.insert({anchor.id, {.ecef = anchor.ecef, .exchanges = 0, .list = list, .wrong = wrong}});
     ++list;
@@ -43,8 +50,9 @@ void Anchoring::set_venues(std::shared_ptr<const bulletin::Venues> venues) {
 void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
   if (readings.assistance) {
     assistance_ = *readings.assistance;
+    // A crowd's partners come and go, which leaves a place for a try.
     if (int& places = readings.assistance->ranging_partners; places > 0)
-      places = std::max(places - choice_.sessions(), 1);
+      places = std::max(places - (is_crowd_ && answering() == 0 ? 0 : choice_.sessions()), 1);
   }
   std::erase_if(readings.ranging, [&](const hal::RangingResult& result) {
     if (!listed_.contains(result.peer)) return false;
@@ -74,27 +82,51 @@ Vec3 Anchoring::likely_ecef() const {
 void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
   epoch_ = epoch;
   ranges_.begin(epoch, fix_at);
+  exposure_.begin(epoch, fix_at);
   choice_.tick();
   const bool had_fix = fix_ecef_ && epochs_since_fix_++ == 0;
   for (int* left : {&wide_epochs_, &disputed_epochs_}) *left = std::max(*left - 1, 0);
   round_.clear();
-  turns_ = 0;
+  turns_ = saved_turns_ = 0;
+  is_crowd_ = radio.peers >= integrity::kEnvelope.sound_neighbours;
   const bool is_needed = stands_alone() || wide_epochs_ > 0;
   if (listed_.empty() || (had_fix && !is_needed && ++epochs_since_round_ < kWatchEpochs)) return;
   epochs_since_round_ = 0;
 
-  const bool is_crowd = radio.peers >= integrity::kEnvelope.sound_neighbours;
   const int peers = static_cast<int>(radio.peers);
-  const int for_peers = std::min({peers, radio.turns / 2, is_crowd || !had_fix ? kCrowdTurns : kGroupTurns});
+  const int for_peers = std::min({peers, radio.turns / 2, is_crowd_ || !had_fix ? kCrowdTurns : kGroupTurns});
+  const int least = choice_.least_round(listed_);
+  // On the thinnest links the radio has one turn, and the peers have it in every other second.
+  const double share = peers > 0 && radio.turns < 2 ? radio.turns / 2.0 : radio.turns - for_peers;
+  const bool must_save = share < least;
+  if (must_save &&
+      !save_turns(least, std::min<double>(std::max(share, least / kLongestSavingS), radio.turns)))
+    return;
+  const int turns = must_save ? least : static_cast<int>(share);
   const int places = assistance_.ranging_partners;
-  round_ = choice_.choose(listed_, {.ecef = likely_ecef(),
-                                    .turns = radio.turns - for_peers,
-                                    .sessions = places - std::min(peers, places / 2),
-                                    .only_watches = had_fix ? !is_needed : is_crowd,
-                                    .spares_turns = is_crowd});
-  // On the thinnest links the radio has one turn, and the peers keep it.
-  if (peers > 0 && radio.turns < 2) round_.clear();
-  turns_ = waiting();
+  round_ = choice_.choose(
+      listed_,
+      {.clues = {likely_ecef(), gnss::to_ecef(assistance_.position), assistance_.position_limit_m},
+       .turns = turns,
+       .search_turns =
+           peers == 0 ? turns : std::clamp(turns / 2, 1, is_crowd_ && !stands_alone() ? 1 : kSearchTurns),
+       .sessions = std::max(places - std::min(peers, places / 2), std::min(least, places - 1)),
+       .only_watches = had_fix ? !is_needed : is_crowd_,
+       .spares_turns = is_crowd_});
+  if (must_save) {
+    saved_turns_ = least;
+  } else {
+    turns_ = waiting();
+  }
+}
+
+// Takes `share` of this second's turns from the peers. True once they make a round.
+bool Anchoring::save_turns(int round, double share) {
+  turns_ = static_cast<int>(savings_ + share) - static_cast<int>(savings_);
+  savings_ += share;
+  if (savings_ < round) return false;
+  savings_ = std::fmod(savings_, 1.0);
+  return true;
 }
 
 std::vector<DeviceId> Anchoring::take_round(int most) {
@@ -116,6 +148,7 @@ void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_plac
 
 AnchorEvidence Anchoring::evidence(LocalNs fix_at, double doubt_s) const {
   AnchorEvidence evidence = ranges_.evidence(listed_, {fix_at, doubt_s, speed_.most_m_s()});
+  if (evidence.discs.empty() && !listed_.empty()) evidence = exposure_.round().value_or(evidence);
   evidence.stands_alone = stands_alone();
   return evidence;
 }
@@ -128,6 +161,9 @@ void Anchoring::note(const hal::Fix& fix, const AnchorFinding& finding) {
   if (finding.plain_bound_m > kWideBoundM) wide_epochs_ = kWideEpochs + 1;
   if (state_ == AnchorState::kDisagree || state_ == AnchorState::kSignalMoved)
     disputed_epochs_ = kDisputedEpochs;
+  if (state_ == AnchorState::kSignalMoved) exposure_.keep(finding.round);
+  if (state_ == AnchorState::kAgree || state_ == AnchorState::kDisagree)
+    exposure_.note_agreement(finding.round);
   if (finding.level_m < integrity::kUnbounded) speed_.place({*fix_ecef_, finding.level_m});
 }
 

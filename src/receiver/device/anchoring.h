@@ -4,6 +4,7 @@
 
 #include "bulletin/venues.h"
 #include "device/anchor_choice.h"
+#include "device/anchor_exposure.h"
 #include "integrity/anchor_speed.h"
 #include "integrity/census.h"
 
@@ -24,8 +25,11 @@ class Anchoring {
   };
   // Opens an epoch whose fix is for `fix_at`, and plans its round.
   void begin(Epoch epoch, LocalNs fix_at, const Radio& radio);
-  // How many turns that round takes, and the requests that it has still to make.
+  // How many of this second's turns the anchors take.
   int turns() const { return turns_; }
+  // How many of the round's were saved up in earlier seconds, and so come on top of the radio's.
+  int saved_turns() const { return saved_turns_; }
+  // The requests that the round has still to make.
   int waiting() const { return static_cast<int>(round_.size()); }
   // The anchors to ask now, of which the radio has time for `most`.
   std::vector<DeviceId> take_round(int most);
@@ -44,7 +48,8 @@ class Anchoring {
   std::uint64_t dropped_results() const { return dropped_results_; }
 
  private:
-  bool stands_alone() const { return may_miss_crowd_ || disputed_epochs_ > 0; }
+  bool stands_alone() const { return may_miss_crowd_ || disputed_epochs_ > 0 || exposure_.round(); }
+  bool save_turns(int round, double share);
   Vec3 likely_ecef() const;
 
   bool solo_;
@@ -53,10 +58,14 @@ class Anchoring {
   hal::Assistance assistance_;
   AnchorRanges ranges_;
   AnchorChoice choice_;
+  AnchorExposure exposure_;
   integrity::AnchorSpeed speed_;
   Epoch epoch_ = 0;
   std::vector<DeviceId> round_;
   int turns_ = 0;
+  int saved_turns_ = 0;
+  double savings_ = 0;
+  bool is_crowd_ = false;
   int epochs_since_round_ = 0;
   std::uint64_t results_ = 0;
   std::uint64_t dropped_results_ = 0;

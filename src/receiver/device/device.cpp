@@ -227,7 +227,7 @@ class Device::Core {
 
   void range_anchors() {
     Anchoring& anchors = navigator_.anchors();
-    const int turns = link_.ranging_turns();
+    const int turns = std::min(link_.ranging_turns() + anchors.saved_turns(), hal::kRangingsPerSecond);
     if (anchors.waiting() > 0) {
       anchors_at_ = fuse_at_ - kAnchorsLeadNs;
       if (now() < *anchors_at_) return anchor_round_.clear();

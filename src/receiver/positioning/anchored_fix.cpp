@@ -48,10 +48,11 @@ AnchorFinding hold_to_anchors(const AnchorEvidence& evidence, hal::Fix& fix, boo
   const std::optional<double> farthest_m = region.farthest_m();
   const std::optional<double> nearest_m = region.nearest_m();
   if (!farthest_m || !nearest_m) return {.state = kInconsistent, .plain_bound_m = fix.bound_h_m};
-  // Wrong ranging can make the region wider than any that a fix needs.
-  if (!(*farthest_m < integrity::kEnvelope.assistance_m)) return finding;
+  // Wrong ranging can make the region wider than any that a fix needs. One that lacks the fix still counts.
+  if (*nearest_m == 0 && !(*farthest_m < integrity::kEnvelope.assistance_m)) return finding;
 
   const double least_error_m = *nearest_m - evidence.ride_m;
+  finding.round = evidence;
   finding.state = compare(region, evidence, fix, least_error_m);
   finding.level_m = *farthest_m + evidence.ride_m;
   const double vertical_m = region.vertical_m() + evidence.ride_m;

@@ -25,6 +25,7 @@ struct AnchorFinding {
   AnchorState state = AnchorState::kTooFew;
   double level_m = integrity::kUnbounded;        // horizontal, about the fix
   double plain_bound_m = integrity::kUnbounded;  // that the fix had without anchors
+  AnchorEvidence round{};                        // from which it has a level
 };
 
 AnchorFinding hold_to_anchors(const AnchorEvidence& evidence, hal::Fix& fix, bool audit = false);

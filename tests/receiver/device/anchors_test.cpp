@@ -158,6 +158,40 @@ TEST(Anchors, AnAccelerometerTakesMostOfARideOutOfTheirLevel) {
   EXPECT_NEAR(run(scenario, true).median_bound_m(18), plain_m - 7.5, 2);
 }
 
+TEST(Anchors, AreFoundAmongThreeHundredVenuesByASpoofedRider) {
+  const Outcome outcome = run(world::parse_scenario(R"(
+      duration_s = 45
+      bulletin.reach = 1
+      ranging.range_m = 100
+      assist.position_m = 1500
+      venue = [{name = "rider", devices = 1, cn0_dbhz = 35, churn_per_min = 0, radius_m = 10, east_m = -500},
+               {name = "central", devices = 0, radius_m = 50, anchors = 6},
+               {name = "other", devices = 0, radius_m = 50, anchors = 6, copies = 289, north_m = 10000}]
+      event = [{kind = "liar", venue = "rider", at_s = 0, for_s = 99, offset_m = 420, heading_deg = 0},
+               {kind = "carry", venue = "rider", at_s = 12, for_s = 20, speed_m_s = 25}])"),
+                              true);
+  EXPECT_GE(outcome.fixes(35).size(), 8);
+  for (const check::Second& fix : outcome.fixes(35)) {
+    EXPECT_EQ(fix.hypothesis, "anchors");
+    EXPECT_LT(fix.error_h_m, fix.bound_h_m);
+  }
+}
+
+TEST(Anchors, HoldASpoofedGroupOnAnyWitnessesLink) {
+  for (const auto& [loss, wrong] : {std::pair(0.02, 1), {0.02, 3}, {0.6, 1}}) {
+    world::Scenario scenario = hall(3, 70,
+                                    fmt::format(R"(
+        link = {{multicast = true, listed = false, kbit_s = 30}}
+        event = [{{kind = "liar", at_s = 0, for_s = 99, offset_m = 300, heading_deg = 90}},
+                 {{kind = "link", at_s = 30, for_s = 99, loss = {}}}])",
+                                                loss));
+    scenario.venues.front().anchors_wrong = wrong;
+    const std::vector<check::Second> fixes = run(scenario).fixes(25);
+    EXPECT_GT(fixes.size(), 100);
+    for (const check::Second& fix : fixes) ASSERT_LT(fix.error_h_m, fix.bound_h_m) << loss << " " << wrong;
+  }
+}
+
 TEST(AnchoredTwins, TenUnderALiarMeetALargerCrowd) {
   const Outcome outcome = run(with_anchors("open/ten_under_a_liar_meet_a_larger_crowd", 6));
   EXPECT_GT(outcome.covered_errors_over(300), 0);

@@ -60,6 +60,13 @@ TEST_F(AnchoredFix, ShowsAMovedSignalAndGivesUpItsConfidence) {
   EXPECT_EQ(fix_.confidence, 0);
 }
 
+TEST_F(AnchoredFix, HoldsAFixHoweverFarItIsOff) {
+  for (const double east_m : {10'100.0, 90'000.0}) {
+    EXPECT_EQ(name_of(hold(east_m, 30).state), "signal_moved");
+    EXPECT_GT(fix_.bound_h_m, east_m);
+  }
+}
+
 TEST_F(AnchoredFix, IgnoresAnchorsThatShareNoPoint) {
   evidence_.discs[0].ecef = evidence_.discs[1].ecef = place(500);
   evidence_.stands_alone = true;
