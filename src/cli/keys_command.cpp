@@ -12,9 +12,6 @@ namespace {
 
 using daemon::KeyFolder;
 
-// Time for the new list to reach every device.
-constexpr std::uint32_t kRollLeadS = 86400;
-
 struct Arguments {
   std::filesystem::path path;
   std::vector<std::string> ids;
@@ -59,8 +56,8 @@ void show_result(const KeyFolder& folder) {
       "for their key files.\n");
 }
 
-std::uint32_t roll_second(const Arguments& arguments) {
-  return arguments.at.empty() ? now_second() + kRollLeadS : gps_second(gnss::parse_utc(arguments.at));
+std::optional<std::uint32_t> typed_second(const Arguments& arguments) {
+  return arguments.at.empty() ? std::nullopt : std::optional(gps_second(gnss::parse_utc(arguments.at)));
 }
 
 void ask_for_copies_before_roll(const KeyFolder& folder) {
@@ -103,7 +100,7 @@ void revoke(const Arguments& arguments) {
 }
 
 void roll(const Arguments& arguments) {
-  const std::uint32_t from = roll_second(arguments);
+  const std::uint32_t from = typed_second(arguments).value_or(now_second() + daemon::kRollLeadS);
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   const bool was_pending = folder.has_pending_operator_key();
   folder.roll(from, arguments.operator_key);
@@ -112,9 +109,8 @@ void roll(const Arguments& arguments) {
     fmt::print(
         "The operator's key was already being replaced, and the new one stays the same. If that one may "
         "have leaked too, roll again once it has started.\n");
-  } else if (arguments.operator_key) {
-    fmt::print("operator.key has changed: back it up again.\n");
   }
+  if (arguments.operator_key) fmt::print("operator.key has changed: back it up again.\n");
   fmt::print(
       "Before {}, copy {} to every device{}.\n", utc(folder.needed_by_second()),
       folder.member_list().string(),
@@ -126,16 +122,24 @@ void print_ids(const char* name, std::span<const DeviceId> ids) {
 }
 
 void reconcile(const Arguments& arguments) {
-  const std::uint32_t from = roll_second(arguments);
+  const std::optional<std::uint32_t> from = typed_second(arguments);
   KeyFolder folder(arguments.path, KeyFolder::Open::kToReconcile, now_second());
   const link::Membership before = folder.membership();
   folder.reconcile(arguments.files, from, arguments.trust);
   show_result(folder);
   print_ids("newly certified", daemon::without(folder.membership().members, before.members));
   print_ids("newly revoked", daemon::without(folder.membership().revoked, before.revoked));
-  if (folder.has_new_operator_key())
+  for (const auto& [role, ids] : daemon::ids_by_role(folder.membership().roles))
+    print_ids(("newly certified with the role " + link::role_name(role) + ":").c_str(),
+              daemon::without(ids, before.members));
+  print_ids("The files leave the role of these in doubt, so their holders need new ids:",
+            folder.revoked_for_role());
+  if (folder.has_new_operator_key()) {
     fmt::print(
         "The devices' operator's key had to be replaced. operator.key has changed: back it up again.\n");
+  } else if (folder.changes_operator_key()) {
+    fmt::print("The list replaces the operator's key: back up operator.key again, unless you have since.\n");
+  }
   const std::string files =
       fmt::format("{} to every device{}", folder.member_list().string(),
                   folder.has_new_terms() ? ", with its new file from " + folder.devices().string() : "");
@@ -209,7 +213,8 @@ void add_keys_commands(CLI::App& app) {
                     "Also replace it, and so every device's key file");
   CLI::App* reconciling = add("reconcile", "Bring a restored backup up to what the devices know", reconcile);
   reconciling->add_option("FILES", arguments->files, "Devices' member lists, or their records")->required();
-  reconciling->add_option("--at", arguments->at, "UTC of the roll, if one is needed. Default: in 24 hours");
+  reconciling->add_option("--at", arguments->at,
+                          "UTC of the roll, if one is needed. Default: within 24 hours");
   reconciling->add_flag("--trust", arguments->trust, "Take files that name none of the folder's keys");
   add("migrate", "Write the list and the key files of an earlier release anew", migrate);
   add("show", "Describe a member list, or the one in a folder", show_file);

@@ -230,5 +230,31 @@ TEST_F(KeyUpgrade, AnOldRecordAloneReconcilesAnOldBackup) {
   EXPECT_FALSE(start().is_list_old()) << noted_;
 }
 
+TEST_F(KeyUpgrade, AnOldRecordWithAPendingRollTellsWhichGenerationIsInForce) {
+  for (const std::string device : {"format-1/latest-device", "format-1/restored-device"}) {
+    put(device, device_);
+    put("format-1/first-folder", folder_);
+    ASSERT_EQ(keys("reconcile", {record_}).status, 0);
+    const link::Keyring held = start().keyring();
+    const link::Generation first = read_member_list(members_).membership().generations.front();
+    EXPECT_EQ(first.number, held.at(held.size() - 2).number) << device;
+    EXPECT_EQ(first.issuer, held.at(held.size() - 2).issuer) << device;
+  }
+}
+
+// Under an earlier release, the second key was lost, and the third was made from a backup that lacked it.
+TEST_F(KeyUpgrade, AMigratedKeyFileLeavesARecordTheLostKeyThatItHasReplaced) {
+  const link::PublicKey first{1};
+  const link::PublicKey lost{2};
+  const link::PublicKey third{3};
+  ListRecord record;
+  record.last = Summary{{third, 0, {lost, first}}, 3};
+  ASSERT_EQ(record.consider({{{third, 2, {first}}}, {4, {{7, 0, third}}, {1}, {}}, "migrated"}), "");
+  ListRecord restored;
+  restored.last = Summary{{lost, 0, {first}}, 2};
+  restored.merge(record);
+  EXPECT_EQ(restored.last, record.last);
+}
+
 }  // namespace
 }  // namespace canopy::daemon

@@ -93,12 +93,13 @@ TEST_F(Keys, TheDocumentedStepsRestoreABackupThatLacksAnOperatorsKey) {
     EXPECT_THAT(keys(command, {word}).err, HasSubstr("put back the list of the same backup")) << command;
     EXPECT_EQ(folder_content(), with_devices_list) << command;
   }
-  EXPECT_THAT(keys("show").out, HasSubstr("term 2\nmembers 1-2,4,6,9\nrevoked 3,5\n"));
+  EXPECT_THAT(keys("show").out, HasSubstr("term 1400000000\nmembers 1-2,4,6,9\nrevoked 3,5\n"));
 
   fs::rename(members_, dir_ / "devices-list");
   dir_.write(members_, backup.at(members_));
   EXPECT_THAT(keys("reconcile", {dir_ / "devices-list"}).out,
-              HasSubstr("term 3\nnewly certified 4,6,9\nnewly revoked 3,5\n"));
+              HasSubstr("newly certified 4,6,9\nnewly revoked 3,5\n"));
+  EXPECT_EQ(read_member_list(members_).membership().terms.size(), 3);
   EXPECT_THAT(next_note(device), HasSubstr("using revision 5"));
   EXPECT_FALSE(device.is_list_old());
   EXPECT_EQ(device.keyring().at(0).from_second, kNow + 10);
@@ -155,7 +156,10 @@ TEST_F(Keys, AThiefsNumbersAreNotGoneOnFrom) {
   KeyWatcher device = watcher(1);
   fs::rename(members_, dir_ / "forged");
   dir_.write(members_, true_list);
-  EXPECT_THAT(keys("reconcile", {dir_ / "forged"}).out, HasSubstr("term 3"));
+  EXPECT_THAT(keys("reconcile", {dir_ / "forged"}).out, HasSubstr("had to be replaced"));
+  for (const link::MemberList list = read_member_list(members_);
+       const link::Term& term : list.membership().terms)
+    EXPECT_LE(term.number, gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds);
   EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
   EXPECT_FALSE(device.is_list_old());
 }
@@ -606,7 +610,7 @@ TEST_F(Keys, ALostOperatorsKeyThatADeviceNeverSawIsIgnoredEvenWithItsKeyFile) {
   watcher(1);
   in_lost(kNow + 4000).revoke(std::array{DeviceId{2}});
   EXPECT_TRUE(start_on_lost_files().empty());
-  EXPECT_THAT(noted_, HasSubstr("another operator's key of term 2"));
+  EXPECT_THAT(noted_, HasSubstr("has been replaced"));
   EXPECT_TRUE(watcher(1).keyring().at(1).public_key_of(2));
 
   // That folder may be the true one, restored from a backup. The device has the same inputs then.
@@ -645,10 +649,7 @@ TEST_F(Keys, ANewOperatorsKeyReplacesThoseThatTheBackupLacks) {
   }
 }
 
-// Two copies of a folder each make a key of term 2, and nothing but a clock could say which is the later. In
-// ALostOperatorsKeyThatADeviceNeverSawIsIgnoredEvenWithItsKeyFile, the twin, the second to arrive is the lost
-// one.
-TEST_F(Keys, OpenANewOperatorsKeyReplacesOneThatTheBackupLacksWithoutReconciling) {
+TEST_F(Keys, ANewOperatorsKeyReplacesOneThatTheBackupLacksWithoutReconciling) {
   constexpr std::uint32_t kNow = 1'400'000'000;
   keys("certify", {"1-3"});
   const auto backup = folder_content();
@@ -656,9 +657,37 @@ TEST_F(Keys, OpenANewOperatorsKeyReplacesOneThatTheBackupLacksWithoutReconciling
   KeyWatcher device = watcher(1);
   for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
   at(kNow + 3600).roll(kNow + 3610, true);
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
+  EXPECT_EQ(device.keyring().back().from_second, kNow + 3610);
+}
+
+TEST_F(Keys, TheKeyFileOfAGivenUpFolderIsRefusedHoweverManyKeysThatHasHad) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  const fs::path lost = dir_ / "lost";
+  keys("certify", {"1-3"});
+  fs::copy(folder_, lost, fs::copy_options::recursive);
+  for (const std::uint32_t second : {kNow, kNow + 1000})
+    KeyFolder(lost, KeyFolder::Open::kExisting, second).roll(second + 10, true);
+  at(kNow + 3600).roll(kNow + 3610, true);
+  watcher(1);
+  EXPECT_TRUE(KeyWatcher(1, lost / "devices/1.key", lost / "members", data_of(1), [](const std::string&) {})
+                  .keyring()
+                  .empty());
+  EXPECT_FALSE(watcher(1).is_list_old()) << noted_;
+}
+
+// In ALostOperatorsKeyThatADeviceNeverSawIsIgnoredEvenWithItsKeyFile, the twin, the clocks are right, and the
+// second key to arrive is the lost one.
+TEST_F(Keys, OpenANewOperatorsKeyReplacesOneThatTheBackupLacksThoughTheClockHasGoneBack) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-3"});
+  const auto backup = folder_content();
+  at(kNow + 3600).roll(kNow + 3610, true);
+  KeyWatcher device = watcher(1);
+  for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+  at(kNow).roll(kNow + 10, true);
   const std::string note = next_note(device);
-  testing::expect_failure("another operator's key of term 2",
-                          [&] { EXPECT_THAT(note, HasSubstr("using revision 2")); });
+  testing::expect_failure("has been replaced", [&] { EXPECT_THAT(note, HasSubstr("using revision 2")); });
 }
 
 // The operator's clock was fast, so the dates do not tell which key is the later.

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "daemon/keys/succession.h"
 #include "keys_fixture.h"
 
 namespace canopy::daemon {
@@ -108,7 +109,10 @@ class Simulation {
       KeyFolder folder(folder_, KeyFolder::Open::kToReconcile, now_);
       std::vector<link::Generation> known = folder.membership().generations;
       for (const Device& device : devices_) known.push_back(device.list.generations.back());
-      folder.reconcile(records, now_ + pick<std::uint32_t>({5, kDayS}));
+      const link::Membership before = folder.membership();
+      const auto at = pick<std::optional<std::uint32_t>>({now_ + 5, std::nullopt});
+      folder.reconcile(records, at);
+      expect_nothing_granted(before, folder.membership(), at.has_value());
       note_replaced_rolls(known, folder.membership(), now_);
       reached_["a lost key is replaced"] += folder.has_new_operator_key() ? 1 : 0;
     }
@@ -176,6 +180,42 @@ class Simulation {
     for (const DeviceId id : ids) EXPECT_FALSE(holders_[list.generations.back().number].contains(id)) << id;
   }
 
+  void expect_nothing_granted(const link::Membership& before, const link::Membership& after, bool is_timed) {
+    const auto expect_same_roles = [&](const link::Membership& list) {
+      for (const DeviceId id : common(list.members, after.members))
+        EXPECT_EQ(role_of(after.roles, id), role_of(list.roles, id)) << id;
+    };
+    expect_same_roles(before);
+    const link::Generation& own = before.generations.back();
+    const link::Generation& current = in_force(after, now_);
+    bool is_vouched_for = current.number == in_force(before, now_).number;
+    bool has_gone_on = false;
+    for (const Device& device : devices_) {
+      const link::Membership& list = device.list;
+      expect_same_roles(list);
+      for (const DeviceId id : common(list.members, before.members))
+        reached_["an id has had two roles"] += role_of(list.roles, id) != role_of(before.roles, id) ? 1 : 0;
+      // No thief of an earlier key knows the folder's.
+      if (term_in(list.terms, own.issuer) == 0) continue;
+      is_vouched_for = is_vouched_for || in_force(list, now_).number == current.number;
+      has_gone_on = has_gone_on || !before.knows_generation(list.generations.back().number);
+      const auto is_known = [&](const Device& other) {
+        return list.knows_generation(other.list.generations.back().number);
+      };
+      if (list.knows_generation(own.number) && std::ranges::all_of(devices_, is_known) &&
+          !has_wrong_clocks_) {
+        EXPECT_EQ(current.number, in_force(list, now_).number)
+            << "an ended or cancelled generation is in force";
+      }
+    }
+    EXPECT_TRUE(is_vouched_for) << "a replaced key's generation is in force";
+    reached_["a roll is disputed"] += after.disputed.empty() ? 0 : 1;
+    if (own.issuer != before.generations.front().issuer && !is_timed && !has_gone_on) {
+      EXPECT_NE(in_force(after, std::max(own.from_second, now_)).issuer, before.generations.front().issuer)
+          << "a key's end is put off";
+    }
+  }
+
   void command(const fs::path& where) {
     const std::uint32_t clock =
         now_ + (has_wrong_clocks_ ? pick<int>({0, 0, -700, -400 * 86400, 3 * 86400, 400 * 86400}) : 0);
@@ -183,7 +223,11 @@ class Simulation {
     const link::Membership before = folder.membership();
     const auto draw = random_() % 5;
     if (draw == 0) {
-      folder.certify(std::array{++last_id_});
+      // A restored folder, or a thief's, may give an id out again.
+      const DeviceId unused = united(before.members, before.revoked).back() + 1;
+      ++last_id_;
+      folder.certify(std::array{last_id_ % 4 == 0 ? last_id_ : unused},
+                     static_cast<link::Role>(last_id_ % link::kRoleNames.size()));
     } else if (draw < 3) {
       const Ids ids = without(united(before.members, before.revoked), ids_in({{1, kWatched}}));
       const Ids one{pick(ids)};
@@ -238,6 +282,11 @@ class Simulation {
     now_ += kDayS + 700;
     for (Device& device : devices_) hand_over_the_latest(device);
     go_back_to(backup, true);
+    if (!has_wrong_clocks_ || !chance(2)) return;
+    // A clock that has gone back gives another key the same term.
+    KeyFolder(folder_, KeyFolder::Open::kExisting, now_ - kDayS - 700).roll(now_ + 5, true);
+    editions_.push_back(edition_of(folder_));
+    hand_over_the_latest(devices_.front());
   }
 
   // The operator goes on from the backup, and repeats all but the rolls, until its revision is the higher
@@ -245,7 +294,9 @@ class Simulation {
   void overtake(Device& device) {
     KeyFolder folder(folder_, KeyFolder::Open::kExisting, now_);
     const link::Membership before = folder.membership();
-    folder.certify(without(united(device.list.members, device.list.revoked), before.revoked));
+    for (const DeviceId id :
+         without(united(device.list.members, device.list.revoked), united(before.members, before.revoked)))
+      folder.certify(std::array{id}, role_of(device.list.roles, id));
     do {
       folder.revoke(device.list.revoked);
     } while (folder.membership().revision <= device.list.revision);
@@ -261,6 +312,12 @@ class Simulation {
       stolen_ = list_in(copy).generations.back().issuer;
     }
     for (auto commands = 1 + random_() % 3; commands > 0; --commands) command(copy);
+    if (chance(2)) {
+      const Ids id{++last_id_};
+      KeyFolder(copy, KeyFolder::Open::kExisting, now_).certify(id, link::Role::kBulletin);
+      KeyFolder(folder_, KeyFolder::Open::kExisting, now_).certify(id);
+      editions_.push_back(edition_of(folder_));
+    }
     const Edition forged = edition_of(copy);
     const Ids lie{static_cast<DeviceId>(kWatched + 1 + random_() % (kFirstIds - kWatched))};
     if (chance(2)) {
@@ -270,6 +327,12 @@ class Simulation {
       obey(device, {{*stolen_, list_in(copy).revision, link::kNever, lie}});
     }
     is_in_order_ = false;
+    if (device.list_bytes != forged.list || chance(3)) return;
+    // The manual's steps.
+    replace_key();
+    editions_.push_back(edition_of(folder_));
+    if (chance(3)) hand_over_the_latest(device);
+    recover();
   }
 
   // A new key that is pending would stay the same.
@@ -297,11 +360,16 @@ class Simulation {
     });
   }
 
+  // Beside any other list, a device's spare copy is of an earlier one.
+  static bool is_self_contained(const link::Membership& list) {
+    return !list.generations.front().is_lost && list.disputed.empty();
+  }
+
   // Whether the device takes it. One that was in order is not left without keys until the list's roll.
   bool give(Device& device, const Edition& edition, bool with_key_file) {
     const bool was_in_order = !device.watcher->is_list_old() &&
                               has_keys_at(device.watcher->keyring(), now_) &&
-                              !device.list.generations.front().is_lost && device.has_spare_files;
+                              is_self_contained(device.list) && device.has_spare_files;
     put(device, edition, with_key_file);
     const bool is_restarted = chance(2);
     const bool is_taken = is_restarted ? restart(device) : reread(device);
@@ -495,8 +563,7 @@ class Simulation {
           is_in_order_ = false;
         device.list = list;
         device.list_bytes = bytes;
-        if (!device.watcher->is_list_old() && !list.generations.front().is_lost)
-          device.has_spare_files = true;
+        if (!device.watcher->is_list_old() && is_self_contained(list)) device.has_spare_files = true;
       }
       device.revoked.insert(list.revoked.begin(), list.revoked.end());
     }
@@ -535,11 +602,12 @@ TEST(Revocation, IsFinalAndListsKeepOneOrderInAnyHistory) {
       ASSERT_FALSE(HasFailure()) << simulation.story();
     }
   }
+  for (const auto& [rare, count] : reached) RecordProperty(rare, count);
   if (first != 0) return;
-  for (const char* rare :
-       {"a lost key is replaced", "a thief's list is taken", "a notice is news", "three generations",
-        "a restart while the key in force is lost", "a new key has forgotten a revocation",
-        "a rival key is refused", "a list has forgotten a roll"})
+  for (const char* rare : {"a lost key is replaced", "a thief's list is taken", "a notice is news",
+                           "three generations", "a restart while the key in force is lost",
+                           "a new key has forgotten a revocation", "a rival key is refused",
+                           "a list has forgotten a roll", "an id has had two roles", "a roll is disputed"})
     EXPECT_GT(reached[rare], 0) << rare;
 }
 

@@ -28,7 +28,7 @@ TEST_F(Roles, AreCertifiedOnceAndOutlastEveryOtherCommand) {
   EXPECT_THAT(noted_, HasSubstr("device 4 has the role guest"));
 }
 
-TEST_F(Roles, ThatARestoredBackupHasForgottenAreRefusedAndComeBackFromARecord) {
+TEST_F(Roles, ThatARestoredBackupHasForgottenAreRefusedAndTheIdIsRevoked) {
   keys("certify", {"1-3"});
   const std::string backup = testing::read_text(members_);
   keys("certify", {"4", "--role", "guest"});
@@ -41,7 +41,9 @@ TEST_F(Roles, ThatARestoredBackupHasForgottenAreRefusedAndComeBackFromARecord) {
   EXPECT_THAT(noted_, HasSubstr("has forgotten that device 4 has the role guest"));
 
   ASSERT_EQ(keys("reconcile", {data_of(1) / "members.revision"}).status, 0);
-  EXPECT_TRUE(link::Sealer(1, watcher(1).keyring()).has_other_role(4));
+  const link::Keyring keyring = watcher(1).keyring();
+  EXPECT_FALSE(keyring.at(0).public_key_of(4));
+  EXPECT_TRUE(keyring.at(0).public_key_of(5));
 }
 
 }  // namespace

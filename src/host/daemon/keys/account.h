@@ -10,6 +10,8 @@ struct Account {
   // Its ends are those that neighbours have told of.
   // From a record of an earlier release, it may lack the generations, and has no terms.
   link::Membership list;
+  // From a list, its earlier keys are those of the folder's that have signed something in it.
+  Authority signer;
   bool is_replaced = false;  // the device has gone on to a later operator's key
 };
 

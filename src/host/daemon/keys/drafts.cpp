@@ -1,6 +1,7 @@
 #include "daemon/keys/drafts.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -49,9 +50,9 @@ fs::path behind_link(const fs::path& name) {
 }
 
 Drafts::~Drafts() {
-  for (const Draft& file : files_) ::unlink(file.draft.c_str());
   std::error_code error;
-  for (const Draft& folder : folders_) fs::remove_all(folder.draft, error);
+  for (const Draft& file : files_) fs::remove_all(file.draft, error);
+  if (open_folder_) fs::remove_all(open_folder_->draft, error);
 }
 
 void Drafts::add(const fs::path& name, std::string_view content, mode_t mode, Sync sync,
@@ -72,17 +73,22 @@ fs::path Drafts::add_folder(const fs::path& folder) {
   const std::string draft = folder.string() + kDraftEnding;
   fs::remove_all(draft, error);  // of a command that was killed
   if (::mkdir(draft.c_str(), 0700) != 0) os::fail("cannot make " + folder.string());
-  folders_.push_back({draft, folder, Sync::kYes});
+  open_folder_ = {draft, folder, Sync::kYes};
   return draft;
 }
 
+void Drafts::close_folder() {
+  if (open_folder_) files_.push_back(*open_folder_);
+  open_folder_.reset();
+}
+
 void Drafts::commit() {
-  for (std::deque<Draft>* drafts : {&files_, &folders_}) {
-    for (; !drafts->empty(); drafts->pop_front()) {
-      const auto& [draft, name, sync] = drafts->front();
-      if (sync == Sync::kYes ? !os::rename_durably(draft, name) : ::rename(draft.c_str(), name.c_str()) != 0)
-        os::fail("cannot write " + name);
-    }
+  const std::string warning =
+      files_.size() > 1 ? "some files may have changed, so run the command again: " : "";
+  for (; !files_.empty(); files_.pop_front()) {
+    const auto& [draft, name, sync] = files_.front();
+    if (sync == Sync::kYes ? !os::rename_durably(draft, name) : ::rename(draft.c_str(), name.c_str()) != 0)
+      os::fail(fmt::format("{}cannot write {}", warning, name));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 namespace canopy::daemon {
@@ -25,9 +26,12 @@ class Drafts {
   void add(const std::filesystem::path& name, std::string_view content, mode_t mode, Sync sync,
            const std::string& writer = "");
   // Where to add the folder's files. That is the folder itself, if it exists. A new one is for its owner
-  // alone, and gets its name last.
+  // alone.
   std::filesystem::path add_folder(const std::filesystem::path& folder);
-  // Gives the files their names, in the order in which they were added.
+  // Call after the folder's last file. It gets its name before any file that is added later.
+  void close_folder();
+  // Gives the files their names, in the order in which they were added. If that fails part of the way, the
+  // error says so.
   void commit();
 
  private:
@@ -38,7 +42,7 @@ class Drafts {
   };
 
   std::deque<Draft> files_;
-  std::deque<Draft> folders_;
+  std::optional<Draft> open_folder_;
 };
 
 // Never replaces a file. Even if the process is killed, the name has the whole content or does not exist.

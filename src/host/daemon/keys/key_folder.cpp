@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/invariant.h"
+#include "daemon/keys/succession.h"
 #include "gnss/time.h"
 #include "os/file.h"
 
@@ -26,6 +27,10 @@ constexpr std::uint32_t kTypingS = 60;
 // A list that is further ahead than this, in revisions or in terms, is a thief's. Going on from its numbers
 // could use them up.
 constexpr std::uint32_t kMostAhead = 1'000'000;
+// No clock gives a higher term, so that there is room to count on.
+constexpr std::uint32_t kLatestDatedTerm = link::kNever - 100 * kMostAhead;
+// Every key file names the lost keys, and a thief's list may have thousands.
+constexpr std::size_t kMostLearntKeys = 16;
 
 void make_private_folder(const fs::path& folder) {
   if (::mkdir(folder.c_str(), 0700) == 0 ? !os::sync_name(fs::canonical(folder)) : errno != EEXIST)
@@ -34,18 +39,8 @@ void make_private_folder(const fs::path& folder) {
 
 link::PublicKey public_key_of(const link::NetworkKey& key) { return link::issuer_of(key).public_key(); }
 
-std::uint32_t term_in(std::span<const link::Term> terms, const link::PublicKey& key) {
-  const auto term = std::ranges::find(terms, key, &link::Term::key);
-  return term == terms.end() ? 0 : term->number;
-}
-
-// Devices use a list's first generation however early their clocks are. But a record of an earlier release
-// has only the last, which may be still to come.
-std::optional<link::Generation> in_force(const link::Membership& list, std::uint32_t second) {
-  if (list.generations.empty()) return std::nullopt;
-  if (list.generations.back().from_second <= second) return list.generations.back();
-  return list.generations.size() > 1 || !list.terms.empty() ? std::optional(list.generations.front())
-                                                            : std::nullopt;
+bool is_far_ahead(const link::Membership& list, const link::Membership& own) {
+  return list.revision > std::uint64_t{own.revision} + kMostAhead;
 }
 
 // Devices would change over as each got the list, and the next roll would drop the keys that the rest use.
@@ -87,7 +82,7 @@ KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
       is_key_new_ ? std::vector<std::uint32_t>() : read_operator_terms(operator_file());
   for (std::size_t k = 0; k < keys_.size(); ++k) {
     const link::PublicKey key = public_key_of(keys_[k]);
-    const bool is_stated = k < stated.size() && stated[k] > 0 && stated[k] <= next_term() + kMostAhead;
+    const bool is_stated = k < stated.size() && is_credible(stated[k]);
     if (term_of(key) == 0) membership_.terms.push_back({key, is_stated ? stated[k] : next_term()});
   }
 }
@@ -131,6 +126,16 @@ std::uint32_t KeyFolder::next_term() const {
                                    : std::ranges::max(membership_.terms, {}, &link::Term::number).number + 1;
 }
 
+// Two copies of a folder may not know of each other's keys. The date then makes the later key the higher one,
+// and the count does so under a wrong clock.
+std::uint32_t KeyFolder::new_term() const {
+  return std::max(next_term(), std::min(now_second_, kLatestDatedTerm));
+}
+
+bool KeyFolder::is_credible(std::uint32_t term) const {
+  return term > 0 && term <= std::uint64_t{std::max(next_term(), kLatestDatedTerm)} + kMostAhead;
+}
+
 Authority KeyFolder::authority_of(const link::PublicKey& key) const {
   Authority authority{key, term_of(key)};
   for (const link::Term& term : membership_.terms) {
@@ -162,13 +167,10 @@ std::uint32_t KeyFolder::needed_by_second() const {
   return std::min(first_roll_second_, membership_.generations.back().from_second);
 }
 
-link::Generation KeyFolder::current_generation() const {
-  return has_pending_roll() ? membership_.generations.front() : membership_.generations.back();
-}
+link::Generation KeyFolder::current_generation() const { return in_force(membership_, now_second_); }
 
-bool KeyFolder::has_pending_operator_key() const {
-  return has_pending_roll() &&
-         membership_.generations.front().issuer != membership_.generations.back().issuer;
+bool KeyFolder::changes_operator_key() const {
+  return membership_.generations.front().issuer != membership_.generations.back().issuer;
 }
 
 // Keys follow from the number. A count or a date could give a restored list, or a wrong clock, the keys of a
@@ -181,6 +183,7 @@ void KeyFolder::order_roll(link::Generation current, std::uint32_t from_second,
   std::uint32_t number = 0;
   while (membership_.knows_generation(number))
     number = ByteReader(link::random_secret()).get<std::uint32_t>() | link::kLeastDrawnNumber;
+  if (current.number != membership_.generations.front().number) membership_.disputed.clear();
   membership_.generations = {current, {number, std::max(from_second, now_second_), issuer}};
   has_renewed_roll_ = true;
 }
@@ -195,7 +198,7 @@ void KeyFolder::renew_pending_roll() {
 // No key is ever dropped from the file, since the list may be an old copy.
 link::PublicKey KeyFolder::make_operator_key() {
   keys_.push_back(link::random_secret());
-  membership_.terms.push_back({public_key_of(keys_.back()), next_term()});
+  membership_.terms.push_back({public_key_of(keys_.back()), new_term()});
   has_new_operator_key_ = has_new_terms_ = true;
   return membership_.terms.back().key;
 }
@@ -217,6 +220,7 @@ void KeyFolder::draft_device_files(Drafts& drafts, std::span<const DeviceId> ids
     content.locker = link::locker_secret(keys_.front(), id);
     draft_device_keys(drafts, folder / device_file(id).filename(), content);
   }
+  drafts.close_folder();
   sync();
 }
 
@@ -237,11 +241,12 @@ void KeyFolder::draft_list(Drafts& drafts) {
   CANOPY_INVARIANT(holds(membership_.generations.back().issuer));
   require_room_for(membership_.members.size() + membership_.revoked.size());
   if (membership_.terms.size() > link::kMaxOperatorKeys ||
-      membership_.past.numbers.size() > link::kMaxPastGenerations)
+      std::max(membership_.past.numbers.size(), membership_.disputed.size()) > link::kMaxPastGenerations)
     throw InputError("the member list has no room for another roll");
   std::erase_if(membership_.roles, [&](const auto& entry) {
     return !std::ranges::binary_search(membership_.members, entry.first);
   });
+  if (!changes_operator_key()) membership_.disputed.clear();
   ++membership_.revision;
   has_migrated_ |= std::exchange(is_of_earlier_release_, false);
   for (link::Generation& generation : membership_.generations) generation.is_lost = !holds(generation.issuer);
@@ -314,94 +319,161 @@ void KeyFolder::roll(std::uint32_t from_second, bool new_operator_key) {
   save(new_operator_key ? std::span<const DeviceId>(membership_.members) : std::span<const DeviceId>());
 }
 
-// True if the device obeys a lost key that the folder's own does not replace.
-bool KeyFolder::learn_terms(const Account& account) {
-  const std::uint32_t own = term_of(membership_.generations.back().issuer);
-  bool is_outranked = false;
-  for (const link::Generation& generation : account.list.generations) {
-    if (term_of(generation.issuer) != 0) continue;
-    std::uint32_t term = term_in(account.list.terms, generation.issuer);
-    // Without a term of its own, a lost key is later than all, unless the device has replaced it.
-    if (term == 0 || term > next_term() + kMostAhead) term = account.is_replaced ? 1 : next_term();
-    membership_.terms.push_back({generation.issuer, term});
-    has_new_terms_ = true;
-    is_outranked = is_outranked || (term >= own && !account.is_replaced);
-  }
-  return is_outranked;
+// Whoever signed it held the folder's key, or a later one.
+bool KeyFolder::continues_own_key(const Account& account) const {
+  if (account.is_replaced || account.list.generations.empty()) return false;
+  const link::PublicKey& own = membership_.generations.back().issuer;
+  const auto is_no_earlier = [&](const link::PublicKey& key) {
+    return holds(key) && term_of(key) >= term_of(own);
+  };
+  const std::uint32_t known = term_of(account.signer.key);
+  return is_no_earlier(account.signer.key) || is_no_earlier(account.list.generations.back().issuer) ||
+         (std::ranges::count(account.signer.after, own) > 0 && (known == 0 || known > term_of(own)));
 }
 
-// One new key serves a whole command, since no file names it yet.
-link::PublicKey KeyFolder::outrank_all_keys() {
-  if (!has_new_operator_key_) return make_operator_key();
-  const link::PublicKey key = public_key_of(keys_.back());
-  std::ranges::find(membership_.terms, key, &link::Term::key)->number = next_term();
-  return key;
+void KeyFolder::learn_term(const link::PublicKey& key, std::uint32_t term) {
+  if (term <= term_of(key) || holds(key)) return;
+  const auto known = std::ranges::find(membership_.terms, key, &link::Term::key);
+  (known == membership_.terms.end() ? membership_.terms.emplace_back() : *known) = {key, term};
+  has_new_terms_ = true;
 }
 
-void KeyFolder::merge(const Account& account, std::uint32_t from_second) {
-  const link::Membership own = membership_;
-  const link::Membership& other = account.list;
-  const link::Generation& own_last = own.generations.back();
-  const link::Generation other_last = other.generations.empty() ? own_last : other.generations.back();
-  const bool is_forged = other.revision > std::uint64_t{own.revision} + kMostAhead;
-  const bool needs_key = learn_terms(account) || (is_forged && other_last.issuer == own_last.issuer);
-  if (!is_forged) membership_.revision = std::max(own.revision, other.revision);
-  membership_.revoked = united(own.revoked, other.revoked);
-  membership_.members = without(united(own.members, other.members), membership_.revoked);
-  membership_.roles.insert(other.roles.begin(), other.roles.end());
-  remember(own);
-  remember(other);
-
-  // The devices' generation in force stands, unless the folder has ended it or its operator's key.
-  const link::Generation own_current = current_generation();
-  const link::Generation other_current = in_force(other, now_second_).value_or(own_current);
-  const bool is_overtaken = term_of(own_current.issuer) > term_of(other_current.issuer);
-  const bool is_other_key_later =
-      holds(other_last.issuer) && term_of(other_last.issuer) >= term_of(own_last.issuer);
-  // One list may simply have gone on from the other. Its generations then stay as they are.
-  const link::Membership* later = nullptr;
-  if (own.knows_generation(other_last.number) || (is_overtaken && !is_other_key_later)) {
-    later = &own;
-  } else if (other.knows_generation(own_last.number) && is_other_key_later && in_force(other, now_second_)) {
-    later = &other;
+// Only the newest operator's key has a say. Any other has been replaced, perhaps because it was stolen, or
+// was made in a copy of the folder that the operator has left behind.
+std::vector<const link::Membership*> KeyFolder::learn_keys(std::span<const Account> accounts) {
+  std::vector<const Account*> heirs;
+  for (const Account& account : accounts) {
+    if (continues_own_key(account) && !is_far_ahead(account.list, membership_)) heirs.push_back(&account);
   }
-  if (later == nullptr || needs_key) {
-    const link::PublicKey issuer =
-        needs_key ? outrank_all_keys() : (is_other_key_later ? other_last : own_last).issuer;
-    order_roll(is_overtaken || own.knows_generation(other_current.number) ? own_current : other_current,
-               from_second, issuer);
-  } else {
-    membership_.generations = later->generations;
-    // That list has given its keys to devices that only the other has revoked.
-    if (!common(later->members, membership_.revoked).empty()) {
-      const link::Generation last = later->generations.back();
-      has_pending_roll() ? renew_pending_roll() : order_roll(last, from_second, last.issuer);
+  for (const Account& account : accounts) {
+    for (const link::Generation& generation : account.list.generations) {
+      const std::uint32_t term = term_in(account.list.terms, generation.issuer);
+      if (is_credible(term) && (generation.issuer == account.signer.key || term_of(generation.issuer) == 0))
+        learn_term(generation.issuer, term);
     }
   }
-  has_new_terms_ = has_new_terms_ || membership_.generations.back().issuer != own_last.issuer;
+  const auto learn_unknown = [&](const link::PublicKey& key, std::uint32_t term) {
+    if (term_of(key) == 0) learn_term(key, term);
+  };
+  // Earlier releases had no terms.
+  std::for_each(heirs.rbegin(), heirs.rend(), [&](const Account* heir) {
+    learn_unknown(heir->list.generations.front().issuer, next_term());
+    learn_unknown(heir->signer.key, next_term());
+  });
+  const auto rank = [&](const Account* heir) {
+    return std::max(term_of(heir->signer.key), term_of(heir->list.generations.back().issuer));
+  };
+  const std::uint32_t highest = heirs.empty() ? 0 : rank(std::ranges::max(heirs, {}, rank));
+  std::vector<const link::Membership*> believed;
+  for (const Account* heir : heirs) {
+    if (rank(heir) == highest) believed.push_back(&heir->list);
+  }
+  for (const link::Membership* list : believed) learn_unknown(list->generations.back().issuer, next_term());
+  // A device with a key file of an earlier release leaves its key only for one that names it.
+  for (const Account& account : accounts) {
+    for (const link::Generation& generation : account.list.generations) learn_unknown(generation.issuer, 1);
+    for (const link::PublicKey& key : account.signer.after) learn_unknown(key, 1);
+  }
+  for (const link::Membership* list : believed) {
+    for (const link::Term& term : std::span(list->terms).first(std::min(list->terms.size(), kMostLearntKeys)))
+      learn_unknown(term.key, 1);
+  }
+  return believed;
 }
 
-void KeyFolder::reconcile(std::span<const fs::path> files, std::uint32_t from_second, bool are_trusted) {
-  require_not_past(from_second, now_second_);
-  const link::Membership before = membership_;
+// An id's key is the same in every list. So one that has had two roles may have two holders, and either could
+// use the other's role. A signer moves every fix, so none is taken on the word of a key that has no say.
+void KeyFolder::learn_ids(const link::Membership& list, bool is_believed) {
+  Ids doubtful;
+  std::ranges::copy_if(list.members, std::back_inserter(doubtful), [&](DeviceId id) {
+    const link::Role role = role_of(list.roles, id);
+    if (std::ranges::binary_search(membership_.members, id)) return role != role_of(membership_.roles, id);
+    return !is_believed && (role == link::Role::kBulletin || role == link::Role::kAllClear);
+  });
+  membership_.revoked = united(membership_.revoked, list.revoked);
+  revoked_for_role_ = united(revoked_for_role_, without(doubtful, membership_.revoked));
+  membership_.revoked = united(membership_.revoked, doubtful);
+  membership_.members = without(united(membership_.members, list.members), membership_.revoked);
+  membership_.roles.insert(list.roles.begin(), list.roles.end());
+}
+
+// The rolls of a key that has no say are a thief's, or true ones that a backup has forgotten. One that has
+// started is therefore neither adopted nor undone. Call once the list has its generations.
+void KeyFolder::dispute(std::span<const link::Membership* const> lists) {
+  const std::uint32_t first_term = term_of(membership_.generations.front().issuer);
+  link::Membership heard_of;
+  for (const link::Membership* list : lists) {
+    if (list->generations.empty()) continue;
+    const link::Generation& current = in_force(*list, now_second_);
+    if (!membership_.knows_generation(current.number) && term_of(current.issuer) >= first_term)
+      membership_.disputed = united(membership_.disputed, {&current.number, 1});
+    heard_of.generations.insert(heard_of.generations.end(), {current, list->generations.back()});
+  }
+  remember(heard_of);
+}
+
+// Some device would refuse a list of that key, or has heard of its end and never uses it again.
+bool KeyFolder::must_replace(const link::PublicKey& key, std::span<const Account> accounts) const {
+  const auto outranks = [&](const link::Term& term) {
+    return term.key != key && term.number >= std::max(term_of(key), 2U);
+  };
+  const auto objects = [&](const Account& account) {
+    return account.list.ends.contains(key) || std::ranges::count(account.signer.after, key) > 0 ||
+           (is_far_ahead(account.list, membership_) &&
+            std::ranges::count(account.list.generations, key, &link::Generation::issuer) > 0);
+  };
+  return !holds(key) || std::ranges::any_of(membership_.terms, outranks) ||
+         std::ranges::any_of(accounts, objects);
+}
+
+void KeyFolder::reconcile(std::span<const fs::path> files, std::optional<std::uint32_t> from_second,
+                          bool are_trusted) {
+  if (from_second) require_not_past(*from_second, now_second_);
+  const link::Membership own = membership_;
   std::vector<Account> accounts;
   for (const fs::path& file : files)
-    std::ranges::move(read_accounts(file, before.terms, are_trusted), std::back_inserter(accounts));
-  // The latest first, so that the folder already knows the others' generations to have ended.
-  std::ranges::stable_sort(accounts, std::greater(), [](const Account& account) {
-    const link::Membership& list = account.list;
-    return std::tuple(!account.is_replaced,
-                      list.generations.empty() ? 0 : term_in(list.terms, list.generations.back().issuer),
-                      list.revision);
-  });
-  for (const Account& account : accounts) merge(account, from_second);
-  // A device that has heard of a key's end never uses it again, though it has never seen its successor.
-  if (std::ranges::any_of(accounts, [&](const Account& account) {
-        return account.list.ends.contains(membership_.generations.back().issuer);
-      }))
-    order_roll(current_generation(), from_second, outrank_all_keys());
-  save(has_new_terms_ ? membership_.members : without(membership_.members, before.members));
-  for (const DeviceId id : without(before.members, membership_.members)) ::unlink(device_file(id).c_str());
+    std::ranges::move(read_accounts(file, own.terms, are_trusted), std::back_inserter(accounts));
+  std::ranges::stable_sort(accounts, std::greater(),
+                           [](const Account& account) { return account.list.revision; });
+
+  const std::vector<const link::Membership*> believed = learn_keys(accounts);
+  remember(own);
+  for (const link::Membership* list : believed) {
+    learn_ids(*list, true);
+    remember(*list);
+  }
+  std::vector<const link::Membership*> others;
+  for (const Account& account : accounts) {
+    if (!is_far_ahead(account.list, own))
+      membership_.revision = std::max(membership_.revision, account.list.revision);
+    if (std::ranges::count(believed, &account.list) > 0) continue;
+    learn_ids(account.list, false);
+    others.push_back(&account.list);
+  }
+
+  const Succession found = succession_of(own, believed, membership_.terms, now_second_);
+  const std::uint32_t roll_second =
+      from_second.value_or(std::min(now_second_ + kRollLeadS, found.key_ends_at));
+  if (must_replace(found.issuer, accounts)) {
+    order_roll(found.current, roll_second, make_operator_key());
+  } else if (found.latest == nullptr) {
+    order_roll(found.current, roll_second, found.issuer);
+  } else {
+    membership_.generations = found.latest->generations;
+    // That list has given its keys to devices that only another has revoked.
+    if (!common(found.latest->members, membership_.revoked).empty())
+      has_pending_roll() ? renew_pending_roll() : order_roll(found.current, roll_second, found.issuer);
+  }
+  if (membership_.generations.front().number != own.generations.front().number) membership_.disputed.clear();
+  for (const link::Membership* list : believed) {
+    if (list->generations.front().number == membership_.generations.front().number)
+      membership_.disputed = united(membership_.disputed, list->disputed);
+  }
+  dispute(others);
+  // A run that was killed may have made the change, and never asked for the files.
+  has_new_terms_ = has_new_terms_ || changes_operator_key() || found.issuer != own.generations.back().issuer;
+  save(has_new_terms_ ? membership_.members : without(membership_.members, own.members));
+  for (const DeviceId id : without(own.members, membership_.members)) ::unlink(device_file(id).c_str());
 }
 
 }  // namespace canopy::daemon

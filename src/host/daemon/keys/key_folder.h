@@ -7,8 +7,11 @@
 
 namespace canopy::daemon {
 
-// Every method throws InputError, and then has changed no file. Times are GPS seconds. The clock only says
-// whether a roll has started, and never which list or key is the later.
+// Time for a new list to reach every device.
+inline constexpr std::uint32_t kRollLeadS = 86400;
+
+// Every method throws InputError, and then has changed no file unless the error says so. Times are GPS
+// seconds. The clock says whether a roll has started, and orders only such keys as do not know of each other.
 class KeyFolder {
  public:
   enum class Open {
@@ -29,15 +32,18 @@ class KeyFolder {
   // member needs its key file again. A new operator's key that has not started stays the same.
   void roll(std::uint32_t from_second, bool new_operator_key);
   // Signs a list that follows both the folder's and those in the files, which are devices' lists or records.
-  // Where that takes a roll, it is at `from_second`. Where the devices obey an operator's key that the folder
-  // lacks, the roll replaces it.
-  void reconcile(std::span<const std::filesystem::path> files, std::uint32_t from_second,
+  // Where that takes a roll, it is at `from_second`. The default is after kRollLeadS, or when an operator's
+  // key was to end if that is sooner. Where the devices obey a key that the folder lacks, the roll replaces
+  // it. No member's role changes, and no generation is taken from a key that has been replaced.
+  void reconcile(std::span<const std::filesystem::path> files, std::optional<std::uint32_t> from_second,
                  bool are_trusted = false);
   // Writes the list of an earlier release, and every member's key file, in today's formats.
   void migrate();
 
   bool has_pending_roll() const;
-  bool has_pending_operator_key() const;
+  // Whether the list's roll, started or not, is to another operator's key.
+  bool changes_operator_key() const;
+  bool has_pending_operator_key() const { return has_pending_roll() && changes_operator_key(); }
   // When devices need the list of a pending roll. One that lacks it changes over at the time of its own list.
   std::uint32_t needed_by_second() const;
   // Whether a command has given the pending roll other keys, which every device needs by its time.
@@ -51,6 +57,8 @@ class KeyFolder {
   bool has_migrated() const { return has_migrated_; }
   // Whether release 0.2.0 may have left a revoked device the keys that are in force.
   bool may_need_roll() const { return may_need_roll_; }
+  // The ids that reconcile() has revoked because their roles are in doubt.
+  const Ids& revoked_for_role() const { return revoked_for_role_; }
   const link::Membership& membership() const { return membership_; }
   std::filesystem::path member_list() const { return folder_ / kMemberListName; }
   std::filesystem::path devices() const { return folder_ / "devices"; }
@@ -66,14 +74,20 @@ class KeyFolder {
   // Zero for an unknown key.
   std::uint32_t term_of(const link::PublicKey& key) const;
   std::uint32_t next_term() const;
+  std::uint32_t new_term() const;
+  bool is_credible(std::uint32_t term) const;
   Authority authority_of(const link::PublicKey& key) const;
   void remember(const link::Membership& list);
   void order_roll(link::Generation current, std::uint32_t from_second, const link::PublicKey& issuer);
   void renew_pending_roll();
   link::PublicKey make_operator_key();
-  bool learn_terms(const Account& account);
-  link::PublicKey outrank_all_keys();
-  void merge(const Account& account, std::uint32_t from_second);
+  bool continues_own_key(const Account& account) const;
+  void learn_term(const link::PublicKey& key, std::uint32_t term);
+  // Returns the lists that have a say in which generation is in force, in the accounts' order.
+  std::vector<const link::Membership*> learn_keys(std::span<const Account> accounts);
+  void learn_ids(const link::Membership& list, bool is_believed);
+  void dispute(std::span<const link::Membership* const> lists);
+  bool must_replace(const link::PublicKey& key, std::span<const Account> accounts) const;
   void draft_device_files(Drafts& drafts, std::span<const DeviceId> ids) const;
   void draft_keys(Drafts& drafts) const;
   void draft_list(Drafts& drafts);
@@ -92,6 +106,7 @@ class KeyFolder {
   bool has_renewed_roll_ = false;
   bool has_new_terms_ = false;
   bool has_new_operator_key_ = false;
+  Ids revoked_for_role_;
   std::vector<link::NetworkKey> keys_;
   link::Membership membership_;
 };

@@ -47,6 +47,21 @@ link::Keyring with_keys_before_roll(link::Keyring held, link::Keyring offered, c
   return held;
 }
 
+std::optional<std::uint32_t> last_disputed(std::span<const link::Generation> held,
+                                           const link::Membership& list) {
+  std::optional<std::uint32_t> found;
+  for (const link::Generation& generation : held) {
+    if (std::ranges::binary_search(list.disputed, generation.number)) found = generation.number;
+  }
+  return found;
+}
+
+link::Keyring only_generation(link::Keyring held, std::uint32_t number) {
+  std::erase_if(held, [&](const link::Credentials& keys) { return keys.number != number; });
+  for (link::Credentials& keys : held) keys.until_second = link::kNever;
+  return held;
+}
+
 // Each generation that was in use before keeps the members that it had. A thief of its operator's key gains
 // nothing by that, since it can pose as any member until the generation ends.
 link::Keyring with_members_of(const link::Keyring& held, link::Keyring offered) {
@@ -76,6 +91,7 @@ std::string in_words(const Forgotten& forgotten) {
   if (forgotten.roll) parts.emplace_back("has forgotten a roll");
   if (!forgotten.members.empty())
     parts.push_back("lacks devices that were certified: " + first_few(forgotten.members));
+  if (!forgotten.roles.empty()) parts.push_back("has changed the role of " + first_few(forgotten.roles));
   return fmt::format("{}", fmt::join(parts, ". It "));
 }
 
@@ -248,7 +264,18 @@ void KeyWatcher::use(const Loaded& taken) {
     keys.is_group_key_exposed = !forgotten.revocations.empty() && keys.issuer == generations.back().issuer;
 
   if (earlier_.generations.empty()) earlier_ = taken.earlier;
-  if (forgotten.roll || generations.front().is_lost) {
+  std::optional<std::uint32_t> disputed;
+  if (record.outgoing && !forgotten.roll) {
+    disputed = last_disputed(record.outgoing->generations, taken.offer.membership);
+    if (!disputed) disputed = last_disputed(earlier_.generations, taken.offer.membership);
+  }
+  const bool lacks_keys_in_force =
+      forgotten.roll || generations.front().is_lost || record.is_revived_by(taken.offer.membership);
+  if (disputed) {
+    const bool is_left = std::ranges::binary_search(record.left_behind, *disputed);
+    listed_ = with_keys_before_roll(is_left ? link::Keyring() : only_generation(earlier_.keyring, *disputed),
+                                    listed_, generations.back());
+  } else if (lacks_keys_in_force) {
     // An older list than the last of the term before would bring back keys that have ended. A new list that
     // has forgotten no roll says itself which are in force.
     const bool is_latest =
@@ -265,7 +292,7 @@ void KeyWatcher::use(const Loaded& taken) {
     earlier_ = {taken.keyring, generations};
     keeper_.keep_beside(earlier_list_file_, taken.list);
   }
-  starts_early_ = listed_.size() == 1 && (forgotten.roll || generations.front().is_lost);
+  starts_early_ = listed_.size() == 1 && (disputed || lacks_keys_in_force);
   if (taken.locker) lock_earlier_keys(*taken.locker);
 }
 

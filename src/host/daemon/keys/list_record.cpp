@@ -19,9 +19,25 @@ bool has_signed(const link::PublicKey& key, const link::Membership& list) {
   });
 }
 
-// Two accounts of one key. A key file of an earlier release tells less than a new one.
-const Authority& fuller(const Authority& a, const Authority& b) {
-  return std::pair(b.term, b.after.size()) > std::pair(a.term, a.after.size()) ? b : a;
+// Two accounts of one key. A key file of an earlier release has no term, and a new one lacks the earlier keys
+// that the operator has lost.
+Authority fuller(Authority a, Authority b) {
+  if (std::pair(b.term, b.after.size()) > std::pair(a.term, a.after.size())) std::swap(a, b);
+  for (const link::PublicKey& key : b.after) {
+    if (std::ranges::count(a.after, key) == 0) a.after.push_back(key);
+  }
+  return a;
+}
+
+// Generation 0 is in every list's past.
+Ids left_behind_by(const Summary& list, const std::optional<Summary>& before) {
+  Ids left = united(list.past.numbers, std::array{0U});
+  if (before) {
+    for (const link::Generation& generation : before->generations)
+      left = united(left, {&generation.number, 1});
+  }
+  for (const link::Generation& generation : list.generations) std::erase(left, generation.number);
+  return without(left, list.disputed);
 }
 
 // To a list of the same operator's key as the last.
@@ -37,9 +53,10 @@ std::string objection_within_term(const Summary& last, const Offer& offer) {
     return fmt::format("has forgotten the roll to generation {}", last.generations.back().number);
   if (!forgotten.members.empty())
     return "has forgotten devices that were certified: " + first_few(forgotten.members);
-  for (const auto& [id, role] : last.roles) {
-    if (!list.roles.contains(id) && std::ranges::binary_search(list.members, id))
-      return fmt::format("has forgotten that device {} has the role {}", id, role_name(role));
+  if (!forgotten.roles.empty()) {
+    const DeviceId id = forgotten.roles.front();
+    return fmt::format("has forgotten that device {} has the role {}", id,
+                       role_name(role_of(last.roles, id)));
   }
   if (list.revision == last.revision && !last.digest.empty())
     return fmt::format("is not the list of revision {} that this device has taken", last.revision);
@@ -49,8 +66,11 @@ std::string objection_within_term(const Summary& last, const Offer& offer) {
 }  // namespace
 
 Forgotten Summary::forgotten_by(const link::Membership& list) const {
-  return {common(list.members, revoked), without(ids_in(ids), united(list.members, list.revoked)),
-          !generations.empty() && !list.knows_generation(generations.back().number)};
+  const Ids known = ids_in(ids);
+  Ids changed = without(common(list.members, known), revoked);
+  std::erase_if(changed, [&](DeviceId id) { return role_of(list.roles, id) == role_of(roles, id); });
+  return {common(list.members, revoked), without(known, united(list.members, list.revoked)),
+          !generations.empty() && !list.knows_generation(generations.back().number), changed};
 }
 
 // The newest key on the list that this device has reason to believe. Anyone can add a signature of their own.
@@ -105,7 +125,7 @@ std::string ListRecord::consider(const Offer& offer) {
         "is from release 0.2.0, so its revocations would reach no neighbour. {} signs it anew", kMigrate);
   } else {
     take({*signer, list.revision, offer.digest, list.generations, list.past,
-          runs_of(united(list.members, list.revoked)), list.revoked, list.roles});
+          runs_of(united(list.members, list.revoked)), list.revoked, list.roles, list.disputed});
   }
   revoked = united(revoked, list.revoked);
   return refusal;
@@ -115,6 +135,7 @@ void ListRecord::take(Summary list) {
   CANOPY_INVARIANT(!last || list.signer.replaces(last->signer) ||
                    (list.signer.key == last->signer.key && list.revision >= last->revision));
   if (last && list.signer.key != last->signer.key) {
+    left_behind = united(left_behind, left_behind_by(*last, outgoing));
     outgoing = std::move(last);
     outgoing->revoked = revoked;
     // Without terms, only the record knows of keys that the key file no longer names.
@@ -166,6 +187,7 @@ void ListRecord::merge(const ListRecord& other) {
     if (other.outgoing) outgoing = other.outgoing;
   }
   revoked = united(revoked, other.revoked);
+  left_behind = united(left_behind, other.left_behind);
   for (const auto& [issuer, end] : other.ends) learn_end(issuer, end);
 }
 
@@ -179,6 +201,11 @@ Forgotten ListRecord::forgotten_by(const link::Membership& list) const {
       outgoing->signer.key == last->signer.key && first.number < held && held < link::kLeastDrawnNumber;
   if (first.issuer == last->signer.key && !is_dated_earlier) return {forgotten.revocations, {}, false};
   return forgotten;
+}
+
+bool ListRecord::is_revived_by(const link::Membership& list) const {
+  const link::Generation& first = list.generations.front();
+  return last && first.issuer != last->signer.key && std::ranges::binary_search(left_behind, first.number);
 }
 
 Ids ListRecord::unlisted_revocations() const { return last ? without(revoked, last->revoked) : revoked; }

@@ -29,6 +29,7 @@ struct Forgotten {
   Ids revocations;  // of ids that it has as members
   Ids members;
   bool roll = false;
+  Ids roles{};  // of members to which it gives another
 };
 
 // All that a record keeps of a list. A record of an earlier release may lack all but the first two.
@@ -41,6 +42,7 @@ struct Summary {
   Runs ids{};  // the revoked included
   Ids revoked{};
   link::Roles roles{};
+  std::vector<std::uint32_t> disputed{};
 
   Forgotten forgotten_by(const link::Membership& list) const;
   friend bool operator==(const Summary&, const Summary&) = default;
@@ -61,6 +63,8 @@ struct ListRecord {
   std::optional<Summary> outgoing;
   Ids revoked;
   std::map<link::PublicKey, End> ends;
+  // The generations that the lists of earlier terms had left behind, in increasing order.
+  std::vector<std::uint32_t> left_behind{};
 
   // Learns the offer's revocations, unless its signer has been replaced. Returns why it is refused, to follow
   // the file's name, or nothing if it is taken.
@@ -74,6 +78,8 @@ struct ListRecord {
   // What the last list, which is given, has forgotten of the term before. Its members and its roll count only
   // while the list's first generation is from that time.
   Forgotten forgotten_by(const link::Membership& list) const;
+  // Whether the last list, which is given, goes back to such a generation until its own key starts.
+  bool is_revived_by(const link::Membership& list) const;
   // The revoked ids that the last list does not have as such.
   Ids unlisted_revocations() const;
   // Whether a notice has told of an end that this keyring, as a list gives it, lacks.

@@ -58,6 +58,7 @@ json json_of(const Summary& list) {
               {"past", list.past.numbers},
               {"ids", list.ids},
               {"revoked", list.revoked}};
+  if (!list.disputed.empty()) object["disputed"] = list.disputed;
   for (const link::PublicKey& key : list.signer.after) object["after"].push_back(to_hex(key));
   for (const link::Generation& generation : list.generations) {
     object["generations"].push_back({{"number", generation.number},
@@ -78,6 +79,7 @@ Summary summary_in(const json& object) {
   list.past = {number_in(object.at("past_up_to")), ids_of(object, "past")};
   list.ids = runs_in(object, "ids");
   list.revoked = ids_of(object, "revoked");
+  list.disputed = ids_of(object, "disputed");
   require(list.past.up_to < link::kLeastDrawnNumber);
   for (const json& key : array_in(object, "after")) list.signer.after.push_back(key_in(key));
   for (const json& generation : array_in(object, "generations")) {
@@ -95,6 +97,7 @@ Summary summary_in(const json& object) {
 ListRecord record_in(const json& object) {
   ListRecord record;
   record.revoked = ids_of(object, "revoked");
+  record.left_behind = ids_of(object, "left_behind");
   if (object.contains("last")) {
     record.last = summary_in(object.at("last"));
     require(std::ranges::includes(record.revoked, record.last->revoked));
@@ -121,6 +124,16 @@ ListRecord record_of_release_020(const std::string& text, std::span<const Author
     record.last = Summary{{authorities.front().key}, revision};
   }
   return record;
+}
+
+// Generations were numbered by their dates, and a key's debut has the first that the device saw it issue.
+std::optional<link::PublicKey> issuer_in_format_1(const json& operators, std::uint32_t generation) {
+  std::map<std::uint32_t, link::PublicKey, std::greater<>> by_debut;
+  for (const auto& [hex, entry] : operators.items()) {
+    if (entry.contains("debut")) by_debut[number_in(entry.at("debut").at(1))] = key_in(hex);
+  }
+  const auto found = by_debut.lower_bound(generation);
+  return found == by_debut.end() ? std::nullopt : std::optional(found->second);
 }
 
 // The first format in JSON had an entry for each operator's key. It kept the revocations from notices there,
@@ -170,7 +183,9 @@ ListRecord record_of_format_1(const json& object, std::span<const Authority> aut
   // Its last list may have come from a backup, and lack these.
   Summary& outgoing = record.outgoing.emplace();
   outgoing.signer = last.signer;
-  outgoing.generations = {{in_use->contains("in_force") ? number_in(in_use->at("in_force")) : 0, 0, signer}};
+  const std::uint32_t in_force = in_use->contains("in_force") ? number_in(in_use->at("in_force")) : 0;
+  outgoing.generations = {
+      {in_force, 0, issuer_in_format_1(object.at("operators"), in_force).value_or(signer)}};
   outgoing.ids = runs_in(*in_use, "inherited");
   return record;
 }
@@ -179,6 +194,7 @@ ListRecord record_of_format_1(const json& object, std::span<const Authority> aut
 
 std::string record_text(const ListRecord& record) {
   json object{{"format", kFormat}, {"revoked", record.revoked}};
+  if (!record.left_behind.empty()) object["left_behind"] = record.left_behind;
   if (record.last) object["last"] = json_of(*record.last);
   if (record.outgoing) object["outgoing"] = json_of(*record.outgoing);
   for (const auto& [key, end] : record.ends)

@@ -17,6 +17,7 @@ constexpr std::uint8_t kEarlierFormat = '1';
 constexpr std::uint16_t kNoticesSection = 1;
 constexpr std::uint16_t kPastSection = 2;
 constexpr std::uint16_t kTermsSection = 3;
+constexpr std::uint16_t kDisputedSection = 4;
 // A reader passes over an unknown type below this one, and refuses a list with any other.
 constexpr std::uint16_t kLeastVitalSection = 0x8000;
 // Vital, since a reader that passed over it would take guests for witnesses.
@@ -160,6 +161,10 @@ void put_sections(ByteWriter& list, const Membership& membership, std::span<cons
     out.put(term.number);
   }
   finish(kTermsSection);
+  if (!membership.disputed.empty()) {
+    put_ids(out, membership.disputed);
+    finish(kDisputedSection);
+  }
   for (const auto& [id, role] : membership.roles) {
     out.put(id);
     out.put(static_cast<std::uint8_t>(role));
@@ -251,6 +256,9 @@ void MemberList::read_sections(ByteView sections) {
     } else if (type == kTermsSection) {
       while (in.remaining() > 0 && membership_.terms.size() < kMaxOperatorKeys)
         membership_.terms.push_back({get_array<PublicKey>(in, 1).front(), in.get<std::uint32_t>()});
+    } else if (type == kDisputedSection) {
+      membership_.disputed = get_ids(in);
+      require(membership_.disputed.size() <= kMaxPastGenerations);
     } else if (type == kRolesSection) {
       while (in.remaining() > 0) {
         const auto id = in.get<DeviceId>();

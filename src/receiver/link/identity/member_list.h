@@ -38,7 +38,7 @@ struct History {
 };
 
 // An operator's key. The network's first has term 1, and one that replaces others has a higher term than
-// they.
+// they: the GPS second at which it was made, if that is higher.
 struct Term {
   PublicKey key{};
   std::uint32_t number = 0;
@@ -57,6 +57,9 @@ struct Membership {
   // For signing only: when replaced operator's keys ended, as earlier lists have told.
   std::map<PublicKey, std::uint32_t> ends{};
   Roles roles{};
+  // Past generations, in increasing order, that the operator knows only from a key which it has replaced. A
+  // device that has one keeps it until the list's roll, and no other device starts it.
+  std::vector<std::uint32_t> disputed{};
 
   // Whether that generation is in the list, or in its past.
   bool knows_generation(std::uint32_t number) const;
