@@ -147,7 +147,9 @@ void GuestDesk::review(const Link& link, LocalNs now) {
   int held_rangings = 0;
   double turns_load = 0;
   bool wants_predictions = false;
+  ids_.clear();
   for (const auto& [id, guest] : guests_) {
+    ids_.push_back(id);
     wants_predictions = wants_predictions || guest.request.wants_predictions;
     if (guest.request.wants_messages) {
       turns_load += turn_bytes(guest);

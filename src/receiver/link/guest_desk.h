@@ -34,6 +34,8 @@ class GuestDesk {
 
   int load() const { return passes_load_ + messages_load_; }
   bool has_guests() const { return !guests_.empty(); }
+  // As of the last review, sorted by id.
+  std::span<const DeviceId> guests() const { return ids_; }
   // Whether a guest has other ephemerides, and the budget has room for the longer grids that it needs.
   bool sends_predictions() const { return sends_predictions_; }
 
@@ -60,6 +62,7 @@ class GuestDesk {
   int message_bytes_ = kLeastUnicastDemand;
 
   // As of the last review.
+  std::vector<DeviceId> ids_;
   double requests_per_second_ = 0;  // that are answered, at most
   int fair_rangings_ = 0;           // no guest is given more
   int free_rangings_ = 0;

@@ -262,8 +262,9 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
     multicast.introduce(now);
     warn_of_crowd(now);
     greeter.greet(now, !end.knows_few(now.local));
-    herald.tell(now);
+    herald.set_guests(desk.guests());
   }
+  herald.tell(now);
   parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load() + desk.load());
   if (!end.is_guest && pulse.take_due(now.local)) {
     multicast.send_pulse(now);

@@ -374,6 +374,26 @@ TEST_P(LinkNotices, TellOfARevokedSignerThoughItIsNoNeighbour) {
       20, [&](const Notice& notice) { return std::ranges::count(notice.revoked, kSigner) > 0; }));
 }
 
+TEST_P(LinkNotices, TellAGuestOfARevokedSigner) {
+  constexpr DeviceId kSigner = 3000;
+  for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
+  Membership old = membership_of(kDevices);
+  old.members.push_back(kSigner);
+  old.roles = {{1, Role::kGuest}, {kSigner, Role::kBulletin}};
+  latest.roles[1] = Role::kGuest;
+  cluster.keyring_of = [lists = std::array{MemberList(sign(old)), MemberList(sign(latest))}](DeviceId id) {
+    return lists[id == 1 ? 0 : 1].keyring(std::array{device_key(id)});
+  };
+  MockCluster::Node& guest = *cluster.add(kDevices).front();
+  guest.role = Role::kGuest;
+  guest.publishing = false;
+  cluster.start(guest);
+  EXPECT_TRUE(is_told_within(
+      20, [&](const Notice& notice) { return std::ranges::count(notice.revoked, kSigner) > 0; }));
+  cluster.run(10);
+  EXPECT_LE(cluster.peak_load(), 1);
+}
+
 TEST_P(LinkNotices, ATellerThatWasCertifiedAfterTheOldListCanBeAsked) {
   for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
   const PublicKey issuer = latest.generations[0].issuer;

@@ -51,7 +51,7 @@ std::vector<MockCluster::Node*> MockCluster::add(int count, double east_m, doubl
 }
 
 void MockCluster::start(Node& node) {
-  node.link = std::make_unique<PeerLink>(node.id, keyring_of(node.id), random_(), node);
+  node.link = std::make_unique<PeerLink>(node.id, keyring_of(node.id), random_(), node, node.role);
   node.arriving.clear();
   node.groups.clear();
   node.list_tick = -1;

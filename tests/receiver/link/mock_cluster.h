@@ -36,6 +36,7 @@ class MockCluster {
     bool has_signal = true;
     bool claims_best_rank = false;  // its unicasts are altered to say so
     int side = 0;
+    Role role = Role::kReceiver;
     std::unique_ptr<PeerLink> link;  // null while the process is down
 
     int list_tick = 0;

@@ -45,7 +45,8 @@ void Herald::set_keyring(const Keyring& keyring) {
 int Herald::load() const {
   if (notice_bytes_ == 0) return 0;
   const int turns = static_cast<int>(std::ceil(kWindowSeconds / period_s()));
-  return 2 * (tellers() + 2 * turns) * notice_bytes() / kWindowSeconds;
+  const int to_guests = guests_.guests().empty() ? 0 : turns;
+  return 2 * (tellers() + 2 * turns + to_guests) * notice_bytes() / kWindowSeconds;
 }
 
 // Nothing vouches for a header, a question or a teller's id: a device with an old list may have no keys in
@@ -113,7 +114,7 @@ void Herald::ask(const LinkTime& now) {
   asked_.insert(ids.begin(), ids.end());
 }
 
-// The signers first, since every device depends on them, and then its peers.
+// The signers first, since every device depends on them, and then its peers and its guests.
 std::vector<DeviceId> Herald::unasked() {
   std::vector<DeviceId> ids;
   const auto add = [&](DeviceId id) {
@@ -124,6 +125,7 @@ std::vector<DeviceId> Herald::unasked() {
   for (const std::span<Contact* const> contacts : {joined, end_.roster.chosen(), end_.roster.listed()}) {
     for (const Contact* contact : contacts) add(contact->id);
   }
+  std::ranges::for_each(guests_.guests(), add);
   return ids;
 }
 
@@ -173,6 +175,7 @@ void Herald::note_sender(ByteView datagram, const LinkTime& now) {
 
 std::optional<DeviceId> Herald::way_to(DeviceId id) {
   if (const Contact* contact = end_.roster.find(id); contact != nullptr && contact->listed) return id;
+  if (guests_.has(id)) return id;
   return end_.discovers() ? std::optional(hal::kDiscoveryGroup) : std::nullopt;
 }
 
@@ -234,12 +237,20 @@ void Herald::tell_group(const LinkTime& now) {
   group_wait_share_ = -std::log(std::ldexp(static_cast<double>(random_()) + 1, -32));
 }
 
+void Herald::tell_guest(const LinkTime& now) {
+  if (guests_.guests().empty() || now.local - guest_turn_began_ < to_ns(period_s())) return;
+  guest_turn_began_ = now.local;
+  const auto others =
+      std::ranges::count_if(end_.roster.listed(), [&](const Contact* c) { return is_heard(c->id, now); });
+  if (const std::optional<DeviceId> guest = guests_.next(others + 1)) send({*guest, draw(random_())}, now);
+}
+
 void Herald::tell(const LinkTime& now) {
   if (!questions_.empty() && now.local - looked_at_ >= kQuestionPeriodNs) {
     looked_at_ = now.local;
     if (!unasked().empty()) ask(now);
   }
-  if (!notices_) return;
+  if (!notices_ || end_.is_guest) return;
   // In a crowd that starts at once, each would take it for the few whose beacons came first.
   if (end_.discovers() && end_.age_s(now) < period_s()) {
     senders_.clear();
@@ -256,6 +267,7 @@ void Herald::tell(const LinkTime& now) {
     owed_.pop_front();
   }
   tell_in_turn(now);
+  tell_guest(now);
   if (end_.discovers()) tell_group(now);
 }
 

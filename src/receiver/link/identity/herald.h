@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "link/bulk.h"
+#include "link/guest_turns.h"
 #include "link/identity/notice.h"
 
 namespace canopy::link {
@@ -25,7 +26,8 @@ class Herald {
   void hear_bulk(ByteView datagram, const LinkTime& now);
   // Call with every other datagram, whose sender may be a newcomer with an old list.
   void note_sender(ByteView datagram, const LinkTime& now);
-  // Call at every step.
+  void set_guests(std::span<const DeviceId> guests) { guests_.set_guests(guests); }
+  // Call at every step. A guest only asks.
   void tell(const LinkTime& now);
   // The genuine ones that have come since the last call.
   std::vector<Notice> take_notices() { return std::exchange(heard_, {}); }
@@ -62,6 +64,7 @@ class Herald {
   bool send(const Owed& owed, const LinkTime& now);
   void tell_in_turn(const LinkTime& now);
   void tell_group(const LinkTime& now);
+  void tell_guest(const LinkTime& now);
 
   Endpoint& end_;
   Bulk& bulk_;
@@ -79,6 +82,8 @@ class Herald {
   std::size_t heard_turn_ = 0;
   std::optional<LocalNs> group_turn_began_;
   double group_wait_share_ = 1;
+  GuestTurns guests_{end_.session};
+  LocalNs guest_turn_began_ = kLongAgo;
   // Without their ids, and with the revision of each teller.
   std::deque<std::pair<Question, std::uint32_t>> questions_;
   std::unordered_set<DeviceId> asked_;  // since it heard of the revision below
