@@ -20,8 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// By so much a time of issue may lie ahead of this machine's clock.
-constexpr std::uint32_t kMostAheadS = 60;
+using bulletin::kMostAheadS;
 
 struct Arguments {
   fs::path file;

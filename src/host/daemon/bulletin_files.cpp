@@ -12,6 +12,10 @@ constexpr std::int64_t kLookPeriodNs = 200 * kNsPerMs;
 // A full disk may have room again long before the next bulletin comes.
 constexpr std::int64_t kRetryNs = 5 * kNsPerSecond;
 
+// A new bulletin is used once it is on disk, so that no crash takes a device back to the one before. A
+// stalled disk must not keep withdrawn anchors in use, so it waits no longer than this.
+constexpr std::int64_t kLongestWaitNs = 10 * kNsPerSecond;
+
 template <typename T>
 bool is_busy(const std::future<T>& work) {
   return work.valid() && work.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
@@ -25,33 +29,37 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
     : device_(device),
       note_(std::move(note)),
       kept_{data / bulletin::kKeptFileName},
-      heads_(read({File{heads}}).front()) {
-  for (const std::filesystem::path& path : dropped) dropped_.push_back({path});
-  dropped_ = read(std::move(dropped_));
-  if (os::has_content(kept_.path)) kept_ = read({kept_}).front();
+      heads_(read({heads})),
+      looking_(dropped.size()) {
+  for (const std::filesystem::path& path : dropped) dropped_.push_back(read({path}));
+  if (os::has_content(kept_.path)) kept_ = read(kept_);
   offer_again();
+  // The search for a first fix outlasts the write.
+  device_.bulletins().hold_back();
 }
 
-std::vector<BulletinFiles::File> BulletinFiles::read(std::vector<File> files) {
-  for (File& file : files) {
-    file.content = file.error = "";
-    try {
-      // Reading one would wait for a writer, perhaps for ever.
-      if (std::error_code ignored; std::filesystem::is_fifo(file.path, ignored))
-        throw InputError(file.path.string() + " is a pipe, and a bulletin must be a file");
-      file.content = os::read_file(file.path, bulletin::kMaxFileBytes);
-    } catch (const InputError& error) {
-      file.error = error.what();
-    }
+BulletinFiles::File BulletinFiles::read(File file) {
+  file.content = file.error = "";
+  try {
+    // Reading one would wait for a writer, perhaps for ever.
+    if (std::error_code ignored; std::filesystem::is_fifo(file.path, ignored))
+      throw InputError(file.path.string() + " is a pipe, and a bulletin must be a file");
+    file.content = os::read_file(file.path, bulletin::kMaxFileBytes);
+  } catch (const InputError& error) {
+    file.error = error.what();
   }
-  return files;
+  return file;
 }
 
 void BulletinFiles::offer(File& file) {
   std::string complaint = file.error;
+  file.waits_for_time = false;
   try {
     for (const bulletin::Shelf::Outcome& outcome :
          device_.offer_bulletin(Bytes(file.content.begin(), file.content.end()))) {
+      file.waits_for_time = outcome.verdict == bulletin::Shelf::Verdict::kAhead ||
+                            outcome.verdict == bulletin::Shelf::Verdict::kOlder ||
+                            outcome.verdict == bulletin::Shelf::Verdict::kEnded;
       if (const std::string why = why_refused(outcome); !why.empty()) throw InputError(why);
     }
   } catch (const InputError& error) {
@@ -67,18 +75,24 @@ void BulletinFiles::offer_again() {
 }
 
 void BulletinFiles::poll(std::int64_t now_ns) {
-  keep(now_ns);
-  if (is_busy(looking_)) return;
-  if (looking_.valid()) {
-    std::vector<File> found = looking_.get();
-    for (std::size_t k = 0; k < found.size(); ++k) {
-      if (found[k].content != dropped_[k].content || found[k].error != dropped_[k].error)
-        offer(dropped_[k] = std::move(found[k]));
+  const bool is_look_due = now_ns - looked_ns_ >= kLookPeriodNs;
+  const bool is_retry_due = now_ns - retried_ns_ >= kRetryNs;
+  if (is_look_due) looked_ns_ = now_ns;
+  if (is_retry_due) retried_ns_ = now_ns;
+  // Each file has a reader of its own, so that a stalled mount holds up no other.
+  for (std::size_t k = 0; k < dropped_.size(); ++k) {
+    File& file = dropped_[k];
+    if (is_retry_due && file.waits_for_time) offer(file);
+    if (is_busy(looking_[k])) continue;
+    if (looking_[k].valid()) {
+      if (File found = looking_[k].get(); found.content != file.content || found.error != file.error)
+        offer(file = std::move(found));
     }
+    if (is_look_due) looking_[k] = std::async(std::launch::async, read, file);
   }
-  if (dropped_.empty() || now_ns - looked_ns_ < kLookPeriodNs) return;
-  looked_ns_ = now_ns;
-  looking_ = std::async(std::launch::async, read, dropped_);
+  keep(now_ns);
+  if (!writing_.valid()) settled_ns_ = now_ns;
+  if (!writing_.valid() || now_ns - settled_ns_ >= kLongestWaitNs) device_.bulletins().use_latest();
 }
 
 void BulletinFiles::keep(std::int64_t now_ns) {

@@ -31,9 +31,10 @@ class BulletinFiles {
     std::string error{};      // why it could not be read, or written
     std::string complaint{};  // the last about it that was reported
     bool is_unwritten = false;
+    bool waits_for_time = false;  // it was refused by a date, which a later or surer time may change
   };
 
-  static std::vector<File> read(std::vector<File> files);
+  static File read(File file);
   void offer(File& file);
   void keep(std::int64_t now_ns);
   static std::vector<File> write(std::vector<File> files);
@@ -44,9 +45,11 @@ class BulletinFiles {
   File heads_;
   std::vector<File> dropped_;
   std::int64_t looked_ns_ = 0;
+  std::int64_t retried_ns_ = 0;
+  std::int64_t settled_ns_ = 0;  // when no write was last under way
   std::uint64_t kept_edition_ = 0;
   std::optional<std::int64_t> retry_at_ns_;  // while writes fail
-  std::future<std::vector<File>> looking_;
+  std::vector<std::future<File>> looking_;   // for each of dropped_
   std::future<std::vector<File>> writing_;
 };
 

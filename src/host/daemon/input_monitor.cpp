@@ -46,6 +46,9 @@ hal::Readings InputMonitor::poll() {
 
 void InputMonitor::follow(const bulletin::Held& held) {
   bulletin_ = held.orbits.content ? std::optional(held.orbits.label) : std::nullopt;
+  // A peer may pass on a bulletin's ephemerides and withhold its venues.
+  if (bulletin_ && held.venues.content)
+    bulletin_->issued = std::min(bulletin_->issued, held.venues.label.issued);
   if (assistance_ && all_systems_.renew(held, assistance_->time.seconds))
     navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*all_systems_.in_force()));
 }

@@ -69,7 +69,9 @@ Assembly::Result Assembly::add(const Opening& opening) {
   if (wanted(head.label()) != kHeadPart) return Result::kUseless;
   Partial partial{{head.label(), head, Bytes(head.content_bytes())}};
   if (!opening.content.empty() && !fill(partial, 0, opening.content)) return Result::kFalse;
-  if (!head.verify(shelf_.keyring())) return Result::kFalse;
+  // A peer with an old list passes on an ended key's item in good faith.
+  if (const Shelf::Verdict verdict = shelf_.vouch_for(head); verdict != Shelf::Verdict::kTaken)
+    return verdict == Shelf::Verdict::kEnded ? Result::kEnded : Result::kFalse;
   // The venues seldom change, so most editions of them cost only a head.
   for (const std::shared_ptr<const Item>& held : shelf_.items()) {
     for (std::size_t index = 0; held->label.kind == head.label().kind && index < head.pieces(); ++index)

@@ -14,6 +14,7 @@ class Assembly {
   // Items that have expired by this epoch are neither offered nor wanted.
   void set_epoch(Epoch epoch);
 
+  const Shelf& shelf() const { return shelf_; }
   // What the device has to give: the shelf's items, and then those that are not whole yet.
   std::vector<Lot> stock() const;
   bool is_busy() const { return !partials_.empty(); }
@@ -23,7 +24,7 @@ class Assembly {
   // The head of an item that is wanted, or its missing pieces once the head has come.
   Parts wanted(const Label& label) const;
 
-  enum class Result : std::uint8_t { kUseless, kFalse, kAdded, kCompleted };
+  enum class Result : std::uint8_t { kUseless, kFalse, kEnded, kAdded, kCompleted };
   Result add(const Opening& opening);
   Result add(const Piece& piece);
 

@@ -76,22 +76,19 @@ bool Head::matches(std::size_t index, ByteView piece) const {
 
 // Every signature that this device can check must hold. Otherwise a peer could damage the one for the keys
 // after a roll, and its copy would end at the roll while it kept the sound copy out.
-std::optional<Label> Head::verify(const link::Keyring& keyring) const {
+std::optional<Epoch> Head::verify(const link::Keyring& keyring) const {
   ByteReader in(bytes_);
   const ByteView signed_part = in.get_bytes(bytes_.size() - generations_.size() * sizeof(link::Signature));
-  std::optional<std::uint64_t> keys_end;
+  std::optional<Epoch> keys_end;
   for (const std::uint32_t number : generations_) {
     const ByteView signature = in.get_bytes(sizeof(link::Signature));
     const auto keys = std::ranges::find(keyring, number, &link::Credentials::number);
     const auto key = keys == keyring.end() ? std::nullopt : signers_key(*keys, label_.signer, label_.kind);
     if (!key) continue;
     if (!link::is_signed(*key, signed_part, signature)) return std::nullopt;
-    keys_end = std::max(keys_end.value_or(0), std::uint64_t{keys->until_second} + link::kGraceS);
+    keys_end = std::max(keys_end.value_or(0), Epoch{keys->until_second} + link::kGraceS);
   }
-  if (!keys_end) return std::nullopt;
-  Label label = label_;
-  label.expires = static_cast<std::uint32_t>(std::min<std::uint64_t>(label.expires, *keys_end));
-  return label;
+  return keys_end;
 }
 
 ByteView Item::piece(std::size_t index) const { return piece_of(content, index); }

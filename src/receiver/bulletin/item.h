@@ -48,6 +48,9 @@ struct Label {
   friend bool operator==(const Label&, const Label&) = default;
 };
 
+// By so much a time of issue may lie ahead of its signer's clock.
+inline constexpr int kMostAheadS = 60;
+
 inline constexpr std::size_t kLabelBytes = 13;
 void put_label(ByteWriter& out, const Label& label);
 // Nothing if it is cut short, or of an unknown kind.
@@ -66,9 +69,9 @@ class Head {
   std::size_t content_bytes() const { return content_bytes_; }
   std::size_t pieces() const { return (content_bytes_ + kPieceBytes - 1) / kPieceBytes; }
   bool matches(std::size_t index, ByteView piece) const;
-  // Nothing unless a member with the kind's role has signed it. The label's expiry is brought forward to the
-  // end of the keys that signed it.
-  std::optional<Label> verify(const link::Keyring& keyring) const;
+  // The GPS second at which the last of the keys that signed it ends. Nothing unless a member with the kind's
+  // role has signed it.
+  std::optional<Epoch> verify(const link::Keyring& keyring) const;
 
  private:
   Label label_;

@@ -81,9 +81,8 @@ void Relay::hear(const link::Parcel& parcel, LocalNs now) {
 
 // The seal shows that the sender itself made the part false, so no outsider can get a member shunned.
 void Relay::note_result(DeviceId from, Assembly::Result result, LocalNs now) {
-  if (result != Assembly::Result::kFalse) return;
-  ++false_parts_;
-  fetcher_.shun(from, now);
+  if (result == Assembly::Result::kFalse) ++false_parts_;
+  if (result == Assembly::Result::kFalse || result == Assembly::Result::kEnded) fetcher_.shun(from, now);
 }
 
 // Each partner has one turn in a round, in a random order.

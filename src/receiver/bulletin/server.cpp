@@ -17,11 +17,11 @@ constexpr LocalNs kWaitingNs = 5 * kNsPerSecond;
 constexpr LocalNs kLongestWaitNs = 60 * kNsPerSecond;
 
 // Whether a device with these lots has no use for `own`.
-bool supersedes(std::span<const Lot> theirs, const Lot& own) {
+bool supersedes(std::span<const Lot> theirs, const Lot& own, const Shelf& shelf) {
   return std::ranges::any_of(theirs, [&](const Lot& lot) {
     if (lot.label == own.label) return (own.parts & ~lot.parts) == 0;
     return lot.label.competes_with(own.label) && lot.label.issued >= own.label.issued &&
-           lot.parts == kAllParts;
+           lot.parts == kAllParts && !shelf.outranks(own.label, lot.label);
   });
 }
 
@@ -39,7 +39,7 @@ Server::Client& Server::client(DeviceId id) {
 
 void Server::answer(DeviceId from, const Stock& query, LocalNs now) {
   Stock answer{.lots = assembly_.stock()};
-  std::erase_if(answer.lots, [&](const Lot& own) { return supersedes(query.lots, own); });
+  std::erase_if(answer.lots, [&](const Lot& own) { return supersedes(query.lots, own, assembly_.shelf()); });
   Client& asker = client(from);
   const auto is_whole_orbits = [](const Lot& lot) {
     return lot.label.kind == Kind::kOrbits && lot.parts == kAllParts;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "bulletin/all_clear.h"
 #include "bulletin/orbits.h"
 
 namespace canopy::bulletin {
@@ -18,35 +19,84 @@ bool hold(Dated<Content>& held, const Label& label, std::optional<Content> conte
   return true;
 }
 
+// A range to a rider must never pass for one to a surveyed place, whichever list gave out the id.
+void drop_members(Venues& venues, const link::Keyring& keyring) {
+  const auto is_member = [&](const Anchor& anchor) {
+    return std::ranges::any_of(keyring, [&](const link::Credentials& keys) {
+      const bool has_role = keys.roles && keys.roles->contains(anchor.id);
+      return has_role ? keys.roles->at(anchor.id) != link::Role::kAnchor
+                      : keys.public_key_of(anchor.id).has_value();
+    });
+  };
+  for (Venue& venue : venues) std::erase_if(venue.anchors.anchors, is_member);
+}
+
 }  // namespace
 
 void Shelf::set_keyring(link::Keyring keyring) {
   keyring_ = std::move(keyring);
   has_signers_ = names_signers(keyring_);
-  held_ = {};
+  held_ = latest_ = {};
   for (const std::shared_ptr<const Item>& item : std::exchange(items_, {})) offer(*item);
+  use_latest();
+}
+
+void Shelf::use_latest() {
+  held_.orbits = latest_.orbits;
+  held_.venues = latest_.venues;
+}
+
+bool Shelf::is_ahead(const Label& label) const {
+  return present_ &&
+         label.issued > *present_ + (label.kind == Kind::kAllClear ? kAllClearLifeS / 2 : 2 * kMostAheadS);
+}
+
+// A clock that is behind makes the newest item seem ahead. One that had expired by then does no harm.
+bool Shelf::outranks(const Label& current, const Label& ahead) const {
+  return is_ahead(ahead) && !is_ahead(current) && current.holds_in(present_.value_or(0)) &&
+         (is_sure_ || current.expires <= ahead.issued);
+}
+
+bool Shelf::keeps_out(const Label& mark, const Label& label) const {
+  return mark.kind == label.kind && mark.issued >= label.issued &&
+         may_sign(keyring_, mark.signer, mark.kind) && !outranks(label, mark);
 }
 
 Shelf::Verdict Shelf::judge(const Label& label) const {
   if (!may_sign(keyring_, label.signer, label.kind)) return Verdict::kUncertified;
   std::size_t places_taken = 0;
   for (const Label& mark : marks_) {
-    if (mark.kind != label.kind || mark.issued < label.issued || !may_sign(keyring_, mark.signer, mark.kind))
-      continue;
-    if (mark.competes_with(label) ? mark.issued > label.issued
-                                  : ++places_taken == rules_of(label.kind).most_held)
+    if (keeps_out(mark, label) &&
+        (mark.competes_with(label) ? mark.issued > label.issued
+                                   : ++places_taken == rules_of(label.kind).most_held))
       return Verdict::kOlder;
   }
-  const auto is_as_new = [&](const std::shared_ptr<const Item>& item) {
-    return item->label.competes_with(label) && item->label.issued == label.issued;
-  };
-  return std::ranges::any_of(items_, is_as_new) ? Verdict::kHeld : Verdict::kTaken;
+  for (const auto& [kind, mark] : earlier_marks_) {
+    if (keeps_out(mark, label) && mark.issued > label.issued) return Verdict::kOlder;
+  }
+  for (const std::shared_ptr<const Item>& item : items_) {
+    if (!item->label.competes_with(label)) continue;
+    if (item->label.issued == label.issued) return Verdict::kHeld;
+    if (outranks(item->label, label)) return Verdict::kAhead;
+  }
+  return Verdict::kTaken;
+}
+
+Shelf::Verdict Shelf::judge_keys(const Label& label, std::optional<Epoch> keys_end) const {
+  if (!keys_end) return Verdict::kForged;
+  return *keys_end > std::max<Epoch>(label.issued, present_.value_or(0)) ? Verdict::kTaken : Verdict::kEnded;
+}
+
+Shelf::Verdict Shelf::vouch_for(const Head& head) const {
+  return judge_keys(head.label(), head.verify(keyring_));
 }
 
 bool Shelf::unpack(const Item& item) {
-  if (item.label.kind == Kind::kOrbits) return hold(held_.orbits, item.label, decode_orbits(item.content));
-  if (item.label.kind == Kind::kVenues) return hold(held_.venues, item.label, decode_venues(item.content));
-  return true;
+  if (item.label.kind == Kind::kOrbits) return hold(latest_.orbits, item.label, decode_orbits(item.content));
+  if (item.label.kind != Kind::kVenues) return true;
+  std::optional<Venues> venues = decode_venues(item.content);
+  if (venues) drop_members(*venues, keyring_);
+  return hold(latest_.venues, item.label, std::move(venues));
 }
 
 // If the kind has no place left, a revoked signer gives way, or else the one that has been silent longest.
@@ -55,6 +105,14 @@ void Shelf::mark(const Label& label) {
     std::erase_if(marks_, [&](const Label& mark) { return mark.competes_with(old); });
     std::erase_if(items_, [&](const auto& item) { return item->label.competes_with(old); });
   };
+  for (const Label& mark : marks_) {
+    if (mark.competes_with(label) && label.kind != Kind::kAllClear && mark.issued < label.issued &&
+        !is_ahead(mark))
+      earlier_marks_[label.kind] = mark;
+  }
+  std::erase_if(earlier_marks_, [&](const auto& entry) {
+    return entry.first == label.kind && entry.second.issued >= label.issued;
+  });
   drop(label);
   std::vector<Label> others;
   std::ranges::copy_if(marks_, std::back_inserter(others),
@@ -69,18 +127,20 @@ void Shelf::mark(const Label& label) {
 
 Shelf::Verdict Shelf::offer(Item item) {
   if (const Verdict verdict = judge(item.head.label()); verdict != Verdict::kTaken) return verdict;
-  const std::optional<Label> label = item.head.verify(keyring_);
-  if (!label) return Verdict::kForged;
-  item.label = *label;
+  const std::optional<Epoch> keys_end = item.head.verify(keyring_);
+  item.label = item.head.label();
+  if (const Verdict verdict = judge_keys(item.label, keys_end); verdict != Verdict::kTaken) return verdict;
+  item.label.expires = static_cast<std::uint32_t>(std::min<Epoch>(item.label.expires, keys_end.value_or(0)));
   if (!unpack(item)) return Verdict::kUnreadable;
-  mark(*label);
-  if (label->kind != Kind::kAllClear) {
+  mark(item.label);
+  if (item.label.kind != Kind::kAllClear) {
     ++edition_;
-    heads_[label->kind] = item.head.bytes();
+    heads_[item.label.kind] = item.head.bytes();
+    if (!holds_back_) use_latest();
   }
   const auto kind_of = [](const std::shared_ptr<const Item>& held) { return held->label.kind; };
-  items_.insert(std::ranges::upper_bound(items_, label->kind, {}, kind_of),
-                std::make_shared<const Item>(std::move(item)));
+  const auto place = std::ranges::upper_bound(items_, item.label.kind, {}, kind_of);
+  items_.insert(place, std::make_shared<const Item>(std::move(item)));
   held_.all_clears.assign(items_.begin(), std::ranges::upper_bound(items_, Kind::kAllClear, {}, kind_of));
   return Verdict::kTaken;
 }
@@ -108,7 +168,7 @@ Bytes Shelf::lasting_heads() const {
 void Shelf::recall(ByteView heads) {
   ByteReader in(heads);
   while (const std::optional<Head> head = Head::read(in)) {
-    if (!wants(head->label()) || !head->verify(keyring_)) continue;
+    if (!wants(head->label()) || vouch_for(*head) != Verdict::kTaken) continue;
     mark(head->label());
     heads_[head->label().kind] = head->bytes();
   }
@@ -118,8 +178,9 @@ void Shelf::recall(ByteView heads) {
 void Shelf::append_to(Bytes& state) const {
   if (marks_.empty()) return;
   ByteWriter out(state);
+  for (const auto& [kind, mark] : earlier_marks_) put_label(out, mark);
   for (const Label& mark : marks_) put_label(out, mark);
-  out.put(static_cast<std::uint8_t>(marks_.size()));
+  out.put(static_cast<std::uint8_t>(earlier_marks_.size() + marks_.size()));
   out.put(kMarksTag);
 }
 
@@ -142,6 +203,11 @@ std::string why_refused(const Shelf::Outcome& outcome) {
     case Shelf::Verdict::kOlder:
       return "it was issued at " + gnss::utc_text({label.issued, 0}) +
              ", and this device has had a later one";
+    case Shelf::Verdict::kAhead:
+      return "its time of issue, " + gnss::utc_text({label.issued, 0}) +
+             ", has yet to come. Look at the signer's clock";
+    case Shelf::Verdict::kEnded:
+      return "a roll has ended the keys that signed it";
     case Shelf::Verdict::kUncertified:
       return "the member list has no id " + std::to_string(label.signer) + " with the role " +
              link::role_name(rules_of(label.kind).role);

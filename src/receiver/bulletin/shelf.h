@@ -1,5 +1,5 @@
-// Keeps the newest genuine items, whether they come from the host or from peers. It needs no clock: an item
-// replaces only an older one, and whoever uses it judges its expiry.
+// Keeps the newest genuine items, whether they come from the host or from peers. An item replaces only an
+// older one, or one whose time of issue has yet to come. Whoever uses it judges its expiry.
 #pragma once
 
 #include "bulletin/held.h"
@@ -18,14 +18,26 @@ class Shelf {
   const link::Keyring& keyring() const { return keyring_; }
   bool has_signers() const { return has_signers_; }
 
+  // The signal gives a sure time. Any other may be off by any amount.
+  void set_present(Epoch epoch, bool is_sure) {
+    present_ = epoch;
+    is_sure_ = is_sure;
+  }
+  // Whether the first is in force, and comes before the second because that is dated ahead.
+  bool outranks(const Label& current, const Label& ahead) const;
+
   enum class Verdict : std::uint8_t {
     kTaken,
     kHeld,  // it has one that is as new
     kOlder,
+    kAhead,        // of its time, while the one that it would replace is in force
+    kEnded,        // the keys that signed it
     kUncertified,  // the member list has no such signer
     kForged,       // or signed under keys that the member list lacks
     kUnreadable,   // genuine, but its content is not of this release's format
   };
+  // kTaken, kForged or kEnded.
+  Verdict vouch_for(const Head& head) const;
   // The item's pieces must match its head.
   Verdict offer(Item item);
   struct Outcome {
@@ -38,6 +50,10 @@ class Shelf {
   bool wants(const Label& label) const { return judge(label) == Verdict::kTaken; }
 
   const Held& held() const { return held_; }
+  // From now on, held() has a new lasting item only after use_latest(). A host can so make it durable before
+  // a fix rests on it.
+  void hold_back() { holds_back_ = true; }
+  void use_latest();
   // By kind.
   std::span<const std::shared_ptr<const Item>> items() const { return items_; }
   // The items that are worth keeping over a restart, as a file, and a number that changes when they do.
@@ -55,6 +71,9 @@ class Shelf {
 
  private:
   Verdict judge(const Label& label) const;
+  Verdict judge_keys(const Label& label, std::optional<Epoch> keys_end) const;
+  bool is_ahead(const Label& label) const;
+  bool keeps_out(const Label& mark, const Label& label) const;
   bool unpack(const Item& item);
   void mark(const Label& label);
 
@@ -63,8 +82,14 @@ class Shelf {
   std::vector<std::shared_ptr<const Item>> items_;
   // Of the newest items that the device has had, whether or not it still has them.
   std::vector<Label> marks_;
-  std::map<Kind, Bytes> heads_;  // of the lasting ones among those, as far as it has them
+  // For each lasting kind, the mark before that. It keeps older items out if the newest is dated ahead.
+  std::map<Kind, Label> earlier_marks_;
+  std::map<Kind, Bytes> heads_;  // of the lasting kinds' newest, as far as it has them
   Held held_;
+  Held latest_;  // without all-clears
+  bool holds_back_ = false;
+  std::optional<Epoch> present_;
+  bool is_sure_ = false;
   std::uint64_t edition_ = 0;
 };
 

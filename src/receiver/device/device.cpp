@@ -318,6 +318,7 @@ class Device::Core {
          now() >= tracker.clock(epoch).local_at(std::min(table_.sent_s.back(), table_.fuse_s))))
       ++epoch;
     clock_ = tracker.clock(epoch);
+    shelf_.set_present(epoch, tracker.knows_time());
     const bool is_tracking =
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
     const bool has_clocks = neighbourhood_.ranging_state() != relative_nav::RangingState::kDistances;
@@ -540,6 +541,7 @@ Health Device::health() const { return core_->health(); }
 void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
 std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
 void Device::recall_bulletins(ByteView heads) { core_->shelf().recall(heads); }
+bulletin::Shelf& Device::bulletins() { return core_->shelf(); }
 const bulletin::Shelf& Device::bulletins() const { return core_->shelf(); }
 std::vector<bulletin::Shelf::Outcome> Device::offer_bulletin(ByteView file) {
   return core_->shelf().offer_file(file);

@@ -97,6 +97,7 @@ class Device {
   // Takes those of a file's signed items that are genuine and newer than its own, and passes them on to its
   // neighbours. Returns what became of each. Throws InputError if the file is damaged.
   std::vector<bulletin::Shelf::Outcome> offer_bulletin(ByteView file);
+  bulletin::Shelf& bulletins();
   const bulletin::Shelf& bulletins() const;
   // As Shelf::recall().
   void recall_bulletins(ByteView heads);

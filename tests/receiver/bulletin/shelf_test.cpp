@@ -140,6 +140,60 @@ TEST_F(Shelves, AnItemEndsWithTheKeysThatSignedIt) {
   EXPECT_EQ(venue_in(1200), "201");
 }
 
+TEST_F(Shelves, AKeyThatHasEndedReplacesNothing) {
+  const testing::Operator leaked = metro_;
+  metro_.membership.generations.push_back(
+      {link::kLeastDrawnNumber, 300, metro_.membership.generations[0].issuer});
+  shelf_.set_keyring(metro_.keyring());
+  offer(metro_.venues(800));
+  EXPECT_EQ(offer(leaked.venues(4'000'000'000)), kEnded);
+  EXPECT_EQ(offer(sign_item(Kind::kAllClear, 5000, 5030, Bytes(60), leaked.signer(20))), kEnded);
+  shelf_.set_present(1000, false);
+  EXPECT_EQ(offer(leaked.venues(899)), kEnded);
+  EXPECT_EQ(venue_in(1000), "800");
+}
+
+TEST_F(Shelves, NoDateKeepsOutWhatIsSignedLaterOrLetsAnOlderItemBack) {
+  offer(metro_.venues(200));
+  offer(metro_.venues(3800));
+  offer(all_clear(20, 3800));
+  restart();
+  shelf_.set_present(300, true);
+  EXPECT_EQ(offer(metro_.venues(199)), kOlder);
+  EXPECT_EQ(offer(metro_.venues(290, 1, 11)), kTaken);
+  EXPECT_EQ(offer(all_clear(20, 299)), kTaken);
+  EXPECT_EQ(offer(metro_.venues(3800)), kAhead);
+  EXPECT_EQ(venue_in(300), "290");
+}
+
+TEST_F(Shelves, AClockThatIsBehindLetsNoOlderItemBack) {
+  offer(metro_.venues(900));
+  shelf_.set_present(300, false);
+  EXPECT_EQ(offer(metro_.venues(200)), kOlder);
+  EXPECT_EQ(offer(metro_.venues(950)), kTaken);
+}
+
+TEST_F(Shelves, AHostCanKeepANewItemOutOfUseUntilItIsDurable) {
+  offer(metro_.venues(200));
+  shelf_.hold_back();
+  offer(metro_.venues(201));
+  EXPECT_EQ(shelf_.lasting_items(), metro_.venues(201));
+  EXPECT_EQ(venue_in(300), "200");
+  shelf_.use_latest();
+  EXPECT_EQ(venue_in(300), "201");
+}
+
+TEST_F(Shelves, NoMemberCountsAsAnAnchor) {
+  Venue venue{"Central", {47.6, -122.3, 20}, 100};
+  for (const DeviceId id : {2, 30, 31, 32}) venue.anchors.anchors.push_back({id, gnss::to_ecef(venue.place)});
+  offer(sign_item(Kind::kVenues, 200, 300, encode_venues({venue}), metro_.signer()));
+  metro_.membership.members.insert(metro_.membership.members.end(), {30, 31, 32});
+  metro_.membership.roles.insert({{31, link::Role::kAnchor}, {32, link::Role::kGuest}});
+  shelf_.set_keyring(metro_.keyring());
+  EXPECT_THAT(shelf_.held().venues_in(200)->front().anchors.anchors,
+              ::testing::ElementsAre(::testing::Field(&Anchor::id, 31)));
+}
+
 TEST_F(Shelves, KeepsTheAllClearsOfTheFourLatestSigners) {
   for (DeviceId id = 20; id < 25; ++id) EXPECT_EQ(offer(all_clear(id, 100 + id)), kTaken);
   EXPECT_EQ(offer(all_clear(20, 120)), kOlder);
