@@ -11,6 +11,9 @@ namespace {
 // It ends a state that has marks. As a float it is not a number, and the rest of a state ends in a number or
 // in another tag.
 constexpr std::uint32_t kMarksTag = 0xFFC0'0B01;
+// Among the marks, it starts the entry that names their network. Earlier releases pass over it.
+constexpr std::uint8_t kNetworkKind = 0xFF;
+constexpr std::size_t kMostEarlierMarks = 8;
 
 template <typename Content>
 bool hold(Dated<Content>& held, const Label& label, std::optional<Content> content) {
@@ -36,9 +39,20 @@ void drop_members(Venues& venues, const link::Keyring& keyring) {
 void Shelf::set_keyring(link::Keyring keyring) {
   keyring_ = std::move(keyring);
   has_signers_ = names_signers(keyring_);
+  follow_network();
   held_ = latest_ = {};
   for (const std::shared_ptr<const Item>& item : std::exchange(items_, {})) offer(*item);
   use_latest();
+}
+
+// Another network may have signers with the same ids.
+void Shelf::follow_network() {
+  if (keyring_.empty()) return;
+  const auto is_same = [&](const link::Credentials& keys) {
+    return !network_ || std::equal(network_->begin(), network_->end(), keys.issuer.begin());
+  };
+  if (std::ranges::none_of(keyring_, is_same)) marks_ = earlier_marks_ = {};
+  std::copy_n(keyring_.back().issuer.begin(), kLabelBytes - 1, network_.emplace().begin());
 }
 
 void Shelf::use_latest() {
@@ -71,7 +85,7 @@ Shelf::Verdict Shelf::judge(const Label& label) const {
                                    : ++places_taken == rules_of(label.kind).most_held))
       return Verdict::kOlder;
   }
-  for (const auto& [kind, mark] : earlier_marks_) {
+  for (const Label& mark : earlier_marks_) {
     if (keeps_out(mark, label) && mark.issued > label.issued) return Verdict::kOlder;
   }
   for (const std::shared_ptr<const Item>& item : items_) {
@@ -99,20 +113,37 @@ bool Shelf::unpack(const Item& item) {
   return hold(latest_.venues, item.label, std::move(venues));
 }
 
+// Of the item that `label` replaces.
+void Shelf::keep_earlier_mark(const Label& label) {
+  const auto replaced = std::ranges::find(marks_, label.kind, &Label::kind);
+  const bool is_kept = replaced != marks_.end() && replaced->issued < label.issued && !is_ahead(*replaced);
+  std::erase_if(earlier_marks_, [&](const Label& mark) {
+    return mark.kind == label.kind &&
+           (mark.issued >= label.issued || (is_kept && mark.signer == replaced->signer));
+  });
+  if (is_kept) earlier_marks_.push_back(*replaced);
+  if (earlier_marks_.size() > kMostEarlierMarks) earlier_marks_.erase(earlier_marks_.begin());
+}
+
+void Shelf::keep_head(const Head& head) {
+  if (std::ranges::count(heads_, head.label(), &Head::label) == 0) heads_.push_back(head);
+  std::erase_if(heads_, [&](const Head& kept) {
+    const auto is_its = [&](const Label& mark) {
+      return mark.kind == kept.label().kind && mark.issued == kept.label().issued &&
+             mark.signer == kept.label().signer;
+    };
+    return std::ranges::none_of(marks_, is_its) && std::ranges::none_of(earlier_marks_, is_its);
+  });
+  std::ranges::stable_sort(heads_, {}, [](const Head& kept) { return kept.label().issued; });
+}
+
 // If the kind has no place left, a revoked signer gives way, or else the one that has been silent longest.
 void Shelf::mark(const Label& label) {
   const auto drop = [&](Label old) {
     std::erase_if(marks_, [&](const Label& mark) { return mark.competes_with(old); });
     std::erase_if(items_, [&](const auto& item) { return item->label.competes_with(old); });
   };
-  for (const Label& mark : marks_) {
-    if (mark.competes_with(label) && label.kind != Kind::kAllClear && mark.issued < label.issued &&
-        !is_ahead(mark))
-      earlier_marks_[label.kind] = mark;
-  }
-  std::erase_if(earlier_marks_, [&](const auto& entry) {
-    return entry.first == label.kind && entry.second.issued >= label.issued;
-  });
+  if (label.kind != Kind::kAllClear) keep_earlier_mark(label);
   drop(label);
   std::vector<Label> others;
   std::ranges::copy_if(marks_, std::back_inserter(others),
@@ -135,7 +166,7 @@ Shelf::Verdict Shelf::offer(Item item) {
   mark(item.label);
   if (item.label.kind != Kind::kAllClear) {
     ++edition_;
-    heads_[item.label.kind] = item.head.bytes();
+    keep_head(item.head);
     if (!holds_back_) use_latest();
   }
   const auto kind_of = [](const std::shared_ptr<const Item>& held) { return held->label.kind; };
@@ -161,16 +192,16 @@ Bytes Shelf::lasting_items() const {
 
 Bytes Shelf::lasting_heads() const {
   Bytes heads;
-  for (const auto& [kind, head] : heads_) ByteWriter(heads).put_bytes(head);
+  for (const Head& head : heads_) ByteWriter(heads).put_bytes(head.bytes());
   return heads;
 }
 
 void Shelf::recall(ByteView heads) {
   ByteReader in(heads);
   while (const std::optional<Head> head = Head::read(in)) {
-    if (!wants(head->label()) || vouch_for(*head) != Verdict::kTaken) continue;
-    mark(head->label());
-    heads_[head->label().kind] = head->bytes();
+    if (vouch_for(*head) != Verdict::kTaken) continue;
+    if (wants(head->label())) mark(head->label());
+    keep_head(*head);
   }
   set_keyring(keyring_);  // held() loses what those have replaced
 }
@@ -178,9 +209,13 @@ void Shelf::recall(ByteView heads) {
 void Shelf::append_to(Bytes& state) const {
   if (marks_.empty()) return;
   ByteWriter out(state);
-  for (const auto& [kind, mark] : earlier_marks_) put_label(out, mark);
+  if (network_) {
+    out.put(kNetworkKind);
+    out.put_bytes(*network_);
+  }
+  for (const Label& mark : earlier_marks_) put_label(out, mark);
   for (const Label& mark : marks_) put_label(out, mark);
-  out.put(static_cast<std::uint8_t>(earlier_marks_.size() + marks_.size()));
+  out.put(static_cast<std::uint8_t>((network_ ? 1 : 0) + earlier_marks_.size() + marks_.size()));
   out.put(kMarksTag);
 }
 
@@ -192,8 +227,12 @@ ByteView Shelf::restore(ByteView state) {
   if (end.get<std::uint32_t>() != kMarksTag || bytes > state.size()) return state;
   ByteReader in(state.last(bytes));
   for (std::size_t k = 0; k < count; ++k) {
-    if (const std::optional<Label> label = get_label(in)) mark(*label);
+    const ByteView entry = in.get_bytes(kLabelBytes);
+    if (entry.front() == kNetworkKind) std::ranges::copy(entry.subspan(1), network_.emplace().begin());
+    ByteReader reader(entry);
+    if (const std::optional<Label> label = get_label(reader)) mark(*label);
   }
+  follow_network();
   return state.first(state.size() - bytes);
 }
 

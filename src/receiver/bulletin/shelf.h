@@ -76,15 +76,21 @@ class Shelf {
   bool keeps_out(const Label& mark, const Label& label) const;
   bool unpack(const Item& item);
   void mark(const Label& label);
+  void keep_earlier_mark(const Label& label);
+  void keep_head(const Head& head);
+  void follow_network();
 
   link::Keyring keyring_;
   bool has_signers_ = false;
   std::vector<std::shared_ptr<const Item>> items_;
   // Of the newest items that the device has had, whether or not it still has them.
   std::vector<Label> marks_;
-  // For each lasting kind, the mark before that. It keeps older items out if the newest is dated ahead.
-  std::map<Kind, Label> earlier_marks_;
-  std::map<Kind, Bytes> heads_;  // of the lasting kinds' newest, as far as it has them
+  // Of lasting items that were replaced, the newest of each kind and signer, in the order of their issue.
+  // They keep older items out if the newest is dated ahead, or its signer is revoked.
+  std::vector<Label> earlier_marks_;
+  std::vector<Head> heads_;  // of the lasting items of both, as far as it has them
+  // The start of the operator's key under which the marks were last kept.
+  std::optional<std::array<std::uint8_t, kLabelBytes - 1>> network_;
   Held held_;
   Held latest_;  // without all-clears
   bool holds_back_ = false;

@@ -116,6 +116,31 @@ TEST_F(Shelves, RevokingAThiefsSignerEndsItsItemAndLetsEarlierTimesIn) {
   EXPECT_EQ(offer(metro_.venues(200, 1, 11)), kTaken);
 }
 
+TEST_F(Shelves, RevokingOneSignerLetsNoReplacedItemOfAnotherBack) {
+  for (const bool keeps_log : {true, false}) {
+    shelf_ = Shelf(testing::Operator().keyring());
+    for (const auto& [issued, signer] : {std::pair(200, 10), {300, 11}, {400, 11}})
+      offer(testing::Operator().venues(issued, 1, signer));
+    const Bytes heads = shelf_.lasting_heads();
+    if (keeps_log) {
+      metro_.revoke(11);
+      restart();
+    } else {
+      shelf_ = Shelf(metro_.keyring());
+      shelf_.recall(heads);
+    }
+    EXPECT_EQ(offer(metro_.venues(199)), kOlder);
+    EXPECT_EQ(offer(metro_.venues(200)), kTaken);
+  }
+}
+
+TEST_F(Shelves, MarksOfAnotherNetworkKeepNothingOut) {
+  offer(metro_.venues(200));
+  metro_ = testing::Operator(2);
+  restart();
+  EXPECT_EQ(offer(metro_.venues(199)), kTaken);
+}
+
 TEST_F(Shelves, ASpellWithoutKeysForgetsNothing) {
   offer(metro_.venues(200));
   shelf_.set_keyring({});

@@ -394,6 +394,20 @@ TEST_P(LinkNotices, TellAGuestOfARevokedSigner) {
   EXPECT_LE(cluster.peak_load(), 1);
 }
 
+TEST_P(LinkNotices, AHostAsksAboutItsGuests) {
+  for (DeviceId id = 1000; id < 9000; ++id) latest.revoked.push_back(id);
+  Membership old = membership_of(kDevices);
+  old.roles[2] = Role::kGuest;
+  cluster.keyring_of = [lists = std::array{MemberList(sign(old)), MemberList(sign(latest))}](DeviceId id) {
+    return lists[id <= 2 ? 0 : 1].keyring(std::array{device_key(id)});
+  };
+  MockCluster::Node& guest = *cluster.add(5).at(1);
+  guest.role = Role::kGuest;
+  guest.publishing = false;
+  cluster.start(guest);
+  EXPECT_TRUE(is_told_within(30, revokes_second));
+}
+
 TEST_P(LinkNotices, ATellerThatWasCertifiedAfterTheOldListCanBeAsked) {
   for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
   const PublicKey issuer = latest.generations[0].issuer;

@@ -102,10 +102,13 @@ void Herald::ask(const LinkTime& now) {
         end_.sealer.is_member_of_any(id))
       ids.push_back(id);
   };
+  for (std::size_t k = 0; k < std::min(signers_.size(), kMostIdsInAQuestion / 4); ++k)
+    add(signers_[next_signer_++ % signers_.size()]);
   for (const DeviceId id : unasked()) add(id);
-  const std::span<Contact* const> listed = end_.roster.listed();
-  for (std::size_t k = 0; k < listed.size() && ids.size() < kMostIdsInAQuestion; ++k)
-    add(listed[next_asked_++ % listed.size()]->id);
+  std::vector<DeviceId> others(guests_.guests().begin(), guests_.guests().end());
+  for (const Contact* contact : end_.roster.listed()) others.push_back(contact->id);
+  for (std::size_t k = 0; k < others.size() && ids.size() < kMostIdsInAQuestion; ++k)
+    add(others[next_asked_++ % others.size()]);
   const std::optional<DeviceId> to = way_to(question.teller);
   const Bytes datagram = to && !ids.empty() ? end_.sealer.seal_question(question, ids, stamp(now)) : Bytes();
   if (!to || datagram.empty() || !bulk_.send(*to, datagram, now)) return;

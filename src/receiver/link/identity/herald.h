@@ -89,6 +89,7 @@ class Herald {
   std::unordered_set<DeviceId> asked_;  // since it heard of the revision below
   std::uint32_t asked_revision_ = 0;
   std::size_t next_asked_ = 0;
+  std::size_t next_signer_ = 0;
   LocalNs looked_at_ = kLongAgo;  // for new neighbours to ask about
   std::vector<Notice> heard_;
   ByteMeter<16> arrivals_;  // that were charged
