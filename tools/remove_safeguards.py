@@ -38,6 +38,7 @@ class Removal:
     name: str
     suite: str
     tests: str  # a regular expression for names in that suite
+    breaks: str | None  # the promise that the safeguard guards
     edits: list[Edit]
 
     def edited_files(self) -> dict[str, str]:
@@ -49,7 +50,7 @@ class Removal:
 
 def read_removals() -> list[Removal]:
     table = tomllib.loads((ROOT / "tools/safeguards.toml").read_text())
-    return [Removal(name, entry["suite"], entry.get("tests", "."),
+    return [Removal(name, entry["suite"], entry.get("tests", "."), entry.get("breaks"),
                     [Edit(**table["edits"][key]) for key in entry["edits"]])
             for name, entry in table["removals"].items()]
 
@@ -60,10 +61,22 @@ def run(*words: str | Path) -> None:
         sys.exit(result.stdout)
 
 
-def describe(case: ElementTree.Element) -> str:
-    """A failed test's name, and the promises that the checker found broken in it."""
-    broken = sorted(set(re.findall(r"BROKEN (\w+)", case.findtext("system-out", ""))))
-    return case.attrib["name"] + (f" (broken: {', '.join(broken)})" if broken else "")
+@dataclass(frozen=True)
+class Failure:
+    test: str
+    output: str
+
+    def broken(self) -> list[str]:
+        """The promises that the checker found broken."""
+        return sorted(set(re.findall(r"BROKEN (\w+)", self.output)))
+
+    def shows(self, removal: Removal) -> bool:
+        # GoogleTest prints this last, so a test that hung or crashed lacks it.
+        has_ended = "1 FAILED TEST" in self.output
+        return has_ended and (removal.breaks is None or removal.breaks in self.broken())
+
+    def __str__(self) -> str:
+        return self.test + (f" (broken: {', '.join(self.broken())})" if self.broken() else "")
 
 
 class Copy:
@@ -80,24 +93,25 @@ class Copy:
         run("cmake", "-S", self.source, "-B", self.build, "-GNinja",
             f"-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}")
 
-    def failures(self, suite: str, tests: str) -> list[str]:
+    def failures(self, suite: str, tests: str) -> list[Failure]:
         run("cmake", "--build", self.build, f"-j{self.jobs}", "--target", f"{suite}_test")
         results = self.build / "results.xml"
         folder = next((self.build / "tests").rglob(f"{suite}/CTestTestfile.cmake")).parent
         subprocess.run(["ctest", "--test-dir", folder, f"-j{self.jobs}", "--quiet", "--tests-regex", tests,
-                        "--timeout", "300", "--test-output-size-failed", "100000", "--output-junit", results])
+                        "--timeout", "900", "--test-output-size-failed", "10000000", "--output-junit", results])
         cases = ElementTree.parse(results).findall("testcase")
         if not cases:
             sys.exit(f"the suite {suite} has no test that matches `{tests}`")
-        return [describe(case) for case in cases if case.attrib["status"] == "fail"]
+        return [Failure(case.attrib["name"], case.findtext("system-out", ""))
+                for case in cases if case.attrib["status"] == "fail"]
 
-    def failures_without(self, removal: Removal) -> list[str]:
+    def failures_without(self, removal: Removal) -> list[Failure]:
         files = removal.edited_files()
         originals = {file: (self.source / file).read_text() for file in files}
         self.write(files)
         failures = self.failures(removal.suite, removal.tests)
         self.write(originals)
-        return failures
+        return [failure for failure in failures if failure.shows(removal)]
 
     def write(self, files: dict[str, str]) -> None:
         for file, text in files.items():
@@ -115,18 +129,21 @@ def main() -> int:
     for removal in removals:
         removal.edited_files()
 
-    unnoticed = 0
+    unnoticed = []
     with tempfile.TemporaryDirectory() as folder:
         copy = Copy(Path(folder), options.jobs)
         for suite in sorted({removal.suite for removal in removals}):
             tests = "|".join(removal.tests for removal in removals if removal.suite == suite)
             if failures := copy.failures(suite, tests):
-                sys.exit("These fail with every safeguard in place:\n  " + "\n  ".join(failures))
+                sys.exit("These fail with every safeguard in place:\n" + "".join(each.output for each in failures))
         for removal in removals:
             failures = copy.failures_without(removal)
-            unnoticed += not failures
-            print(f"Without {removal.name}:", *(failures or ["NO TEST FAILS"]), sep="\n  ", flush=True)
-    print(f"{len(removals) - unnoticed} of {len(removals)} removals made a test fail")
+            if not failures:
+                unnoticed.append(removal.name)
+            print(f"Without {removal.name}:", *(failures or ["NO TEST SHOWS IT"]), sep="\n  ", flush=True)
+    print(f"{len(removals) - len(unnoticed)} of {len(removals)} removals made a test fail")
+    for name in unnoticed:
+        print(f"No test shows the removal of `{name}`", file=sys.stderr)
     return 1 if unnoticed else 0
 
 
