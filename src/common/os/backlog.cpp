@@ -42,24 +42,29 @@ sockaddr_storage own_end(const Descriptor& socket) {
   return own;
 }
 
-// Asks the kernel for the TCP socket at the connection's other end, as `ss` does. If there is none, the
-// kernel may answer with a listener on that port.
-std::optional<inet_diag_msg> far_end_on(const Descriptor& socket, unsigned interface) {
-  const sockaddr_storage own = own_end(socket);
-  sockaddr_storage peer{};
-  socklen_t size = sizeof peer;
-  if (::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) return {};
+// What one end sends to another.
+struct Flow {
+  std::uint8_t protocol;
+  sockaddr_storage from;
+  sockaddr_storage to;
+};
+
+// Asks the kernel for the socket that gets the flow, as `ss` does. If there is none, the kernel may answer
+// with a listener on that port.
+std::optional<inet_diag_msg> far_end_on(const Flow& flow, unsigned interface) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
   } request{{sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0}, {}};
-  request.body.sdiag_family = static_cast<std::uint8_t>(own.ss_family);
-  request.body.sdiag_protocol = IPPROTO_TCP;
+  request.body.sdiag_family = static_cast<std::uint8_t>(flow.to.ss_family);
+  request.body.sdiag_protocol = flow.protocol;
   inet_diag_sockid& id = request.body.id;
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   id.idiag_if = interface;
-  copy_end(peer, id.idiag_sport, id.idiag_src);
-  copy_end(own, id.idiag_dport, id.idiag_dst);
+  // For UDP the kernel takes the ends the other way round.
+  const bool is_tcp = flow.protocol == IPPROTO_TCP;
+  copy_end(is_tcp ? flow.to : flow.from, id.idiag_sport, id.idiag_src);
+  copy_end(is_tcp ? flow.from : flow.to, id.idiag_dport, id.idiag_dst);
 
   const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   struct {
@@ -75,16 +80,33 @@ std::optional<inet_diag_msg> far_end_on(const Descriptor& socket, unsigned inter
 }
 
 // A socket that is bound to an interface, as every link-local one is, is found only under that interface.
-std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
-  if (own_end(socket).ss_family == AF_UNIX) return {};
-  std::optional<inet_diag_msg> end = far_end_on(socket, 0);
+std::optional<inet_diag_msg> far_end(const Flow& flow) {
+  std::optional<inet_diag_msg> end = far_end_on(flow, 0);
   if (end) return end;
   const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(::if_nameindex(),
                                                                               if_freenameindex);
   for (const auto* interface = all.get(); !end && interface != nullptr && interface->if_index != 0;
        ++interface)
-    end = far_end_on(socket, interface->if_index);
+    end = far_end_on(flow, interface->if_index);
   return end;
+}
+
+std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
+  Flow flow{IPPROTO_TCP, own_end(socket), {}};
+  socklen_t size = sizeof flow.to;
+  if (flow.from.ss_family == AF_UNIX ||
+      ::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&flow.to), &size) != 0)
+    return {};
+  return far_end(flow);
+}
+
+// Only such an address can be bound. A broadcast's is one.
+bool reaches_this_machine(const SocketAddress& address) {
+  sockaddr_in6 any_port{};
+  std::memcpy(&any_port, address.get(), address.size());
+  any_port.sin6_port = 0;  // both families have it here
+  const Descriptor probe(::socket(any_port.sin6_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&any_port), address.size()) == 0;
 }
 
 // A socket that no process holds any longer has no inode, and passes for root's.
@@ -107,6 +129,15 @@ std::optional<Reader> unix_reader(const Descriptor& socket) {
 bool has_unread_bytes(const Descriptor& socket) {
   const std::optional<inet_diag_msg> end = far_end(socket);
   return (end ? end->idiag_rqueue + queued_bytes(socket, SIOCOUTQNSD) : queued_bytes(socket, SIOCOUTQ)) > 0;
+}
+
+// A socket here that is bound to every address would pass for another machine's on the same port.
+bool has_unread_datagrams(const Descriptor& socket, const SocketAddress& reader) {
+  Flow flow{IPPROTO_UDP, own_end(socket), {}};
+  std::memcpy(&flow.to, reader.get(), reader.size());
+  if (!reaches_this_machine(reader)) return false;
+  const std::optional<inet_diag_msg> end = far_end(flow);
+  return end && end->idiag_rqueue > 0;
 }
 
 bool has_reader_gone(const Descriptor& socket) {

@@ -1,4 +1,4 @@
-// Who reads a stream socket, and whether it keeps up.
+// Who reads a socket, and whether it keeps up.
 #pragma once
 
 #include <sys/types.h>
@@ -6,13 +6,16 @@
 #include <optional>
 #include <vector>
 
-#include "os/descriptor.h"
+#include "os/socket.h"
 
 namespace canopy::os {
 
 // Whether anything written to `socket` has yet to be taken by its reader. Of a TCP reader on another machine,
 // or in another network namespace, only what its kernel has not acknowledged can be seen.
 bool has_unread_bytes(const Descriptor& socket);
+// The same for whoever gets the datagrams that `socket` sends to `reader`. False for one on another machine,
+// or in another network namespace.
+bool has_unread_datagrams(const Descriptor& socket, const SocketAddress& reader);
 
 // Whether the reader has closed its socket. One that has only shut down its sending side is still there,
 // though of a TCP reader that cannot be seen the two look alike.

@@ -167,6 +167,24 @@ TEST(Datagrams, ReachABroadcastAddress) {
   EXPECT_TRUE(eventually([&] { return drain(reader) == "to all"; }));
 }
 
+TEST(Datagrams, AReaderThatStallsFindsTwoEpochsAtMostAndThenTheLastWords) {
+  for (const auto& [bound, sent_to] : {std::pair{"127.0.0.1", "127.0.0.1"},
+                                       {"0.0.0.0", "127.0.0.1"},
+                                       {"127.255.255.255", "127.255.255.255"}}) {
+    const os::Descriptor reader = os::bind_udp(os::parse_udp_address(fmt::format("{}:0", bound)));
+    std::int64_t now_ns = 0;
+    Broadcaster port(os::parse_udp_address(fmt::format("{}:{}", sent_to, os::bound_address(reader).port)),
+                     "!", [&] { return now_ns; });
+    for (int stalls = 0; stalls < 2; ++stalls) {
+      for (const char* epoch : {"1", "2", "3", "4", "5"}) {
+        now_ns += kNsPerSecond;
+        port.send_by(os::boottime_ns() + 100 * kNsPerSecond, epoch, "late");
+      }
+      EXPECT_EQ(drain(reader), "12!") << bound;
+    }
+  }
+}
+
 // A port whose connections lie in a network namespace that the sending thread cannot see into.
 class RemoteReaders : public ::testing::Test {
  protected:

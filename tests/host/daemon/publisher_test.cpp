@@ -83,6 +83,27 @@ TEST_F(Publishing, SuspendEndsTheFixThatNmeaReadersAndTheStatusHold) {
   EXPECT_THAT(await_datagram(",V,"), HasSubstr("RMC,0808"));
 }
 
+TEST_F(Publishing, NmeaStatesNoOldTimeAfterANightsSuspend) {
+  NmeaPort nmea(udp_);
+  start(&nmea);
+  emit(some_fix(kSomeEpoch));
+  ASSERT_THAT(await_datagram(",A,4736"), HasSubstr("ZDA,08"));
+  testing::suspend(8 * 3600 + 1800);
+  nmea.forward("wakes the port");
+  EXPECT_THAT(await_datagram("ZDA,1628"),
+              AllOf(HasSubstr("ZDA,1628"), Not(::testing::ContainsRegex("ZDA,(0[89]|1[0-5]|160)"))));
+}
+
+TEST_F(Publishing, NmeaPortThatEndsDatesNoEpochThatIsYetToCome) {
+  {
+    NmeaPort nmea(udp_);
+    start(&nmea);
+    emit(some_fix(kSomeEpoch));
+    ASSERT_THAT(await_datagram(",A,4736"), HasSubstr("2024"));
+  }
+  EXPECT_THAT(drain(datagrams_), AllOf(HasSubstr(",V,"), Not(HasSubstr("2024"))));
+}
+
 TEST_F(Publishing, EveryEpochOfALongPauseHasALineAndIsCounted) {
   start();
   emit(some_fix(kSomeEpoch));

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "os/backlog.h"
 #include "os/deadline_message.h"
@@ -38,9 +39,11 @@ Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<
 }
 
 // The socket is not connected, which would tie it to the address that this machine has now.
-Broadcaster::Broadcaster(const os::UdpAddress& reader)
+Broadcaster::Broadcaster(const os::UdpAddress& reader, std::string last_words,
+                         std::function<std::int64_t()> now_ns)
     : socket_(::socket(reader.ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-      destination_(reader) {
+      destination_({os::SocketAddress(reader), std::move(last_words)}),
+      now_ns_(std::move(now_ns)) {
   if (!socket_) os::fail("cannot send to " + os::to_text(reader));
   const int on = 1;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on);
@@ -68,10 +71,27 @@ bool Broadcaster::admits(const os::Descriptor& socket) const {
   return reader ? door_.admission.admits(*reader) : is_public_;
 }
 
+bool Broadcaster::Lag::is_too_long(bool has_unread, std::int64_t now_ns) {
+  if (!has_unread) since_ns = now_ns;
+  return now_ns - since_ns > kMostLagNs;
+}
+
+bool Broadcaster::keeps_up(Destination& reader) {
+  const bool is_behind = reader.lag.is_too_long(os::has_unread_datagrams(socket_, reader.address), now_ns_());
+  if (!std::exchange(reader.is_behind, is_behind) && is_behind) send_datagram(reader, reader.last_words);
+  return !is_behind;
+}
+
+// After an empty datagram gpsd reads no more.
+void Broadcaster::send_datagram(const Destination& reader, std::string_view text) {
+  const os::SocketAddress& to = reader.address;
+  if (!text.empty() && ::sendto(socket_.get(), text.data(), text.size(), 0, to.get(), to.size()) < 0)
+    ++send_errors_;
+}
+
 void Broadcaster::send(std::string_view text) {
   if (destination_) {
-    if (::sendto(socket_.get(), text.data(), text.size(), 0, destination_->get(), destination_->size()) < 0)
-      ++send_errors_;
+    if (keeps_up(*destination_)) send_datagram(*destination_, text);
     return;
   }
   serve([&](Client& client) { return send_after(client.socket, client.unsent, text); });
@@ -81,9 +101,10 @@ bool Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
   if (listens() && clients_.empty()) return true;
   os::DeadlineMessage message(text, deadline_ns);
   if (destination_) {
-    const ssize_t sent = message.send(socket_, &*destination_);
+    if (!keeps_up(*destination_)) return true;
+    const ssize_t sent = message.send(socket_, &destination_->address);
     if (sent < 0) ++send_errors_;
-    if (sent == 0) send(late_text);
+    if (sent == 0) send_datagram(*destination_, late_text);
     return sent != 0;
   }
   bool any_sent = false;
@@ -105,9 +126,9 @@ void Broadcaster::flush() {
 void Broadcaster::serve(const std::function<bool(Client&)>& send_to) {
   std::erase_if(clients_, [&](Client& client) {
     const bool has_waiting = os::has_unread_bytes(client.socket);
-    const bool behind = has_waiting && now_ns_() - client.waiting_since_ns > kMostLagNs;
-    if (!behind && send_to(client)) {
-      if (!has_waiting) client.waiting_since_ns = now_ns_();
+    if (!client.lag.is_too_long(has_waiting, now_ns_()) && send_to(client)) {
+      // This process may have been paused before it sent.
+      if (!has_waiting) client.lag.since_ns = now_ns_();
       return false;
     }
     if (!os::has_reader_gone(client.socket)) ++dropped_;

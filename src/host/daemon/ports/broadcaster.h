@@ -33,8 +33,11 @@ class Broadcaster {
   explicit Broadcaster(const os::Endpoint& endpoint, Door door = {},
                        std::function<std::int64_t()> now_ns = os::boottime_ns);
 
-  // Sends datagrams to one address, whether or not anyone reads them. Throws InputError.
-  explicit Broadcaster(const os::UdpAddress& reader);
+  // Sends datagrams to one address, whether or not anyone reads them. A reader on this machine that falls
+  // behind gets `last_words` in place of being disconnected, and no more until it has read them. Throws
+  // InputError.
+  explicit Broadcaster(const os::UdpAddress& reader, std::string last_words = {},
+                       std::function<std::int64_t()> now_ns = os::boottime_ns);
 
   // Readable when accept() has something to do.
   int fd() const { return socket_.get(); }
@@ -49,18 +52,32 @@ class Broadcaster {
   ClientCounts counts() const { return {clients_.size(), dropped_, send_errors_}; }
 
  private:
+  struct Lag {
+    // Call before each sending.
+    bool is_too_long(bool has_unread, std::int64_t now_ns);
+
+    std::int64_t since_ns = 0;  // when the reader was last sent text with none unread
+  };
   struct Client {
     os::Descriptor socket;
-    std::int64_t waiting_since_ns = 0;  // when it was last sent text with none unread
+    Lag lag{};
     std::string unsent{};
+  };
+  struct Destination {
+    os::SocketAddress address;
+    std::string last_words;
+    Lag lag{};
+    bool is_behind = false;
   };
 
   bool admits(const os::Descriptor& socket) const;
+  bool keeps_up(Destination& reader);
+  void send_datagram(const Destination& reader, std::string_view text);
   // `send_to` returns false if the client must go.
   void serve(const std::function<bool(Client&)>& send_to);
 
   os::Descriptor socket_;
-  std::optional<os::SocketAddress> destination_;  // if it sends datagrams, and does not listen
+  std::optional<Destination> destination_;  // if it sends datagrams, and does not listen
   Door door_;
   bool is_public_ = false;  // other machines can reach it
   std::function<std::int64_t()> now_ns_;

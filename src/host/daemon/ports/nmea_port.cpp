@@ -31,8 +31,15 @@ void close_all_but(int first, int second) {
   ::close_range(high + 1, ~0U, 0);
 }
 
+std::string undated_sentences(Epoch count) {
+  std::string text;
+  formats::append_undated_nmea(text, count);
+  return text;
+}
+
 Broadcaster open_port(const std::string& address, const Admission& admission) {
-  if (address.starts_with(kUdp)) return Broadcaster(os::parse_udp_address(address.substr(kUdp.size())));
+  if (address.starts_with(kUdp))
+    return Broadcaster(os::parse_udp_address(address.substr(kUdp.size())), undated_sentences(0));
   Door door{admission};
   formats::append_nmea_error(door.refusal, "REFUSED - THIS USER IS NOT IN THE READERS GROUP OF CANOPYD");
   return Broadcaster(os::Endpoint(address), std::move(door));
@@ -46,12 +53,6 @@ std::string recorded_address(const std::filesystem::path& data) {
 std::string sentences(const hal::Output& output) {
   std::string text;
   formats::append_nmea(text, output);
-  return text;
-}
-
-std::string undated_sentences(Epoch count) {
-  std::string text;
-  formats::append_undated_nmea(text, count);
   return text;
 }
 
@@ -93,9 +94,11 @@ class Relay {
     poller_.wait_until(std::min(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns(),
                                 os::monotonic_ns() + kNsPerSecond));
     sequencer_.advance(os::boottime_ns());
+    // A reader sets its clock by these, so an epoch has its date only from its end until the next is due.
     const std::optional<std::int64_t> next_ns = sequencer_.next_deadline_ns();
-    if (ended_ && next_ns) sequencer_.advance(*next_ns);
-    if (!invalid_.empty()) port_.send(std::exchange(invalid_, {}));
+    if (next_ns && !invalid_.empty())
+      port_.send_by(*next_ns, std::exchange(invalid_, {}), undated_sentences(undated_count_++));
+    if (next_ns && ended_) port_.send(undated_sentences(undated_count_++));
     return !ended_;
   }
 
@@ -115,7 +118,7 @@ class Relay {
 
   void write(const hal::Output& output) {
     if (output.status != hal::Status::kFix) {
-      // Of a run of missed epochs only the last goes out, since a reader sets its clock by them.
+      // Of a run of missed epochs only the last goes out.
       invalid_ = sentences(output);
       return;
     }
