@@ -6,6 +6,8 @@
 #include <chrono>
 #include <thread>
 
+#include "frontend/sample_delay.h"
+
 namespace canopy::frontend {
 namespace {
 
@@ -99,6 +101,7 @@ hal::Readings Receiver::poll() {
   poll_neighbours(readings);
   hal::Assistance fresh;
   if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& block) { fresh = block; })) {
+    if (sample_delay_s_) fresh = with_sample_delay(fresh, *sample_delay_s_);
     readings.assistance = fresh;
     keeper_.set_dated_by_arrival(fresh.sample_delay_s != 0.0 || fresh.time_covers_present);
   }

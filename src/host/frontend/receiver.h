@@ -34,6 +34,10 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   // As TimeKeeper gives them.
   std::int64_t host_time_ns(LocalNs local) const { return keeper_.monotonic_ns_at(local); }
   Deadline deadline(const hal::Output& output, LocalNs due);
+  std::optional<TimeKeeper::Held> held_deadline() const { return keeper_.held(); }
+  void recall_deadline(const TimeKeeper::Held& held) { keeper_.recall(held); }
+  // The user's limit on the delay of the samples. Call it before poll().
+  void limit_sample_delay(std::optional<double> delay_s) { sample_delay_s_ = delay_s; }
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
@@ -69,6 +73,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   HostNow slewed_;
 
   TimeKeeper keeper_{{host_now_(), suspended_(), slewed_()}};
+  std::optional<double> sample_delay_s_;
   LocalNs started_ = 0;
   std::int64_t skipped_seen_ = layout_.skipped_frames;
   std::int64_t suspended_told_ns_ = keeper_.suspended_ns();

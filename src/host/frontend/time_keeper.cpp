@@ -21,6 +21,8 @@ constexpr std::int64_t kUnseenLossNs = 20 * kNsPerMs;
 constexpr std::int64_t kSlewAheadNs = 400 * kNsPerMs;
 constexpr std::int64_t kFarNs = std::int64_t{1} << 61;
 constexpr std::int64_t kWindowToDeadlineNs = 1250 * kNsPerMs;
+// A client waits out 0.5 s of a doubt, and a window ends 0.25 s before its deadline.
+constexpr std::int64_t kMostPlacedDoubtNs = 750 * kNsPerMs;
 
 }  // namespace
 
@@ -88,6 +90,26 @@ TimeKeeper::Interval TimeKeeper::slews_since(LocalNs since) const {
   return slews;
 }
 
+// One gain is jitter, or a backlog that has gone. A drain in bursts may leave out a second.
+bool TimeKeeper::is_catching_up() const {
+  int gains = 0;
+  for (std::size_t k = std::max<std::size_t>(seconds_.size(), 5) - 4; k < seconds_.size(); ++k) {
+    const Second& before = seconds_[k - 1];
+    const std::int64_t slewed_ns = std::min<std::int64_t>(host_.slewed_ns - before.slewed_ns, 0);
+    gains += before.origins.least_ns - seconds_[k].origins.least_ns + slewed_ns > kMostGainNs ? 1 : 0;
+  }
+  return is_dated_by_arrival_ && gains >= 2;
+}
+
+void TimeKeeper::take_recalled() {
+  std::optional<Held> held = std::exchange(recalled_, {});
+  if (!held || !is_dated_by_arrival_ ||
+      std::abs(held->host.suspended_ns - host_.suspended_ns) > os::kSuspendedSlackNs)
+    return;
+  held->host.suspended_ns = host_.suspended_ns;
+  held_ = held;
+}
+
 // A time service may have slewed the host's clock towards the truth or away from it.
 TimeKeeper::Interval TimeKeeper::counted_on(const Held& held, Epoch epoch) const {
   const Epoch seconds = epoch - held.epoch;
@@ -111,6 +133,7 @@ TimeKeeper::Interval TimeKeeper::narrow(const Interval& old, const Interval& sho
 }
 
 Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
+  take_recalled();
   const std::int64_t read_ns = monotonic_ns_at(due) + host_.suspended_ns;
   // While a time service runs the host's clock slow, the deadline comes sooner on it than the last reading
   // says. While it runs it fast, a driver that goes by arrivals moves the origin on only seconds later.
@@ -124,8 +147,10 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   const auto is_of_older_generation = [&] { return held_ && held_->host.suspended_ns != host_.suspended_ns; };
   // A device that has been told of the suspend gives no fix until it has allowed for it.
   if (wake_ && is_of_older_generation() && !slept_through &&
-      (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local))
+      (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local)) {
     held_.reset();
+    is_placed_ = false;
+  }
   const Interval old = held_ ? counted_on(*held_, output.epoch) : Interval{-kFarNs, kFarNs};
 
   Interval stated = shown;
@@ -134,6 +159,9 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
     if (held_ && old.least_ns < shown.least_ns) stated = {old.least_ns, old.least_ns};
   } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
     stated = old;
+    why = hal::Reason::kSamplesLate;
+  } else if (is_catching_up()) {
+    stated = narrow(old, {shown.least_ns - kMostBacklogNs, shown.most_ns}, by_count_ns, output);
     why = hal::Reason::kSamplesLate;
   } else {
     stated = narrow(old, shown, by_count_ns, output);
@@ -147,7 +175,9 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   } else if (host_.monotonic_ns <= monotonic_ns) {
     why = hal::Reason::kNone;
   }
-  return {monotonic_ns, stated.least_ns, stated.most_ns - stated.least_ns, why};
+  const std::int64_t doubt_ns = stated.most_ns - stated.least_ns;
+  is_placed_ = is_placed_ || doubt_ns <= kMostPlacedDoubtNs || why == hal::Reason::kNone;
+  return {monotonic_ns, stated.least_ns, doubt_ns, why, is_placed_};
 }
 
 }  // namespace canopy::frontend

@@ -22,6 +22,10 @@
 // is intersected across generations: the old interval stands until the signal has shown the time in the new
 // generation, and is then dropped.
 //
+// Samples that are dated by their arrival may have waited since before the start. An origin that keeps moving
+// earlier shows such a backlog as it drains, and the first interval then reaches back by the longest one. A
+// backlog that stays shows only against the old interval, so a run takes that over from the run before.
+//
 // The class is pure, so the daemon and the simulations run the same code.
 #pragma once
 
@@ -32,6 +36,11 @@
 #include "hal/output.h"
 
 namespace canopy::frontend {
+
+// More than any radio's driver buffers.
+inline constexpr std::int64_t kMostBacklogNs = 5 * kNsPerSecond;
+// In each second. No oscillator that a device can follow gains more on the host's clock.
+inline constexpr std::int64_t kMostGainNs = 1'500'000;
 
 // The count reads `local` at `monotonic_ns`, and runs `rate_ppm` fast.
 struct ClockReading {
@@ -56,10 +65,26 @@ struct Deadline {
   std::int64_t boottime_ns = 0;   // the same instant
   std::int64_t doubt_ns = 0;      // and it is at most this much later
   hal::Reason why_missed{};       // kNone if an output may still go out
+  // If not, no line may go out at all. A client would count on from it, and give up epochs that are yet to
+  // come.
+  bool is_placed = true;
 };
 
 class TimeKeeper {
  public:
+  struct Interval {
+    std::int64_t least_ns;
+    std::int64_t most_ns;
+
+    Interval hull(const Interval& other) const;
+  };
+  // The deadline of an epoch on CLOCK_BOOTTIME, and the host's clocks when that was worked out.
+  struct Held {
+    Epoch epoch;
+    Interval due;
+    HostTime host;
+  };
+
   explicit TimeKeeper(const HostTime& start = {}) : host_(start) {}
 
   // Takes in a driver's reading, at `monotonic_ns`.
@@ -84,25 +109,17 @@ class TimeKeeper {
 
   // Call once for each output, in their order.
   Deadline deadline(const hal::Output& output, LocalNs due);
+  // For the next run in the same boot. Nothing unless samples are dated by their arrival.
+  std::optional<Held> held() const { return is_dated_by_arrival_ ? held_ : std::nullopt; }
+  // Takes that in, before the first deadline.
+  void recall(const Held& held) { recalled_ = held; }
 
  private:
-  struct Interval {
-    std::int64_t least_ns;
-    std::int64_t most_ns;
-
-    Interval hull(const Interval& other) const;
-  };
   // The origins of one second, which ended when the count read `until`.
   struct Second {
     LocalNs until;
     Interval origins;
     std::int64_t slewed_ns;  // at its start
-  };
-  // The deadline of an epoch on CLOCK_BOOTTIME, and the host's clocks when that was worked out.
-  struct Held {
-    Epoch epoch;
-    Interval due;
-    HostTime host;
   };
   struct Wake {
     std::int64_t monotonic_ns;
@@ -114,6 +131,8 @@ class TimeKeeper {
   Interval origins_since(LocalNs since) const;
   // The least and the most by which the host's clock has been slewed since any second from then on.
   Interval slews_since(LocalNs since) const;
+  bool is_catching_up() const;
+  void take_recalled();
   Interval counted_on(const Held& held, Epoch epoch) const;
   // The intersection, which it then holds.
   Interval narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,
@@ -129,6 +148,8 @@ class TimeKeeper {
   bool is_dated_by_arrival_ = false;
   std::deque<Second> seconds_;
   std::optional<Held> held_;
+  std::optional<Held> recalled_;
+  bool is_placed_ = false;  // a deadline that `held_` rests on
 };
 
 }  // namespace canopy::frontend

@@ -1,6 +1,9 @@
 #include "standalone/arrival_clock.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "frontend/time_keeper.h"
 
 namespace canopy::standalone {
 namespace {
@@ -9,10 +12,7 @@ namespace {
 constexpr std::int64_t kLeastLossNs = 20 * kNsPerMs;
 // A delay that falls by this much in half a window is a backlog that drains, and not jitter.
 constexpr std::int64_t kLeastDrainNs = 10 * kNsPerMs;
-// More than any radio's driver buffers.
-constexpr std::int64_t kMostBacklogNs = 5 * kNsPerSecond;
-constexpr std::int64_t kMostGainInWindowNs = ArrivalClock::kWindowNs / 50;
-constexpr int kMostFastWindows = 2;
+constexpr std::int64_t kLongestBufferNs = 700 * kNsPerMs;
 // The earliest origin of this many windows is good to about a millisecond, and 100 ppm adds under one more.
 constexpr std::ptrdiff_t kSlipWindows = 3;
 constexpr std::int64_t kLeastSlipNs = 3 * kNsPerMs;
@@ -27,20 +27,18 @@ std::int64_t ArrivalClock::arrive(std::int64_t host_ns, std::int64_t slewed_ns) 
     slews_ns_.fill(slewed_ns);
   }
   // After a stall, what waited in buffers gets a whole window to catch up before it counts as lost.
-  const bool restarts = next_ == 0 || host_ns - last_ns_ > kWindowNs / 4;
-  last_ns_ = host_ns;
+  const std::int64_t gap_ns = host_ns - std::exchange(last_ns_, host_ns);
+  const bool restarts = next_ == 0 || is_stall(gap_ns);
   const std::int64_t delay_ns = host_ns - origin_ns_ - (next_ + 1) * kNsPerMs;
   if (restarts) window_start_ns_ = host_ns;
   least_delay_ns_ = std::max<std::int64_t>(restarts ? delay_ns : std::min(least_delay_ns_, delay_ns), 0);
   if (delay_ns < 0) {
     origin_ns_ += delay_ns;
-    const std::int64_t returned_ns = std::min(-delay_ns, skipped_ns_);
-    skipped_ns_ -= returned_ns;
-    gained_ns_ -= delay_ns + returned_ns;
+    gained_ns_ -= delay_ns;
   }
   if (host_ns - window_start_ns_ <= kWindowNs / 2) early_delay_ns_ = least_delay_ns_;
   if (host_ns - window_start_ns_ >= kWindowNs) end_window(host_ns, slewed_ns);
-  if (gained_ns_ > kMostBacklogNs || fast_windows_ > kMostFastWindows) {
+  if (gained_ns_ > frontend::kMostBacklogNs) {
     throw InputError(
         "samples arrive faster than real time: --rate or --format is wrong, or this is a recording, which "
         "needs "
@@ -48,6 +46,13 @@ std::int64_t ArrivalClock::arrive(std::int64_t host_ns, std::int64_t slewed_ns) 
   }
   note_overdue(host_ns, slewed_ns);
   return next_++;
+}
+
+// A radio's buffers may come as far apart, but then they do so each time.
+bool ArrivalClock::is_stall(std::int64_t gap_ns) {
+  const std::int64_t usual_ns = std::ranges::max(longest_gaps_ns_);
+  if (gap_ns <= kLongestBufferNs) longest_gaps_ns_[0] = std::max(longest_gaps_ns_[0], gap_ns);
+  return gap_ns > std::max(kWindowNs / 4, usual_ns + usual_ns / 4);
 }
 
 void ArrivalClock::note_overdue(std::int64_t host_ns, std::int64_t slewed_ns) {
@@ -72,13 +77,14 @@ void ArrivalClock::end_window(std::int64_t host_ns, std::int64_t slewed_ns) {
   slews_ns_ = {slewed_ns, slews_ns_[0]};
   if (!is_draining && least_delay_ns_ >= kLeastLossNs) {
     next_ += least_delay_ns_ / kNsPerMs;
-    skipped_ns_ += least_delay_ns_;
   } else if (!is_draining) {
     origin_ns_ += least_delay_ns_;
   }
   count_slip();
-  fast_windows_ = gained_ns_ > kMostGainInWindowNs ? fast_windows_ + 1 : 0;
-  gained_ns_ = 0;
+  // What was taken for lost may yet come, and a fast oscillator gains without end.
+  gained_ns_ -= is_draining ? 0 : least_delay_ns_;
+  gained_ns_ -= std::clamp<std::int64_t>(gained_ns_, 0, frontend::kMostGainNs * (kWindowNs / kNsPerSecond));
+  longest_gaps_ns_ = {0, longest_gaps_ns_[0]};
   window_start_ns_ = host_ns;
   least_delay_ns_ = std::numeric_limits<std::int64_t>::max();
 }

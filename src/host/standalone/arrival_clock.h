@@ -14,7 +14,7 @@ class ArrivalClock {
   static constexpr std::int64_t kWindowNs = 2 * kNsPerSecond;
 
   // The next frame has arrived whole. Returns its index, which jumps over samples that were lost on the way.
-  // Throws InputError if frames keep coming faster than real time.
+  // Throws InputError once frames have gained more on real time than any backlog holds.
   // `slewed_ns` is as os::slewed_ns() gives it. What a slew explains is no fault of the samples.
   std::int64_t arrive(std::int64_t host_ns, std::int64_t slewed_ns = 0);
   // When frame 0 began.
@@ -28,6 +28,7 @@ class ArrivalClock {
 
  private:
   void end_window(std::int64_t host_ns, std::int64_t slewed_ns);
+  bool is_stall(std::int64_t gap_ns);
   void count_slip();
   void note_overdue(std::int64_t host_ns, std::int64_t slewed_ns);
 
@@ -36,13 +37,12 @@ class ArrivalClock {
   std::int64_t last_ns_ = 0;
   std::int64_t window_start_ns_ = 0;
   std::int64_t least_delay_ns_ = 0;
-  std::int64_t early_delay_ns_ = 0;  // the least in the window's first half
-  std::int64_t gained_ns_ = 0;
-  std::int64_t skipped_ns_ = 0;  // that may yet turn out to have been only late
-  int fast_windows_ = 0;
-  std::array<std::int64_t, 2> slews_ns_{};  // at the ends of the last two windows, the later first
-  std::int64_t excused_ns_ = 0;             // by which slews have moved the origin on
-  std::deque<std::int64_t> origins_ns_;     // at the ends of the last windows, less that
+  std::int64_t early_delay_ns_ = 0;                // the least in the window's first half
+  std::int64_t gained_ns_ = 0;                     // on real time, by all the frames that have come
+  std::array<std::int64_t, 2> longest_gaps_ns_{};  // between buffers, in this window and the last
+  std::array<std::int64_t, 2> slews_ns_{};         // at the ends of the last two windows, the later first
+  std::int64_t excused_ns_ = 0;                    // by which slews have moved the origin on
+  std::deque<std::int64_t> origins_ns_;            // at the ends of the last windows, less that
   std::uint64_t slipped_ms_ = 0;
   // The origins that the latest frames' arrivals imply, each with its frame. They increase along it.
   std::deque<std::pair<std::int64_t, std::int64_t>> latest_origins_;

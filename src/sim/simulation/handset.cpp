@@ -354,6 +354,7 @@ ByteView Handset::receive() {
 void Handset::emit(const hal::Output& output, LocalNs due) {
   catch_up();
   const frontend::Deadline deadline = clock_.deadline(output, due);
+  if (!deadline.is_placed) return;
   if (options_.audit && output.status == hal::Status::kFix)
     keeper_->keep_claims({output.epoch, deadline.boottime_ns, output.fix.claims});
   client_.receive(output, {deadline.boottime_ns, deadline.doubt_ns}, [this] { return to_ns(now_s_); });

@@ -124,6 +124,33 @@ TEST_F(Keeping, AllowsForASlowClockToGoOnLosingUntilTheDeadline) {
   EXPECT_LE(fix(2, 3250 * kMs).monotonic_ns, 3250 * kMs * 92 / 100);
 }
 
+TEST_F(Keeping, AFirstDeadlineThatALossLeavesVagueIsNotPlacedUntilTheSignalShowsTheTime) {
+  fall_behind(26 * kS, 25 * kS);
+  keeper_.watch({31 * kS});
+  EXPECT_FALSE(no_fix(30, 6250 * kMs).is_placed);
+  keeper_.watch({61 * kS});
+  const Deadline deadline = fix(60, 36250 * kMs, 30 * kS);
+  EXPECT_TRUE(deadline.is_placed);
+  EXPECT_EQ(deadline.monotonic_ns, 61250 * kMs);
+}
+
+// The next run's count begins at 10 s, with samples that are 2 s old.
+TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
+  keeper_.set_dated_by_arrival(true);
+  fix(0, 1250 * kMs);
+  const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
+  for (const auto& [late_ns, suspended_ns, why] : {std::tuple{2 * kS, 0 * kS, hal::Reason::kSamplesLate},
+                                                   {0, 0, hal::Reason::kNone},
+                                                   {2 * kS, 600 * kS, hal::Reason::kNone}}) {
+    keeper_ = TimeKeeper({10 * kS, suspended_ns});
+    keeper_.recall(held);
+    keeper_.set_dated_by_arrival(true);
+    keeper_.follow({10 * kS, 0, 0}, 10 * kS);
+    keeper_.watch({21200 * kMs + late_ns, suspended_ns});
+    EXPECT_EQ(fix(20, 11250 * kMs + late_ns).why_missed, why);
+  }
+}
+
 TEST_F(Keeping, TheWaitForTheFirstSampleLeavesNoDoubt) {
   keeper_ = TimeKeeper();
   keeper_.follow({std::int64_t{1} << 61, 0, 0}, 0);

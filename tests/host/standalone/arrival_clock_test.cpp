@@ -14,13 +14,13 @@ using testing::refusal;
 
 constexpr std::int64_t kStartNs = 1000 * kNsPerSecond;
 
-// A radio that hands over 64 ms at a time, up to 30 ms late.
+// A radio that hands over a buffer at a time, up to 30 ms late.
 struct Radio {
   void run(double seconds, double speed = 1) {
-    for (int buffer = 0; buffer < seconds * 1000 / 64; ++buffer) {
-      taken_ns += std::llround(64 * kNsPerMs / speed);
+    for (int buffer = 0; buffer < seconds * 1000 / buffer_ms; ++buffer) {
+      taken_ns += std::llround(buffer_ms * 1e6 / speed);
       host_ns = std::max(host_ns, taken_ns + static_cast<std::int64_t>(random() % (30 * kNsPerMs)));
-      for (int frame = 0; frame < 64; ++frame, ++delivered)
+      for (int frame = 0; frame < buffer_ms; ++frame, ++delivered)
         last_index = clock.arrive(host_ns += 5000, slewed_ns);
     }
   }
@@ -36,6 +36,7 @@ struct Radio {
     return static_cast<double>(clock.origin_ns() + (last_index + 1) * kNsPerMs - taken_ns) / kNsPerMs;
   }
 
+  int buffer_ms = 64;
   ArrivalClock clock;
   std::mt19937_64 random{1};
   std::int64_t taken_ns = kStartNs;
@@ -153,8 +154,44 @@ TEST(ArrivalClock, BacklogAtTheStartIsAllowed) {
   EXPECT_NEAR(radio.error_ms(), 0, 6);
 }
 
+TEST(ArrivalClock, BacklogAtTheStartMayDrainAtAnyPace) {
+  for (const double speed : {1.01, 1.17, 1.25, 2.0}) {
+    Radio radio;
+    radio.run(4.8 * speed / (speed - 1), speed);
+    radio.run(10);
+    EXPECT_EQ(radio.skipped(), 0) << speed;
+    EXPECT_NEAR(radio.error_ms(), 0, 6) << speed;
+  }
+}
+
+TEST(ArrivalClock, ADelayMayCreepUpAndDrainAgainAndAgain) {
+  Radio radio;
+  for (int turn = 0; turn < 50; ++turn) {
+    radio.run(30, 0.992);
+    radio.run(8, 1.03);
+  }
+  radio.run(10);
+  EXPECT_NEAR(radio.error_ms(), 0, 6);
+}
+
+TEST(ArrivalClock, AFastOscillatorNeverPassesForAWrongRate) {
+  Radio radio;
+  radio.run(3 * 3600, 1 + 600e-6);
+  EXPECT_NEAR(radio.error_ms(), 0, 6);
+}
+
+TEST(ArrivalClock, ALossBecomesAGapBehindBuffersOfOverHalfASecondToo) {
+  Radio radio;
+  radio.buffer_ms = 512;
+  radio.run(11);
+  radio.taken_ns += 1024 * kNsPerMs;
+  radio.run(8);
+  EXPECT_NEAR(static_cast<double>(radio.skipped()), 1024, 30);
+}
+
+// Until it has gained 5 s, a wrong rate is a backlog that drains.
 TEST(ArrivalClock, WrongRateOrARecordingIsRefused) {
-  EXPECT_THAT(refusal([] { Radio().run(10, 1.17); }), HasSubstr("faster than real time"));
+  EXPECT_THAT(refusal([] { Radio().run(36, 1.17); }), HasSubstr("faster than real time"));
   EXPECT_THAT(refusal([] { Radio().run(10, 100); }), HasSubstr("--time"));
 }
 

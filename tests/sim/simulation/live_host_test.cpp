@@ -71,7 +71,10 @@ class LiveHost : hal::Network, hal::OutputSink {
   void step_wall_clock(double error_s) { wall_error_s_ = error_s; }
   void slew(double rate) { slew_ = rate; }
   // Beyond what the daemon was told.
-  void lag(double seconds) { lag_s_ = seconds; }
+  void lag(double seconds, double drains_s_s = 0) {
+    lag_s_ = seconds;
+    drains_s_s_ = drains_s_s;
+  }
   // The growth of the delay that the keeper cannot see: the delay so far, a loss that passes for jitter, the
   // doubt of a subframe, and the drift of the host's clock over half a minute.
   void forgive_unseen_lag() {
@@ -98,6 +101,7 @@ class LiveHost : hal::Network, hal::OutputSink {
     constexpr double kTickS = 1e-3;
     now_s_ += kTickS;
     slewed_s_ += slew_ * kTickS;
+    lag_s_ = std::max(lag_s_ - drains_s_s_ * kTickS, 0.0);
     feed();
     if (!device_) return;
     if (monotonic_ns() >= assist_ns_) assist();
@@ -145,6 +149,7 @@ class LiveHost : hal::Network, hal::OutputSink {
 
   void emit(const hal::Output& output, LocalNs due) override {
     const frontend::Deadline deadline = receiver_->deadline(output, due);
+    if (!deadline.is_placed) return;
     const bool goes_out = output.status == hal::Status::kMissed || deadline.why_missed == hal::Reason::kNone;
     if (goes_out && output.status != hal::Status::kMissed) {
       const double stated_s =
@@ -191,6 +196,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   double jitter_s_ = draw_scale(0.001, 0.03);
   double wait_s_ = 0;  // of the next buffer
   double lag_s_ = 0;
+  double drains_s_s_ = 0;
   double due_s_ = 0;
   std::int64_t next_frame_ = world_.device(1).oscillator().local_ns(now_s_) / kNsPerMs;
 
@@ -283,6 +289,20 @@ TEST_P(LiveHosts, StateNoLateDeadlineWhileTheSamplesGrowLaterThanWasStated) {
   host_.run(25);
   EXPECT_GT(host_.count(hal::Reason::kSamplesLate), 0);
   host_.lag(0);
+  EXPECT_TRUE(host_.recovers());
+}
+
+TEST_P(LiveHosts, StateNoLateDeadlineBehindABacklogThatDrainsFromTheStart) {
+  const double drains_s_s = host_.draw_scale(0.01, 0.05);
+  host_.lag(30 * drains_s_s, drains_s_s);
+  host_.run(30);
+  EXPECT_TRUE(host_.recovers());
+}
+
+TEST_P(LiveHosts, GiveUpNoFutureEpochAfterALossBeforeTheFirstLine) {
+  host_.run(1);
+  host_.lose(25);
+  host_.run(25);
   EXPECT_TRUE(host_.recovers());
 }
 

@@ -66,8 +66,10 @@ void Publisher::release() {
 
 // Not every reader is the client library, so an output that is late already stops here.
 void Publisher::publish_in_time(const hal::Output& output, const Deadline& deadline) {
-  fill_gap_before(output, deadline);
   hal::Reason why = deadline.why_missed == hal::Reason::kClockJump ? clock_went_back_ : deadline.why_missed;
+  why_withheld_ = deadline.is_placed ? hal::Reason::kNone : why;
+  if (!deadline.is_placed) return;
+  fill_gap_before(output, deadline);
   if (why == hal::Reason::kNone && os::boottime_ns() > deadline.boottime_ns) why = hal::Reason::kLate;
   const bool goes_out = output.status == hal::Status::kMissed || why == hal::Reason::kNone;
   publish(goes_out ? output : hal::missed_instead(output, why), deadline);
@@ -111,11 +113,17 @@ void Publisher::flush() {
   json_port_.flush();
 }
 
+std::optional<Epoch> Publisher::present_epoch() const {
+  if (!last_) return std::nullopt;
+  return last_->epoch + 1 + (os::boottime_ns() - last_due_ns_) / kNsPerSecond;
+}
+
 void Publisher::describe(Status& status) const {
   const std::int64_t now_ns = os::boottime_ns();
   status.last = last_;
   status.output_age_s = static_cast<double>(now_ns - last_at_ns_) / kNsPerSecond;
   status.next_is_overdue = now_ns > last_due_ns_ + kNsPerSecond;
+  if (why_withheld_ != hal::Reason::kNone) status.health.reason_code = why_withheld_;
   status.health.fixes = fixes_;
   status.health.no_fixes = no_fixes_;
   status.health.missed = missed_;

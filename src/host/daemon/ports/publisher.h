@@ -25,6 +25,8 @@ class Publisher final : public hal::OutputSink {
   void set_navigation(std::shared_ptr<const gnss::NavigationData> navigation) {
     navigation_ = std::move(navigation);
   }
+  // The present GPS second, counted on from the latest output.
+  std::optional<Epoch> present_epoch() const;
   // Fills in the latest output, and the counts of outputs and of clients.
   void describe(Status& status) const;
 
@@ -49,8 +51,9 @@ class Publisher final : public hal::OutputSink {
   NmeaPort* nmea_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::optional<LastOutput> last_;
-  std::int64_t last_at_ns_ = 0;   // on os::boottime_ns
-  std::int64_t last_due_ns_ = 0;  // likewise
+  hal::Reason why_withheld_ = hal::Reason::kNone;  // the latest output, if its deadline could not be placed
+  std::int64_t last_at_ns_ = 0;                    // on os::boottime_ns
+  std::int64_t last_due_ns_ = 0;                   // likewise
   std::uint64_t fixes_ = 0;
   std::uint64_t no_fixes_ = 0;
   std::uint64_t missed_ = 0;
