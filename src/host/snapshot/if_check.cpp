@@ -19,6 +19,15 @@ constexpr double kLookSigmas = 2;
 constexpr int kTestBlocks = 600;
 constexpr int kWaitFactor = 3;
 constexpr int kLongestWaitLooks = 20'000;
+// Lost samples can fail one test, but a wrong IF lasts. So one of the next must fail too, and they come at
+// once. A weak signal fails only some.
+constexpr int kRetests = 8;
+// They also look this many chips beside the taps. The skirt of a strong peak there ripples, and looks like
+// twins.
+constexpr std::array kBesideChips{-4, -2, 2, 4};
+constexpr float kLeastOverSkirt = 4;
+constexpr std::string_view kShiftHint =
+    "the satellites are far stronger 1.023 MHz from where the format puts L1: check --if";
 
 // The shift raises a misplaced signal 10 times, or about 3 times if a filter has cut half of it away.
 constexpr float kLeastGain = 2;
@@ -82,7 +91,13 @@ class ShiftedSamples final : public hal::SampleSource {
 struct Sums {
   Powers plain = Powers::Zero();
   std::array<Powers, 2> shifted{Powers::Zero(), Powers::Zero()};
+  Eigen::Array<float, hal::kTaps, kBesideChips.size()> beside = decltype(beside)::Zero();
   int blocks = 0;
+
+  bool is_a_skirt() const {
+    return beside.maxCoeff() - plain.minCoeff() >
+           std::max(kLeastOverSkirt * peak_of(plain), least_peak(plain));
+  }
 
   float least_peak(const Powers& powers) const {
     const auto count = static_cast<float>(blocks);
@@ -117,7 +132,9 @@ struct Sums {
 
 class IfCheckingCorrelator::Test {
  public:
-  explicit Test(hal::SampleSource& source) : shifts_{Shift{source, 1}, Shift{source, -1}} {}
+  Test(hal::SampleSource& source, bool looks_beside) : shifts_{Shift{source, 1}, Shift{source, -1}} {
+    if (looks_beside) beside_.emplace(source);
+  }
 
   // The block waits for finish_blocks(), so that all share one pass through the samples.
   void add(const hal::Replica& replica, const hal::BlockGrid& plain) {
@@ -135,12 +152,21 @@ class IfCheckingCorrelator::Test {
       for (std::size_t k = 0; k < grids.size(); ++k)
         satellites_[waiting_[k].prn].shifted[s] += powers_of(grids[k]);
     }
+    for (std::size_t b = 0; beside_ && b < kBesideChips.size(); ++b) {
+      std::vector<hal::Replica> moved = waiting_;
+      for (hal::Replica& replica : moved) replica.code_phase_chips += kBesideChips[b];
+      beside_->end_sample();
+      beside_->correlate(moved, grids);
+      for (std::size_t k = 0; k < grids.size(); ++k)
+        satellites_[moved[k].prn].beside.col(static_cast<Eigen::Index>(b)) += powers_of(grids[k]);
+    }
     waiting_.clear();
   }
   bool is_done() const { return blocks_ >= kTestBlocks; }
   bool shows(bool (Sums::*sign)() const) const {
     return std::ranges::count_if(satellites_, [&](const auto& entry) {
-             return entry.second.blocks >= kLeastBlocks && (entry.second.*sign)();
+             return entry.second.blocks >= kLeastBlocks && (entry.second.*sign)() &&
+                    !entry.second.is_a_skirt();
            }) >= kLeastSatellites;
   }
 
@@ -153,6 +179,7 @@ class IfCheckingCorrelator::Test {
   };
 
   std::array<Shift, 2> shifts_;
+  std::optional<dsp::SampleCorrelator> beside_;
   std::vector<hal::Replica> waiting_;
   std::map<int, Sums> satellites_;
   int blocks_ = 0;
@@ -176,10 +203,12 @@ void IfCheckingCorrelator::correlate(std::span<const hal::Replica> replicas,
   }
   if (!test_) return;
   test_->finish_blocks();
-  if (test_->shows(&Sums::gains_by_shift))
-    throw InputError("the satellites are far stronger 1.023 MHz from where the format puts L1: check --if");
-  if (test_->shows(&Sums::has_twins)) throw InputError(std::string(kTwinsHint));
-  if (test_->is_done()) test_.reset();
+  const bool gains = test_->shows(&Sums::gains_by_shift);
+  const bool fails = gains || test_->shows(&Sums::has_twins);
+  if (fails && retests_ > 0) throw InputError(std::string(gains ? kShiftHint : kTwinsHint));
+  if (!fails && !test_->is_done()) return;
+  retests_ = fails ? kRetests : std::max(retests_ - 1, 0);
+  test_ = retests_ > 0 ? std::make_unique<Test>(source_, true) : nullptr;
 }
 
 void IfCheckingCorrelator::watch(const hal::BlockGrid& grid) {
@@ -188,7 +217,7 @@ void IfCheckingCorrelator::watch(const hal::BlockGrid& grid) {
   const bool has_signal =
       std::exchange(prompt_power_, 0) > kLookSigmas * std::sqrt(std::exchange(blocks_, 0));
   if (!has_signal || looks_to_wait_-- > 0) return;
-  test_ = std::make_unique<Test>(source_);
+  test_ = std::make_unique<Test>(source_, false);
   looks_to_wait_ = next_wait_;
   next_wait_ = std::min(next_wait_ * kWaitFactor, kLongestWaitLooks);
 }

@@ -25,6 +25,7 @@ class IfCheckingCorrelator final : public dsp::SampleCorrelator {
 
   hal::SampleSource& source_;
   std::unique_ptr<Test> test_;
+  int retests_ = 0;  // still to come, after one that failed
   // Since the last test, or the last look at whether one is due.
   int blocks_ = 0;
   double prompt_power_ = 0;  // above the noise

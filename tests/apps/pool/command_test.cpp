@@ -215,6 +215,23 @@ TEST_F(Pooling, AnIfThatIsWrongIsNamedIndoorsToo) {
   }
 }
 
+TEST_F(Pooling, AFewLostSamplesDoNotPassForAWrongIf) {
+  receivers_ = 1;
+  const auto scenario = dir_.write(
+      "a.toml",
+      "seed = 13\nstart = 2027-01-03T11:05:00Z\nsystems = ['G']\nduration_s = 10\nvenue = [{devices = 1, "
+      "churn_per_min = 0, walking = 0, cn0_dbhz = [42, 49], rician_k_db = 40}]\nclock.offset_ppm = [-0.03, "
+      "0.03]");
+  ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "1"}).status, 0);
+  const std::string whole = testing::read_text(dir_ / "1.sigmf-data");
+  constexpr std::size_t kBytesInMs = 4096;
+  for (std::size_t at_ms = 1100; at_ms < 3000; at_ms += 300) {
+    dir_.write("1.sigmf-data", std::string(whole).erase(at_ms * kBytesInMs, 12));
+    const testing::Outcome outcome = pool("", [](int) { return ""; });
+    EXPECT_NE(outcome.status, 2) << at_ms << outcome.err;
+  }
+}
+
 TEST_F(Pooling, ATrueTrackThatScoresNothingFails) {
   generate(0);
   dir_.write("unix.jsonl", R"({"epoch": 1709280010, "lat_deg": 47.6, "lon_deg": -122.34, "height_m": 20})");
