@@ -100,8 +100,7 @@ class Device::Core {
     resume();
     if (stage_ == Stage::kTakingIn) {
       take_readings();
-      if (!navigator_.assisted() || lacks_delay_ || is_mistuned_)
-        return wake_at_ = guard_.plan(now() + kIdleStepNs);
+      if (!navigator_.assisted() || lacks_delay_) return wake_at_ = guard_.plan(now() + kIdleStepNs);
       take_in();
     }
     range_anchors();
@@ -351,7 +350,8 @@ class Device::Core {
     table_.may_search = (!shedding.searches || lacks_only_time) && !has_lost_start;
     table_.awaits_beacons = link_.awaits_first_beacons(now());
     const double from_s = has_lost_start && table_.skips_start ? kSkippedS : 0;
-    navigator_.begin(epoch, table_, settings_.guest || now() > clock_.local_at(from_s + kLatestOpenS),
+    navigator_.begin(epoch, table_,
+                     settings_.guest || is_mistuned_ || now() > clock_.local_at(from_s + kLatestOpenS),
                      ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
@@ -385,7 +385,8 @@ class Device::Core {
     inbox_.compare_records(clock_.epoch, navigator_.records());
     navigator_.solve_neighbourhood(inbox_, publisher_.named_parts());
     stage_ = Stage::kPrepared;
-    resume_at_ = std::min<LocalNs>(now() + std::llround(table_.sync_wait_s * 1e9), narrow_until());
+    prepared_at_ = now();
+    resume_at_ = std::min<LocalNs>(prepared_at_ + std::llround(table_.sync_wait_s * 1e9), narrow_until());
     resume();
   }
 
@@ -409,13 +410,17 @@ class Device::Core {
   }
 
   void answer() {
-    const link::Sample sample = link_.sample(now());
+    const LocalNs began = now();
+    const link::Sample sample = link_.sample(began);
     health_.places = static_cast<int>(sample.places);
     navigator_.prepare(inbox_, publisher_.named_parts(), sample, effort());
     answer_ = navigator_.answer(publisher_.why_unlogged());
     navigator_.commit(answer_);
     const LocalNs ready = now();
-    cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_, ready > narrow_until());
+    // A wait for a sync that is still pending was no lack of CPU, and more haste would not shorten it.
+    const LocalNs for_disk_ns =
+        publisher_.is_syncing() ? std::max<LocalNs>(std::min(began, resume_at_) - prepared_at_, 0) : 0;
+    cpu_.note_answer(closed_at_ - fuse_at_, ready - closed_at_ - for_disk_ns, ready > narrow_until());
     for (const NamedGrid* peer : inbox_.all_grids())
       schedule_.note_request(peer->id.device, peer->grid.head_start_s);
     // No host sends earlier for a guest, so a margin for a pause or a step would long cost it most grids.
@@ -466,6 +471,7 @@ class Device::Core {
     if (const hal::Reason reason = guard_.objection(clock_.epoch);
         answer.output.status == hal::Status::kFix && reason != hal::Reason::kNone)
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
+    if (is_mistuned_) answer.output = hal::no_fix(settings_.id, clock_.epoch, hal::Reason::kNoAssistance);
     health_.reason = answer.output.reason;
     health_.reason_code = answer.output.reason_code;
     const std::optional<LocalNs> due = guard_.due(clock_.epoch, present);
@@ -529,6 +535,7 @@ class Device::Core {
   bool has_rebuilt_ = false;
   Stage stage_ = Stage::kTakingIn;
   LocalNs closed_at_ = 0;  // when it stopped taking in
+  LocalNs prepared_at_ = 0;
   LocalNs resume_at_ = 0;  // at the latest, in the later stages
   Navigator::Answer answer_;
 };

@@ -107,9 +107,11 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
     table.end_s = std::min(table.end_s, whole_blocks_s(table.fuse_s + std::max(lead_s, 0.0) - kHurriedRestS));
   if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
   table.skips_start = skips_start && table.fuse_s - gnss::kBitS - lag_s >= kShortestHurriedS;
+  // A short part is still better than one that a slow log leaves out of the answer.
+  const double hurried_s =
+      std::min(kShortestHurriedS - std::max(lead_s, 0.0), table.fuse_s - gnss::kBitS - lag_s);
   const double least_sent_s =
-      is_hurried ? std::max(whole_blocks_s(kShortestHurriedS - std::max(lead_s, 0.0)), kShortestWindowS)
-                 : kShortestWindowS;
+      is_hurried ? std::max(whole_blocks_s(hurried_s), kShortestWindowS) : kShortestWindowS;
   const double first_s = table.skips_start ? kShortestHurriedS
                          : is_tracking     ? least_sent_s
                                            : kShortestSearchS;
@@ -176,7 +178,11 @@ double Schedule::fuse_s(const Conditions& conditions) const {
       (conditions.is_hurried ? kHurriedSpareS : kSpareS) + kLatenessFactor * lateness_.worst_s();
   const double needed_s =
       std::clamp(kLeastMarginS + lateness_.worst_s(), kHurriedMarginS, kMostHurriedMarginS);
-  const double margin_s = std::min(wanted_s, conditions.is_hurried ? needed_s : kMostMarginS);
+  // Haste stops short of an answer that would come before the shortest part is durable.
+  const double room_s =
+      kDeadlineS - conditions.lead_s - (kShortestWindowS + conditions.log_lag_s + 2 * gnss::kBitS);
+  const double hurried_s = room_s < kLeastMarginS ? needed_s : std::clamp(room_s, kMostMarginS, needed_s);
+  const double margin_s = std::min(wanted_s, conditions.is_hurried ? hurried_s : kMostMarginS);
   return kDeadlineS -
          std::max(margin_s + conditions.lead_s, kLeastMarginS + std::min(conditions.lead_s, 0.0));
 }

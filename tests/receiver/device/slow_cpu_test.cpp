@@ -64,5 +64,27 @@ TEST(SlowCpu, ACrowdThatCouldOnlyAnnounceItselfPoolsAgainOnceItsProcessorsRecove
   for (const auto& [id, seconds] : devices) EXPECT_GT(seconds.at(world.first_epoch() + 20).peers, 0) << id;
 }
 
+TEST(SlowCpu, ABriefLackOfItCostsDevicesWithSlowDisksNoLaterFix) {
+  std::string pauses;
+  for (int at_s = 30; at_s < 34; ++at_s)
+    pauses += fmt::format("{{kind = 'pause', at_s = {}, for_s = 0.35}},", at_s);
+  const world::World world(world::parse_scenario(R"(
+    duration_s = 90
+    systems = ["G"]
+    venue = [{devices = 4, cn0_dbhz = [35, 40], churn_per_min = 0}]
+    event = [{kind = "disk", at_s = 10, for_s = 99, sync_ms = 750},)" +
+                                                 pauses + "]"));
+  sweep::SecondsByDevice devices;
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
+  EXPECT_EQ(summary.tally.breaches(), 0U);
+  for (const auto& [id, seconds] : devices) {
+    int fixes = 0;
+    for (int second = 40; second < 88; ++second)
+      fixes += seconds.at(world.first_epoch() + second).fix ? 1 : 0;
+    EXPECT_GE(fixes, 44) << "of 48, on device " << id;
+  }
+}
+
 }  // namespace
 }  // namespace canopy::device
