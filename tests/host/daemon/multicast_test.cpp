@@ -86,6 +86,7 @@ TEST_P(LocalLink, AUnicastGoesBackToWhereAMulticastCameFrom) {
   for (const char* local : {any_address(), ipv6() ? "[::1]:0" : "127.0.0.1:0"}) {
     UdpNetwork finder(os::parse_udp_address(any_address()), {}, {interface(2)});
     UdpNetwork found(os::parse_udp_address(local), {}, {interface(1)});
+    const UdpNetwork sharing_the_port(os::parse_udp_address(local), {}, {interface(1)});
     finder.send(7, Bytes(2, 2));
     EXPECT_EQ(finder.send_errors(), 1);
     found.send_to_group(hal::kDiscoveryGroup, Bytes(1, 1));
@@ -163,6 +164,18 @@ TEST_P(LocalLink, UnicastsGoOnOnceTheInterfaceIsBack) {
   UdpNetwork sender(os::parse_udp_address("[::]:0"), {[&](DeviceId) { return peer; }});
   ASSERT_EQ(testing::run_program({"sh", "-c", kRemakeLink}).status, 0);
   EXPECT_TRUE(gets_through(sender, receiver, [&](ByteView bytes) { sender.send(2, bytes); }));
+}
+
+TEST_P(LocalLink, AnInterfaceIsFollowedThoughItIsMadeAnewBetweenAnyTwoLooks) {
+  if (!is_inside()) return;
+  Interfaces interfaces;
+  os::UdpAddress address = interfaces.present(os::parse_udp_address("[fe80::1%air0]:4710"));
+  for (int turn = 0; turn < 2; ++turn) {
+    ASSERT_EQ(testing::run_program({"sh", "-c", kRemakeLink}).status, 0);
+    interfaces.renew();
+    address = interfaces.present(address);
+    EXPECT_EQ(address, os::parse_udp_address("[fe80::1%air0]:4710")) << turn;
+  }
 }
 
 TEST_P(LocalLink, DaemonsFindEachOtherWithoutAListAndPool) {

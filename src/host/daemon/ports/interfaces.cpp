@@ -29,8 +29,11 @@ os::UdpAddress Interfaces::present(os::UdpAddress address) {
 
 void Interfaces::renew() {
   for (auto& [former, interface] : by_former_index_) {
-    if (const unsigned index = interface.is_used ? ::if_nametoindex(interface.name.c_str()) : 0; index != 0)
-      interface.index = index;
+    const unsigned index = interface.is_used ? ::if_nametoindex(interface.name.c_str()) : 0;
+    if (index == 0) continue;
+    interface.index = index;
+    // It is handed out from now on, and the kernel may have forgotten it by the time that it comes back.
+    by_former_index_.emplace(index, interface);
   }
 }
 

@@ -46,6 +46,14 @@ UdpNetwork::UdpNetwork(const os::UdpAddress& local, Radio radio, const Multicast
   if (multicast.interface.empty()) return;
   multicast_.emplace(multicast, ipv6_);
   is_on_link_ = was_on_link_ = is_on_link(local_, multicast.interface);
+  open_spare_socket();
+}
+
+void UdpNetwork::open_spare_socket() {
+  if (!multicast_ || is_on_link_ || spare_socket_) return;
+  os::UdpAddress any;
+  if (ipv6_) any.ipv6.emplace();
+  spare_socket_ = os::bind_udp(any);
 }
 
 // An interface can go and come back under its name at any time.
@@ -63,6 +71,11 @@ void UdpNetwork::mend() {
     }
   }
   is_on_link_ = was_on_link_ && can_bind(local_);
+  try {
+    open_spare_socket();
+  } catch (const InputError&) {
+    ++send_errors_;
+  }
   const bool is_silent = now - multicast_at_ > kLongestSilence;
   if (is_silent) multicast_at_ = now;
   if (multicast_ && !multicast_->mend(is_silent)) ++send_errors_;
@@ -89,8 +102,7 @@ void UdpNetwork::send(DeviceId to, ByteView datagram) {
   const auto sender = senders_.find(to);
   if (sender != senders_.end() && (is_on_link_ || !multicast_)) return queue(sender->second, {}, datagram);
   const std::scoped_lock lock(mutex_);
-  if (sender == senders_.end() || !multicast_ ||
-      !multicast_->send(multicast_->descriptor(), sender->second, datagram))
+  if (sender == senders_.end() || !multicast_ || !multicast_->send(spare_socket_, sender->second, datagram))
     ++send_errors_;
 }
 
@@ -100,7 +112,7 @@ void UdpNetwork::probe(DeviceId to, ByteView datagram) {
 
 // A socket whose address the host has lost sends nothing.
 const os::Descriptor& UdpNetwork::sending_socket() const {
-  return multicast_ && was_on_link_ && !is_on_link_ ? multicast_->descriptor() : socket_;
+  return multicast_ && was_on_link_ && !is_on_link_ ? spare_socket_ : socket_;
 }
 
 void UdpNetwork::note_sender(DeviceId from) {
@@ -113,8 +125,7 @@ void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {
   if (multicast_) {
     const std::scoped_lock lock(mutex_);
     // Those who find this device by its multicasts send their unicasts to where these came from.
-    if (!multicast_->send(is_on_link_ ? socket_ : multicast_->descriptor(), multicast_->address_of(group),
-                          datagram))
+    if (!multicast_->send(is_on_link_ ? socket_ : spare_socket_, multicast_->address_of(group), datagram))
       ++send_errors_;
   } else if (radio_.link) {
     queue(radio_.link().address, std::bit_cast<std::array<std::uint8_t, sizeof group>>(group), datagram);
@@ -189,7 +200,7 @@ void UdpNetwork::flush() {
 
 ByteView UdpNetwork::receive() {
   const std::scoped_lock lock(mutex_);
-  const std::size_t sockets = multicast_ ? 2 : 1;
+  const std::size_t sockets = spare_socket_ ? 3 : multicast_ ? 2 : 1;
   for (int reads = 0;; ++reads) {
     while (next_in_ < in_.size) {
       const std::size_t k = next_in_++;
@@ -208,10 +219,13 @@ ByteView UdpNetwork::receive() {
       return taken_.bytes;
     }
     if (drained_ == sockets || reads == kMostBatchesSkipped) break;
-    const os::Descriptor& socket = multicast_ && drained_ == 0 ? multicast_->descriptor() : socket_;
+    const bool is_multicast = multicast_ && drained_ == 0;
+    const os::Descriptor& socket = is_multicast    ? multicast_->descriptor()
+                                   : drained_ == 2 ? spare_socket_
+                                                   : socket_;
     for (mmsghdr& header : in_.headers) header.msg_hdr.msg_namelen = sizeof(sockaddr_in6);
     in_.size = std::max(::recvmmsg(socket.get(), in_.headers.data(), Incoming::kCapacity, 0, nullptr), 0);
-    if (in_.size > 0 && &socket != &socket_) multicast_at_ = Clock::now();
+    if (in_.size > 0 && is_multicast) multicast_at_ = Clock::now();
     next_in_ = 0;
     if (in_.size < Incoming::kCapacity) ++drained_;
   }

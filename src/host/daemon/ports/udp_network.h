@@ -73,6 +73,7 @@ class UdpNetwork final : public hal::Network {
 
   void queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram);
   const os::Descriptor& sending_socket() const;
+  void open_spare_socket();
   void mend();
   void join_groups();
   void watch_call();
@@ -86,6 +87,8 @@ class UdpNetwork final : public hal::Network {
   std::optional<MulticastSocket> multicast_;
   bool was_on_link_ = false;  // socket_ was reached on the link of the multicasts
   bool is_on_link_ = false;   // and the host still has its address
+  // Takes its place otherwise. Peers answer to its port, so that is not the one which daemons share.
+  os::Descriptor spare_socket_;
   std::unordered_map<DeviceId, os::UdpAddress> senders_;
   Clock::time_point mended_at_ = Clock::now();
   Clock::time_point multicast_at_ = Clock::now();  // when one last came
