@@ -2,6 +2,7 @@
 #include "daemon/ports/admission.h"
 
 #include <pwd.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include "client/json.h"
@@ -28,6 +29,16 @@ TEST(Admission, IsForRootTheOwnUserAndTheNamedGroup) {
   EXPECT_TRUE(Admission("daemon").admits({::getpwnam("daemon")->pw_uid}));
   EXPECT_FALSE(Admission("daemon").admits({kStranger}));
   EXPECT_THAT(testing::refusal([] { return Admission("no such"); }), HasSubstr("no group 'no such'"));
+}
+
+// A namespace that maps no one shows this process, and every other, as the overflow user.
+TEST(Admission, InAUserNamespaceTakesNoOutsiderForTheOwnUser) {
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::unshare(CLONE_NEWUSER) != 0 ? 2 : Admission().admits({::geteuid()}) ? 1 : 0);
+  int ending = 0;
+  ASSERT_EQ(::waitpid(child, &ending, 0), child);
+  if (WEXITSTATUS(ending) == 2) GTEST_SKIP() << "this user may not make a user namespace";
+  EXPECT_EQ(ending, 0);
 }
 
 os::Descriptor connect_as(uid_t user, const std::string& endpoint) {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 
 #include "base/types.h"
 
@@ -18,9 +19,21 @@ std::optional<gid_t> as_number(const std::string& text) {
   return error == std::errc() && end == text.data() + text.size() ? std::optional(number) : std::nullopt;
 }
 
+// The id that the kernel gives for every user or group that this process's user namespace does not map.
+std::optional<id_t> strangers_id(const std::string& kind) {
+  constexpr id_t kUsual = 65534;
+  std::uint64_t mapped = 0;
+  std::ifstream map("/proc/self/" + kind + "_map");
+  for (std::uint64_t inside = 0, outside = 0, count = 0; map >> inside >> outside >> count;) mapped += count;
+  if (mapped == std::numeric_limits<id_t>::max()) return std::nullopt;
+  id_t id = 0;
+  return std::ifstream("/proc/sys/kernel/overflow" + kind) >> id ? id : kUsual;
+}
+
 }  // namespace
 
-Admission::Admission() : users_{0, ::geteuid()} {}
+Admission::Admission()
+    : users_{0, ::geteuid()}, strangers_(strangers_id("uid")), strangers_group_(strangers_id("gid")) {}
 
 // These look-ups are not thread-safe, but options are read before any thread starts.
 Admission::Admission(const std::string& group) : Admission() {
@@ -44,7 +57,8 @@ Admission::Admission(const std::string& group) : Admission() {
 }
 
 bool Admission::admits(const os::Reader& reader) const {
-  return users_.contains(reader.user) || (group_ && std::ranges::count(reader.groups, *group_) > 0);
+  return (users_.contains(reader.user) && reader.user != strangers_) ||
+         (group_ && group_ != strangers_group_ && std::ranges::count(reader.groups, *group_) > 0);
 }
 
 }  // namespace canopy::daemon

@@ -22,6 +22,9 @@ class Admission {
  private:
   std::set<uid_t> users_;
   std::optional<gid_t> group_;
+  // In a user namespace, everyone outside it has these ids.
+  std::optional<uid_t> strangers_;
+  std::optional<gid_t> strangers_group_;
 };
 
 }  // namespace canopy::daemon
