@@ -76,7 +76,8 @@ class Board final : public hal::Hardware {
                                           .position_limit_m = 1000,
                                           .frequency_ppm = 0,
                                           .frequency_limit_ppm = 2,
-                                          .link_kbit_s = 300};
+                                          .link_kbit_s = 300,
+                                          .sample_delay_s = 0};
     return readings;
   }
 

@@ -6,6 +6,7 @@
 
 #include "daemon/all_clear_writer.h"
 #include "daemon/bulletin_files.h"
+#include "daemon/deadline_record.h"
 #include "daemon/diagnosis.h"
 #include "daemon/input_monitor.h"
 #include "daemon/keys/key_watcher.h"
@@ -106,6 +107,8 @@ class Host {
   std::optional<StatusPort> metrics_port_;
   device::Device device_;
   BulletinFiles bulletins_{options_.bulletins, options_.data, keys_.beside_record("bulletin"), device_, note};
+  DeadlineRecord deadline_{options_.data, standalone::Boot::present().id};
+  std::future<void> recording_address_;
 
   bool stopping_ = false;
   bool step_now_ = false;
@@ -144,11 +147,14 @@ Host::Host(const Options& options)
   }
   if (const std::size_t damaged = log_.damaged_bytes_at_open(); damaged > 0)
     note("passed over " + std::to_string(damaged) + " damaged bytes of the log");
-  try {
-    record_nmea_address(options.data, options.nmea);
-  } catch (const InputError& error) {
-    note(error.what());
-  }
+  recording_address_ = std::async(std::launch::async, [&options] {
+    try {
+      record_nmea_address(options.data, options.nmea);
+    } catch (const InputError& error) {
+      note(error.what());
+    }
+  });
+  if (const auto held = deadline_.read()) front_end_.recall_deadline(*held);
   front_end_.announce(network_.address());
   poller_.watch(signals_.fd(), [this] { take_signal(); });
   poller_.watch(log_settled_.fd(), [this] {
@@ -163,6 +169,7 @@ void Host::run() {
     if (inputs_.take_has_requested() && standalone_) standalone_->send_requests();
     network_.flush();
     publisher_.flush();
+    deadline_.keep(front_end_.held_deadline());
     inputs_.follow(device_.bulletins().held());
     publisher_.set_navigation(inputs_.navigation());
     if (keys_.obey(device_.take_notices())) device_.set_keyring(keys_.keyring());
@@ -215,6 +222,10 @@ void Host::review() {
     throw InputError("the data folder " + options_.data.string() +
                      " has been deleted or moved. Start the daemon again");
   has_locked_ = has_locked_ || device_.health().state == "locked";
+  if (const auto epoch = publisher_.present_epoch(); epoch && standalone_ && standalone_->live()) {
+    standalone_->note_signal_time(*epoch);
+    inputs_.note_signal_time(*epoch);
+  }
   const Status present = status();
   // The last samples of a silent radio say nothing of the present time, and their search is dear.
   if (standalone_ && !options_.guest && !has_locked_ && !is_front_end_silent(present)) inputs_.check_time();

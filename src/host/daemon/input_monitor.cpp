@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bitset>
 
-#include "frontend/sample_delay.h"
+#include "daemon/note.h"
 
 namespace canopy::daemon {
 namespace {
@@ -25,14 +25,28 @@ void require_sample_delay(const std::optional<double>& delay_s) {
   }
 }
 
+bool has_numbers(const hal::Assistance& told) {
+  const gnss::Geodetic& place = told.position;
+  return std::abs(place.lat_deg) <= 90 &&
+         std::isfinite(place.lon_deg + place.height_m + told.frequency_ppm + told.time.fraction) &&
+         told.position_limit_m >= 0 && told.time_limit_s >= 0 && told.frequency_limit_ppm >= 0 &&
+         told.tuner_limit_hz >= 0 && told.link_kbit_s >= 0 && told.link_range_m >= 0;
+}
+
 }  // namespace
 
 hal::Readings InputMonitor::poll() {
   hal::Readings readings = front_end_.poll();
   rangings_ += readings.ranging.size();
   if (readings.assistance) {
-    if (sample_delay_s_)
-      readings.assistance = frontend::with_sample_delay(*readings.assistance, *sample_delay_s_);
+    const bool is_bad = !has_numbers(*readings.assistance);
+    if (!std::exchange(is_assistance_bad_, is_bad) && is_bad)
+      note(
+          "the driver's assistance is skipped: its place, time, frequency or a limit is no number, or "
+          "impossible");
+    if (is_bad) readings.assistance.reset();
+  }
+  if (readings.assistance) {
     require_sample_delay(readings.assistance->sample_delay_s);
     assistance_ = readings.assistance;
   }
@@ -49,14 +63,19 @@ void InputMonitor::follow(const bulletin::Held& held) {
   // A peer may pass on a bulletin's ephemerides and withhold its venues.
   if (bulletin_ && held.venues.content)
     bulletin_->issued = std::min(bulletin_->issued, held.venues.label.issued);
-  if (assistance_ && all_systems_.renew(held, assistance_->time.seconds))
+  if (assistance_ && all_systems_.renew(held, signal_time_.value_or(assistance_->time).seconds))
     navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*all_systems_.in_force()));
 }
 
 void InputMonitor::count_frames() {
   const std::int64_t end = front_end_.end_frame();
   if (!has_samples_ || end != end_frame_.value_or(0)) frame_seen_ns_ = os::monotonic_ns();
+  const std::int64_t now_ns = os::monotonic_ns();
+  const std::int64_t away_frames = (now_ns - std::exchange(counted_ns_, now_ns)) / kNsPerMs;
   if (!has_samples_ || end <= 0) return;
+  // A gap that reaches further back began where the frames stopped coming while this process looked on.
+  const std::int64_t older = end - end_frame_.value_or(end) - std::max(kMostFramesChecked, away_frames);
+  if (older > 0 && front_end_.is_lost(end - kMostFramesChecked)) lost_frames_ += older;
   for (std::int64_t k = std::max(end_frame_.value_or(end), end - kMostFramesChecked); k < end; ++k) {
     if (front_end_.is_lost(k)) ++lost_frames_;
   }
@@ -75,12 +94,13 @@ Inputs InputMonitor::inputs() const {
   inputs.gross_time_error_s = time_check_.error_s();
   if (!assistance_) return inputs;
   inputs.time_limit_s = assistance_->time_limit_s;
+  const gnss::GpsTime time = signal_time_.value_or(assistance_->time);
   const auto left_s = [&](const auto& navigation) {
-    return navigation ? ephemeris_left_s(*navigation, assistance_->time) : 0;
+    return navigation ? ephemeris_left_s(*navigation, time) : 0;
   };
   if (bulletin_) {
     inputs.bulletin_issued = bulletin_->issued;
-    inputs.bulletin_left_s = std::max(gnss::GpsTime{bulletin_->expires, 0} - assistance_->time, 0.0);
+    inputs.bulletin_left_s = std::max(gnss::GpsTime{bulletin_->expires, 0} - time, 0.0);
   }
   inputs.ephemeris_left_s =
       std::max(left_s(own_navigation_), std::min(left_s(navigation_), inputs.bulletin_left_s));

@@ -17,10 +17,9 @@ class InputMonitor final : public hal::Hardware {
   // A front end that correlates by itself has no samples to watch. `sample_delay_s` is the user's limit.
   InputMonitor(frontend::Receiver& front_end, standalone::Systems systems, bool has_samples,
                std::optional<double> sample_delay_s = {})
-      : front_end_(front_end),
-        systems_(std::move(systems)),
-        has_samples_(has_samples),
-        sample_delay_s_(sample_delay_s) {}
+      : front_end_(front_end), systems_(std::move(systems)), has_samples_(has_samples) {
+    front_end.limit_sample_delay(sample_delay_s);
+  }
 
   LocalNs now() override { return front_end_.now(); }
   // Throws InputError if neither the driver nor the user has limited the delay of the samples.
@@ -38,6 +37,8 @@ class InputMonitor final : public hal::Hardware {
   void count_frames();
   // Call every second or two while the device has yet to find a signal.
   void check_time();
+  // Call as often with the present GPS second, where the assistance's time is only a wall clock's.
+  void note_signal_time(Epoch epoch) { signal_time_ = {epoch, 0}; }
   // With the records of a bulletin. Null until either has come.
   std::shared_ptr<const gnss::NavigationData> navigation() const { return navigation_; }
   Inputs inputs() const;
@@ -46,13 +47,15 @@ class InputMonitor final : public hal::Hardware {
   frontend::Receiver& front_end_;
   standalone::Systems systems_;
   bool has_samples_;
-  std::optional<double> sample_delay_s_;
   std::optional<std::int64_t> end_frame_;  // once one has come
   std::int64_t frame_seen_ns_ = os::monotonic_ns();
+  std::int64_t counted_ns_ = frame_seen_ns_;
   std::uint64_t lost_frames_ = 0;
   std::uint64_t rangings_ = 0;
   bool has_requested_ = false;
+  bool is_assistance_bad_ = false;
   std::optional<hal::Assistance> assistance_;
+  std::optional<gnss::GpsTime> signal_time_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::shared_ptr<const gnss::NavigationData> own_navigation_;
   bulletin::OrbitSource all_systems_;

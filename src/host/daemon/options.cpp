@@ -142,9 +142,19 @@ standalone::Systems systems_of(const Typed& typed, const Options& options) {
                                     });
 }
 
+constexpr const char* kStandaloneGroup = "Or a front end of files and pipes";
+
+void refuse_standalone_options(const CLI::App& app) {
+  for (const CLI::Option* option : app.get_options()) {
+    if (option->get_group() == kStandaloneGroup && option->count() > 0)
+      throw InputError(option->get_name() +
+                       " has no effect with --frontend, whose driver supplies that. Leave it out");
+  }
+}
+
 void add_standalone_options(CLI::App& app, Typed& typed) {
   standalone::Settings& s = typed.settings;
-  app.option_defaults()->group("Or a front end of files and pipes");
+  app.option_defaults()->group(kStandaloneGroup);
   add_path(app, "--samples", typed.samples, "SigMF, a raw file, a named pipe, or - for standard input");
   add_path(app, "--navigation", s.navigation, "A RINEX navigation file. It is read again when it changes");
   app.add_option("--position", typed.position, "Rough latitude, longitude and height: 47.6,-122.3,20")
@@ -280,7 +290,11 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
   } else if (typed.samples.empty() == options.frontend.empty()) {
     throw InputError("give either --samples or --frontend, or --guest for a device that has no front end");
   }
-  if (options.frontend.empty()) options.standalone = resolve(typed, options);
+  if (options.frontend.empty()) {
+    options.standalone = resolve(typed, options);
+  } else {
+    refuse_standalone_options(app);
+  }
   options.systems = systems_of(typed, options);
   if (options.standalone) options.standalone->systems = options.systems.used;
   return options;

@@ -109,7 +109,7 @@ std::vector<Figure> figures(const Status& status) {
     list.push_back(
         {"ephemeris_left_seconds", std::lround(*left_s), "Until half of the satellites have no ephemeris"});
   }
-  if (const auto error_s = time_error_s(status)) {
+  if (const auto error_s = time_error_s(status); error_s && std::isfinite(*error_s)) {
     list.push_back({"time_error_seconds", rounded(*error_s), "The assistance's time less the signal's"});
   }
   if (status.last) list.push_back({"epoch", status.last->epoch, "The latest output's epoch"});
@@ -143,6 +143,14 @@ std::string bound_sentence(const Status& status) {
   return text;
 }
 
+// A wide bound is a constant plus the fix's distance from a known place, and anyone may read the status.
+double public_bound_m(double bound_m) {
+  constexpr double kWideM = 1000;
+  if (!(bound_m > kWideM) || std::isinf(bound_m)) return bound_m;
+  const double decade_m = std::pow(10, std::floor(std::log10(bound_m)));
+  return decade_m * (bound_m <= 2 * decade_m ? 2 : bound_m <= 5 * decade_m ? 5 : 10);
+}
+
 std::string letter(gnss::System system) { return {gnss::signal_of(system).letter}; }
 
 int satellites_used(const Status& status, gnss::System system) {
@@ -159,7 +167,8 @@ std::string heading(std::string_view name, std::string_view help) {
 }  // namespace
 
 LastOutput last_output(const hal::Output& output) {
-  LastOutput last{output.epoch, output.reason_code, output.fix.bound_h_m, output.fix.confidence};
+  LastOutput last{output.epoch, output.reason_code, public_bound_m(output.fix.bound_h_m),
+                  output.fix.confidence};
   last.sound_bound_h_m = output.fix.sound_bound_h_m;
   if (output.status != hal::Status::kFix && last.reason == hal::Reason::kNone)
     last.reason = hal::Reason::kUnknown;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -41,7 +42,8 @@ os::Descriptor replace_file(const std::filesystem::path& path, std::size_t size)
     throw InputError(path.string() + " is not an earlier feeder's memory, and would be lost");
   ::unlink(path.c_str());
   os::Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0660));
-  if (!file) os::fail("cannot create " + path.string());
+  // A daemon that has only the file's group must write too, whatever the umask.
+  if (!file || ::fchmod(file.get(), 0660) != 0) os::fail("cannot create " + path.string());
   errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   if (errno != 0) os::fail("cannot create " + path.string());
   return file;

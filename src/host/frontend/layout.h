@@ -8,7 +8,7 @@
 namespace canopy::frontend {
 
 // "CNPYFE" and the version of the layout.
-inline constexpr std::uint64_t kLayoutMagic = 0x0009'4546'5950'4E43;
+inline constexpr std::uint64_t kLayoutMagic = 0x000A'4546'5950'4E43;
 // Those that canopyd may ask for, those written ahead, and a margin.
 inline constexpr int kHeldFrames = 420;
 inline constexpr int kRingFrames = kHeldFrames + kMaxFramesAhead + 20;

@@ -15,6 +15,21 @@ constexpr LocalNs kFileCheckNs = 10 * kNsPerSecond;
 constexpr LocalNs kBacklogDrainsNs = 300 * kNsPerMs;
 constexpr double kChoiceLastsS = 600;
 
+// Either may be the wrong one: the signal's time is counted on by a clock that a paused virtual machine
+// stops.
+gnss::NavigationData records_near_both(gnss::NavigationData data, gnss::GpsTime one, gnss::GpsTime other) {
+  const auto is_of_one = [&](const gnss::Ephemeris& record) {
+    return std::abs(record.toe - one) < std::abs(record.toe - other);
+  };
+  gnss::NavigationData rest = data;
+  std::erase_if(rest.ephemerides, is_of_one);
+  std::erase_if(data.ephemerides, std::not_fn(is_of_one));
+  data = gnss::records_near(data, one, frontend::kMaxEphemerides / 2);
+  std::ranges::copy(gnss::records_near(rest, other, frontend::kMaxEphemerides / 2).ephemerides,
+                    std::back_inserter(data.ephemerides));
+  return data;
+}
+
 }  // namespace
 
 hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& navigation, LocalNs now) {
@@ -36,6 +51,7 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
                                    .sample_delay_s = s.live() ? std::nullopt : std::optional(0.0),
                                    .link_range_m = s.link_range_m,
                                    .tuner_limit_hz = s.tuner_limit_hz,
+                                   .time_covers_present = s.live(),
                                    .ranging_partners = static_cast<int>(s.ranging_partners)};
   return s.live() ? frontend::with_sample_delay(assistance, s.sample_delay_s) : assistance;
 }
@@ -83,8 +99,13 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
       if (file_.ephemerides.empty()) return;
     }
   }
-  if (chosen_for_ && std::abs(time - *chosen_for_) < kChoiceLastsS) return;
-  chosen_for_ = time;
+  const gnss::GpsTime given = time;
+  const gnss::GpsTime shown{signal_epoch_, 0};
+  const bool for_both = shown.seconds != 0 && std::abs(shown - given) > kChoiceLastsS;
+  if (chosen_for_ && std::abs(given - *chosen_for_) < kChoiceLastsS && chose_for_both_ == for_both) return;
+  chosen_for_ = given;
+  chose_for_both_ = for_both;
+  if (for_both && gnss::covers(vetted_, shown, settings_.systems)) time = shown;
   const std::string left_out = gnss::describe_left_out(file_, time);
   if (std::exchange(left_out_, left_out) != left_out && !left_out.empty()) warn_(left_out);
   // A file that does not cover the time replaces no record, but its warnings count.
@@ -94,7 +115,8 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
     std::ranges::remove_copy_if(gnss::records_near(vetted_, time, frontend::kMaxEphemerides).ephemerides,
                                 std::back_inserter(in_force_.ephemerides), gnss::usable);
   }
-  feeder_.set_navigation(gnss::records_near(in_force_, time, frontend::kMaxEphemerides));
+  feeder_.set_navigation(for_both ? records_near_both(in_force_, given, shown)
+                                  : gnss::records_near(in_force_, time, frontend::kMaxEphemerides));
   gnss::require_coverage(vetted_, time, settings_.navigation, settings_.systems);
 }
 

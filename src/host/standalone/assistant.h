@@ -21,6 +21,9 @@ class Assistant {
   void renew_navigation(gnss::GpsTime time);
   // From any thread: read the file at the next renewal, whether or not it seems to have changed.
   void request_reload() { reload_ = true; }
+  // From any thread: the present GPS second, by the device's last output. The wall clock may be hours from
+  // it.
+  void note_signal_time(Epoch epoch) { signal_epoch_ = epoch; }
 
  private:
   // A file's inode, size and times of change.
@@ -36,6 +39,8 @@ class Assistant {
   std::optional<Version> read_version_;
   std::string complaint_;  // the last one about reading the file
   std::optional<gnss::GpsTime> chosen_for_;
+  bool chose_for_both_ = false;  // the signal's time too
+  std::atomic<Epoch> signal_epoch_ = 0;
   std::string left_out_;  // the last warning about satellites that are not used
   std::atomic<bool> reload_ = false;
 };

@@ -25,6 +25,8 @@ class FrontEnd {
   bool finished() const;
   // Reads the navigation file again within a second.
   void reload() { assistant_.request_reload(); }
+  // As in Assistant.
+  void note_signal_time(Epoch epoch) { assistant_.note_signal_time(epoch); }
   // Passes the requests for ranging on to the driver, without waiting.
   void send_requests() { sensors_.wake(); }
   // Live samples that were lost in pieces too small to be placed as gaps.

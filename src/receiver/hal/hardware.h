@@ -27,9 +27,9 @@ struct Assistance {
   double frequency_limit_ppm = 0;
   double link_kbit_s = 0;
   // The most by which the oscillator's reading lags the samples at the antenna, as it does when samples are
-  // dated by their arrival. Nothing if the front end cannot say. The deadline then rests on `time`, which
-  // must be the host's present time within its limit.
-  std::optional<double> sample_delay_s = 0;
+  // dated by their arrival. It is 0 if they are dated at the antenna. A device gives no output until it is
+  // stated.
+  std::optional<double> sample_delay_s{};
   double link_range_m = 0;  // no neighbour that is heard is further off; 0 if that is not known
   // The most that the tuner adds to every carrier. It is 0 if the tuner runs from the samples' oscillator.
   double tuner_limit_hz = kMostCarrierOffsetHz;

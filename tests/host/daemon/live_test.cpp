@@ -178,6 +178,29 @@ TEST_F(LiveDaemon, NamesAWallClockThatIsAnHourWrong) {
   EXPECT_NEAR(status(1).value("time_error_seconds", 0.0), 3600, 90);
 }
 
+TEST_F(LiveDaemon, StartsWithNmeaByUdpThoughNoSyncEverEnds) {
+  shim_.set_sync_ms(1e6);
+  const Running daemon = start(0.1, {"--nmea", "udp://" + own_address(10110)});
+  EXPECT_TRUE(daemon.prints("the front end is silent")) << daemon.printed();
+}
+
+TEST_F(LiveDaemon, GivesNoFixFromSamplesThatWaitedThroughItsRestart) {
+  cn0_dbhz_ = 38;
+  Running first = start(70);
+  {
+    const std::jthread driver = start_driver();
+    read_lines(first, 3, is_fix);
+    first.signal(SIGKILL);
+    first.ending();
+  }
+  const Running second = start_again();
+  const std::jthread driver = start_driver(2000);
+  const auto is_late_or_fix = [](const hal::Output& output) {
+    return is_fix(output) || output.reason_code == hal::Reason::kSamplesLate;
+  };
+  for (const client::Line& line : read_lines(second, 4, is_late_or_fix)) EXPECT_FALSE(is_fix(line.output));
+}
+
 class LosingSamples : public LiveDaemon, public ::testing::WithParamInterface<int> {};
 
 TEST_P(LosingSamples, IsNamedAndFixesReturn) {

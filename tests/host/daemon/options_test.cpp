@@ -140,7 +140,12 @@ TEST(Options, GalileoIsUsedOnlyWithItsCodes) {
 
 TEST(Options, ShippedConfigFileIsValid) {
   const std::string shipped = CANOPY_SOURCE_DIR "/packaging/canopyd.toml";
-  const Options options = parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-"});
+  EXPECT_THAT(refusal([&] {
+                parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-"});
+              }),
+              HasSubstr("need --sample-delay-s"));
+  const Options options =
+      parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-", "--sample-delay-s", "0.1"});
   EXPECT_TRUE(standalone_of(options).live());
   EXPECT_EQ(options.multicast.interface, "wlan0");
 }
@@ -170,7 +175,8 @@ TEST_F(Daemons, BadInputIsRefusedWithItsCause) {
       {playing(1) + Words{"--sample-delay-s", "0.6"}, "--sample-delay-s"},
       {bare(1) + raw + time, "--position is required"},
       {bare(1) + raw + time + Words{"--position", "147.6,-122.3,20"}, "latitude, longitude and height"},
-      {bare(1) + Words{"--frontend", file(1, ".sigmf-data")}, "use --samples"},
+      {behind_driver(1, file(1, ".sigmf-data")), "use --samples"},
+      {bare(1) + Words{"--frontend", "f"}, "--navigation has no effect with --frontend"},
       {bare(1) + Words{"--samples", dir_.write("empty.bin", ""), "--format", "ci8", "--rate", "2e6"} + time +
            place,
        "holds no samples"},

@@ -155,13 +155,12 @@ TEST_F(Daemons, ExitsWhenADriverThatNeverClosedItsFrontEndHasRestarted) {
 TEST_F(Daemons, RunsBehindADriverOnlyIfItOrTheUserLimitsTheDelayOfItsSamples) {
   frontend::Feeder feeder(2048, dir_ / "block");
   feeder.set_clock(os::monotonic_ns(), 0);
-  const Words words{kCanopyd,     "--id",           "1",        "--solo",
-                    "--data",     file(1, ".data"), "--listen", file(1, ".socket"),
-                    "--frontend", dir_ / "block"};
+  const Words words = behind_driver(1, dir_ / "block");
   hal::Assistance assistance;
   assistance.time = gnss::parse_utc("2024-03-01T08:00:00Z");
   for (const auto& [delay_s, cause] :
        {std::pair<std::optional<double>, const char*>{0.6, "sample_delay_s of 0.6"},
+        {hal::Assistance().sample_delay_s, "Give --sample-delay-s"},
         {std::nullopt, "Give --sample-delay-s"}}) {
     assistance.sample_delay_s = delay_s;
     feeder.set_assistance(assistance);

@@ -176,7 +176,7 @@ TEST(Status, GivesBothBoundsAndSaysWhyOneIsWide) {
   status.nmea_bound = formats::StatedBound::kSound;
   const auto json = nlohmann::json::parse(status_json(status));
   EXPECT_THAT(json.value("bound", ""),
-              AllOf(HasSubstr("within 13200 m, and within 42 m if"), HasSubstr("no crowd")));
+              AllOf(HasSubstr("within 20000 m, and within 42 m if"), HasSubstr("no crowd")));
   EXPECT_EQ(json["bound_cause"], "no_crowd");
   EXPECT_EQ(json["sound_bound_h_meters"], 41.5);
   EXPECT_EQ(json["nmea_bound"], "sound");
@@ -188,6 +188,26 @@ TEST(Status, GivesBothBoundsAndSaysWhyOneIsWide) {
   const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/daemon.md");
   for (const device::BoundCauseText& text : device::bound_cause_texts())
     EXPECT_THAT(manual, HasSubstr("| `" + std::string(text.code) + "` |"));
+}
+
+TEST(Status, AWideBoundDoesNotShowHowFarTheDeviceHasMoved) {
+  const auto pages = [](double bound_m) {
+    hal::Output output = testing::some_fix(5);
+    output.fix.bound_h_m = bound_m;
+    Status status;
+    status.last = last_output(output);
+    EXPECT_GE(nlohmann::json::parse(status_json(status)).value("bound_h_meters", 0.0), bound_m);
+    return status_json(status) + status_metrics(status);
+  };
+  EXPECT_EQ(pages(13'210), pages(16'190));
+  EXPECT_NE(pages(40), pages(41));
+}
+
+TEST(Status, AnErrorOfTheTimeThatIsNoNumberIsLeftOut) {
+  Status status;
+  status.has_locked = true;
+  status.health.assisted_time_error_s = NAN;
+  EXPECT_THAT(status_metrics(status), Not(HasSubstr("time_error_seconds")));
 }
 
 TEST(Status, CountsEachSystemAndAnOldFixIsNoFix) {
@@ -247,6 +267,49 @@ TEST(InputMonitor, CountsTheFramesThatADriverLeftOut) {
     monitor.count_frames();
   }
   EXPECT_EQ(monitor.inputs().lost_sample_ms, 4);
+}
+
+TEST(InputMonitor, CountsAllOfALongGap) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver receiver(feeder.path(), [] { return 2000 * kNsPerSecond; });
+  InputMonitor monitor(receiver, {}, true);
+  for (const std::int64_t frame : {100, 1'000'101}) {
+    feeder.begin_frame(frame);
+    feeder.commit_frame(frame);
+    monitor.count_frames();
+  }
+  EXPECT_NEAR(static_cast<double>(monitor.inputs().lost_sample_ms), 1e6, 1e4);
+}
+
+TEST(InputMonitor, TheUsersDelayGuardsAgainstLateSamplesAsADriversDoes) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  hal::Assistance assistance;
+  assistance.sample_delay_s = 0;
+  feeder.set_assistance(assistance);
+  std::int64_t now_ns = 0;
+  frontend::Receiver receiver(feeder.path(), [&] { return now_ns; });
+  InputMonitor(receiver, {}, true, 0.1).poll();
+  EXPECT_EQ(receiver.deadline(testing::some_fix(1), kNsPerSecond).why_missed, hal::Reason::kNone);
+  now_ns = 4 * kNsPerSecond;
+  EXPECT_EQ(receiver.deadline(testing::some_fix(2), 5 * kNsPerSecond).why_missed, hal::Reason::kSamplesLate);
+}
+
+TEST(InputMonitor, SkipsAssistanceThatIsNoNumber) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver receiver(feeder.path());
+  InputMonitor monitor(receiver, {}, true, 0.1);
+  hal::Assistance told;
+  for (double* field :
+       {&told.position.lat_deg, &told.position.height_m, &told.position_limit_m, &told.frequency_ppm}) {
+    for (const double value : {std::nan(""), 1.0}) {
+      *field = value;
+      feeder.set_assistance(told);
+      EXPECT_EQ(monitor.poll().assistance.has_value(), value == 1);
+    }
+  }
 }
 
 TEST(InputMonitor, PassesOnOnlyTheChosenSystems) {

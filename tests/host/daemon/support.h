@@ -128,6 +128,10 @@ class Daemons : public ::testing::Test {
     return {kCanopyd,          "--config", dir_ / "canopyd.toml", "--id",  std::to_string(id),    "--data",
             file(id, ".data"), "--listen", file(id, ".socket"),   "--udp", own_address(4700 + id)};
   }
+  Words behind_driver(int id, const std::string& memory) const {
+    return {kCanopyd,          "--id",     std::to_string(id),  "--solo",     "--data",
+            file(id, ".data"), "--listen", file(id, ".socket"), "--frontend", memory};
+  }
   Words playing(int id) const { return bare(id) + Words{"--samples", file(id, ".sigmf-meta")}; }
 
   // Empty while the daemon does not answer.

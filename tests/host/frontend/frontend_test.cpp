@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -278,6 +279,14 @@ TEST(Receiver, TellsOfOverdueFramesUntilTheFeederTakesThatBack) {
   for (int poll = 0; poll < 2; ++poll) EXPECT_DOUBLE_EQ(receiver.poll().overdue_s, 0.064);
   feeder.set_overdue(0);
   EXPECT_EQ(receiver.poll().overdue_s, 0);
+}
+
+TEST(Feeder, ItsFilesGroupMayWriteUnderTheUsualUmask) {
+  const testing::Scratch dir;
+  const mode_t before = ::umask(022);
+  const Feeder feeder(1, dir / "block");
+  ::umask(before);
+  EXPECT_EQ(std::filesystem::status(dir / "block").permissions(), std::filesystem::perms{0660});
 }
 
 }  // namespace

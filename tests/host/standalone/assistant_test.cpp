@@ -88,6 +88,24 @@ TEST(Assistant, ReadsAFileThatItCouldNotReadThoughItsTimeStaysTheSame) {
   EXPECT_NO_THROW(assistant.renew_navigation(gnss::parse_utc("2024-03-05T08:00:00Z")));
 }
 
+TEST(Assistant, KeepsTheRecordsOfTheSignalsTimeWhereverTheWallClockSteps) {
+  const testing::Scratch dir;
+  const gnss::GpsTime today = gnss::parse_utc("2024-03-01T08:00:00Z");
+  Settings settings;
+  settings.samples.start = today;
+  settings.navigation = dir.write("nav.rnx", navigation_at("2024-03-01T08:00:00Z"));
+  const Warn warn = [](const std::string&) {};
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  Assistant assistant(settings, warn, feeder, 0);
+  assistant.note_signal_time(today.seconds);
+  for (const double step_s : {3600.0, 36000.0, -86400.0, -1.7e9}) {
+    EXPECT_NO_THROW(assistant.renew_navigation(today + step_s));
+    const auto navigation = frontend::Receiver(feeder.path()).poll().navigation;
+    EXPECT_TRUE(gnss::covers(*navigation, today, gnss::SystemSet::all())) << step_s;
+  }
+}
+
 TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   const testing::Scratch dir;
   auto replace = [&, version = 0](const std::string& text) mutable {

@@ -207,6 +207,7 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   }
   assistance.position = assisted_position(world, device, time_s);
   assistance.position_limit_m = limits.position_m;
+  assistance.sample_delay_s = 0;
   assistance.position_follows = limits.follows;
   assistance.frequency_ppm = assisted_frequency_ppm(world, device, time_s);
   assistance.frequency_limit_ppm = limits.frequency_ppm;
