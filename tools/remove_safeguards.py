@@ -98,7 +98,8 @@ class Copy:
         results = self.build / "results.xml"
         folder = next((self.build / "tests").rglob(f"{suite}/CTestTestfile.cmake")).parent
         subprocess.run(["ctest", "--test-dir", folder, f"-j{self.jobs}", "--quiet", "--tests-regex", tests,
-                        "--timeout", "900", "--test-output-size-failed", "10000000", "--output-junit", results])
+                        "--timeout", "900", "--test-output-size-failed", "10000000",
+                        "--output-junit", results])
         cases = ElementTree.parse(results).findall("testcase")
         if not cases:
             sys.exit(f"the suite {suite} has no test that matches `{tests}`")
@@ -135,7 +136,8 @@ def main() -> int:
         for suite in sorted({removal.suite for removal in removals}):
             tests = "|".join(removal.tests for removal in removals if removal.suite == suite)
             if failures := copy.failures(suite, tests):
-                sys.exit("These fail with every safeguard in place:\n" + "".join(each.output for each in failures))
+                print(*(failure.output for failure in failures))
+                sys.exit("These fail with every safeguard in place:\n  " + "\n  ".join(map(str, failures)))
         for removal in removals:
             failures = copy.failures_without(removal)
             if not failures:
