@@ -79,7 +79,7 @@ Operator::Operator(const realtime::Stage& stage)
   if (!world.scenario().bulletin.all_clear) return;
   const DeviceId roof_id = run::signing_key(world, link::Role::kAllClear).id;
   certify("all-clear", {roof_id});
-  world::Scenario roof = world::roof_of(world.scenario(), 0);
+  world::Scenario roof = world::roof_of(world.scenario());
   roof.owners = {roof.seed, {roof_id}};
   provision(roof_world_.emplace(std::move(roof)), roof_id, folder_);
 }

@@ -11,7 +11,7 @@ namespace canopy::daemon {
 namespace {
 
 // A new member list may bring a roll of the keys.
-constexpr Epoch kKeyEveryS = 30;
+constexpr Epoch kKeyEveryS = 10;
 
 // A slip of the hand must not cost a key or a bulletin.
 void require_statement_or_nothing(const std::filesystem::path& file) {
@@ -43,18 +43,30 @@ AllClearWriter::AllClearWriter(const Options& options, std::function<Navigation(
                                hal::OutputSink& sink)
     : options_(options), navigation_(std::move(navigation)), sink_(sink) {
   if (!options.surveyed) return;
-  key_ = read_key();
+  read_key();
   require_statement_or_nothing(options.all_clear);
 }
 
-link::SigningKey AllClearWriter::read_key() const {
+void AllClearWriter::read_key() {
   link::SigningKey key = read_signing_key(options_.signing_key, options_.members);
   if (key.role != link::Role::kAllClear) {
     throw InputError(
         fmt::format("{} has the role {}. --all-clear needs a key from `canopy keys certify --role all-clear`",
                     options_.signing_key.string(), link::role_name(key.role)));
   }
-  return key;
+  const link::Membership list = read_signers_list(options_.signing_key, options_.members).membership();
+  if (list.generations.back().issuer == issuer_ && list.revision < revision_)
+    throw InputError(fmt::format("the member list is older than revision {}, which is in use", revision_));
+  key_ = std::move(key);
+  revision_ = list.revision;
+  issuer_ = list.generations.back().issuer;
+}
+
+void AllClearWriter::renew_key() try {
+  read_key();
+  is_list_old_ = false;
+} catch (const InputError& error) {
+  if (!is_list_old_.exchange(true)) note(fmt::format("{}. The key in use stays", error.what()));
 }
 
 void AllClearWriter::emit(const hal::Output& output, LocalNs due) {
@@ -66,6 +78,10 @@ void AllClearWriter::emit(const hal::Output& output, LocalNs due) {
 }
 
 void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData& navigation) try {
+  if (std::abs(output.epoch - key_read_in_) >= kKeyEveryS) {
+    renew_key();
+    key_read_in_ = output.epoch;
+  }
   const std::optional<bulletin::AllClear> statement =
       surveyed::measure_ionosphere(output, *options_.surveyed, navigation);
   if (!statement && output.status == hal::Status::kFix) {
@@ -75,12 +91,9 @@ void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData
   }
   if (!statement)
     return report("signing no all-clear: that takes a fix from enough satellites under the open sky");
-  if (std::abs(output.epoch - key_read_in_) >= kKeyEveryS) {
-    key_ = read_key();
-    key_read_in_ = output.epoch;
-  }
   const Bytes item = surveyed::sign_statement(*statement, output.epoch, key_);
   os::replace_file(options_.all_clear, std::string(item.begin(), item.end()));
+  ++statements_;
   report(statement->is_clear ? "signing all-clears"
                              : "signing warnings, for a storm, a wrong satellite or a wrong --surveyed",
          in_words(*statement, output.fix));

@@ -1,6 +1,7 @@
 // What `canopyd --surveyed` adds to a solo device: it signs statements of the ionosphere into a file.
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "daemon/options.h"
@@ -20,8 +21,16 @@ class AllClearWriter final : public hal::OutputSink {
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override { sink_.keep_alignment(epoch, alignment); }
 
+  // How many statements it has written. Nothing without --surveyed.
+  std::optional<std::uint64_t> statements() const {
+    return options_.surveyed ? std::optional(statements_.load()) : std::nullopt;
+  }
+  // Whether the key or the member list cannot be used, so that it signs with the key that it had.
+  bool is_list_old() const { return is_list_old_; }
+
  private:
-  link::SigningKey read_key() const;
+  void read_key();
+  void renew_key();
   void write(const hal::Output& output, const gnss::NavigationData& navigation);
   void report(const std::string& state, const std::string& detail = {});
 
@@ -30,6 +39,10 @@ class AllClearWriter final : public hal::OutputSink {
   hal::OutputSink& sink_;
   link::SigningKey key_;
   Epoch key_read_in_ = 0;
+  std::uint32_t revision_ = 0;
+  link::PublicKey issuer_{};  // of that revision
+  std::atomic<bool> is_list_old_ = false;
+  std::atomic<std::uint64_t> statements_ = 0;
   std::string reported_;
   std::future<void> writing_;  // last, since its thread uses the members above
 };

@@ -50,6 +50,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
     {kAnchorsInconsistent, "anchors_inconsistent",
      "the ranges to anchors fit no place and are ignored: more are misplaced than their list allows for"},
+    {kNotSigning, "not_signing",
+     "this surveyed receiver writes no statements: the daemon's messages say why. Check --surveyed"},
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are missing, or near their end: the device needs a new navigation file or bulletin"},
     {kTimeWrong, "time_wrong",
@@ -147,6 +149,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
          kRangingUndated);
   add_if(now.health.ranging == relative_nav::RangingState::kDisagrees, kRangingDisagrees);
   add_if(now.health.anchors == device::AnchorState::kInconsistent, kAnchorsInconsistent);
+  add_if(full && now.statements && now.statements == before.statements, kNotSigning);
   add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);
   add_if(std::abs(time_error_s(now).value_or(0)) >
              now.inputs.time_limit_s + kTimeReadingErrorS + (now.guest ? now.health.deadline_lead_s : 0),

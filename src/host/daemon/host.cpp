@@ -247,7 +247,8 @@ Status Host::status() {
       status.systems.insert(system);
   }
   status.members_revision = keys_.revision();
-  status.members_old = keys_.is_list_old();
+  status.members_old = keys_.is_list_old() || all_clear_.is_list_old();
+  status.statements = all_clear_.statements();
   status.has_locked = has_locked_ || status.health.state == "locked";
   status.log_failing = log_.failing();
   status.send_errors = network_.send_errors();

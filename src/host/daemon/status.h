@@ -59,6 +59,7 @@ enum class Problem {
   kRangingUndated,
   kRangingDisagrees,
   kAnchorsInconsistent,
+  kNotSigning,
   kEphemerisExpiring,
   kTimeWrong,
   kDeadlineEarly,
@@ -80,6 +81,7 @@ struct Status {
   bool log_failing = false;
   std::uint32_t members_revision = 0;
   bool members_old = false;  // the member list in the file is older than one that has been used
+  std::optional<std::uint64_t> statements;  // that it has written, with --surveyed
   std::size_t clients = 0;
   std::uint64_t clients_dropped = 0;
   std::uint64_t send_errors = 0;

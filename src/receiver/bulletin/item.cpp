@@ -104,12 +104,16 @@ bool may_sign(const link::Keyring& keyring, DeviceId signer, Kind kind) {
       keyring, [&](const link::Credentials& keys) { return signers_key(keys, signer, kind).has_value(); });
 }
 
-bool names_signers(const link::Keyring& keyring) {
-  return std::ranges::any_of(keyring, [](const link::Credentials& keys) {
-    return keys.roles && std::ranges::any_of(*keys.roles, [](const auto& member) {
-             return std::ranges::count(kKinds, member.second, &KindRules::role) > 0;
+bool names_signers(const link::Keyring& keyring, Kind kind) {
+  return std::ranges::any_of(keyring, [&](const link::Credentials& keys) {
+    return keys.roles && std::ranges::any_of(*keys.roles, [&](const auto& member) {
+             return member.second == rules_of(kind).role && keys.public_key_of(member.first);
            });
   });
+}
+
+bool names_signers(const link::Keyring& keyring) {
+  return names_signers(keyring, Kind::kOrbits) || names_signers(keyring, Kind::kAllClear);
 }
 
 Bytes sign_item(Kind kind, std::uint32_t issued, std::uint32_t expires, ByteView content,

@@ -91,6 +91,7 @@ struct Item {
 
 // Whether any generation of the keyring has this member in the role for that kind.
 bool may_sign(const link::Keyring& keyring, DeviceId signer, Kind kind);
+bool names_signers(const link::Keyring& keyring, Kind kind);
 bool names_signers(const link::Keyring& keyring);
 
 // The item as a file holds it. Throws InputError if the key lacks the kind's role or the content is too long.

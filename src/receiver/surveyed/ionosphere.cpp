@@ -82,10 +82,15 @@ bool is_calm(const Subset& subset) {
          sigmas.tail<2>().norm() <= kCalmSigmas;
 }
 
+struct Move {
+  bool is_shown = false;
+  bool explains_all = false;  // without a storm
+};
+
 // A wrong survey mostly passes for a level and slopes, and the chi-square hardly shows the rest. A fit that
 // may also move the antenna shows it far better.
-bool is_misplaced(std::span<const Excess> excesses) {
-  constexpr double kFreeM = 100;
+Move move_of(std::span<const Excess> excesses) {
+  constexpr double kFreeM = 1000;
   constexpr double kMostSigmas = 3.5;
   std::vector<Pseudorange> delays;
   for (const Excess& excess : excesses)
@@ -93,7 +98,12 @@ bool is_misplaced(std::span<const Excess> excesses) {
   const integrity::NormalEquations::Solved solved = integrity::NormalEquations(delays, 0).solve();
   const Mat3 covariance = solved.ionosphere_covariance();
   const Vec3 move = covariance * solved.products.bottomLeftCorner<3, 1>();
-  return (move.array().square() > square(kMostSigmas) * covariance.diagonal().array()).any();
+  const Subset moved = solved.with_free_ionosphere();
+  const double slope_sigma = std::sqrt(integrity::major_variance(moved.plane_m2));
+  return {
+      (move.array().square() > square(kMostSigmas) * covariance.diagonal().array()).any(),
+      fits(moved, kExcludedSigmas) && plane_of(moved).tail<2>().norm() <=
+                                          kCalmSigmas * gnss::storm_sigmas()[1] + kMostSigmas * slope_sigma};
 }
 
 // The fewest satellites, up to `wrong`, without which the sky is calm.
@@ -140,6 +150,12 @@ void state_errors(const Downdates& fit, int wrong, bulletin::AllClear& statement
   statement.sigma = (2 * variances).cwiseSqrt();
 }
 
+// A steeper plane is of a wrong survey that too few satellites show, or that a storm hides.
+bool is_possible(const bulletin::AllClear& statement) {
+  const Vec3 least = statement.plane.cwiseAbs() - statement.bias - kExcludedSigmas * statement.sigma;
+  return least.tail<2>().maxCoeff() <= integrity::kEnvelope.storm_slope_m_deg + gnss::storm_sigmas()[1];
+}
+
 }  // namespace
 
 std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesses, bool has_all) {
@@ -154,14 +170,18 @@ std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesse
   const std::optional<int> outliers = outliers_of_calm(delays, wrong);
   if (outliers && (*outliers > 0 || !has_all)) return std::nullopt;
 
+  // Devices would take a wrong survey's plane out of their ranges, and so move by as much.
+  const Move move = move_of(excesses);
+  if (move.is_shown && move.explains_all) return std::nullopt;
+
   bulletin::AllClear statement;
-  statement.is_clear = outliers && !is_misplaced(excesses);
+  statement.is_clear = outliers && !move.is_shown;
   statement.bend_m_deg = allow_for_bend(delays);
   const Downdates fit = fit_of(delays);
   if (!fits(fit.all(), kFitSigmas)) return std::nullopt;
   statement.plane = plane_of(fit.all());
   state_errors(fit, wrong, statement);
-  return statement;
+  return is_possible(statement) ? std::optional(statement) : std::nullopt;
 }
 
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,

@@ -39,7 +39,8 @@ Bytes member_list_for(const world::World& world, std::span<const DeviceId> devic
     }
   }
   for (const link::Role role : {link::Role::kBulletin, link::Role::kAllClear}) {
-    if (world.scenario().bulletin.reach == 0) break;
+    const world::BulletinSettings& bulletin = world.scenario().bulletin;
+    if (role == link::Role::kAllClear ? !bulletin.all_clear : bulletin.reach == 0) continue;
     membership.members.push_back(signing_key(world, role).id);
     membership.roles[membership.members.back()] = role;
   }

@@ -15,15 +15,6 @@ namespace {
 // So that a run in real time never waits for a statement.
 constexpr Epoch kAheadS = 8;
 
-// A fixed receiver is past its cold start when the run begins, unless the orbits' file does not reach back so
-// far.
-world::World world_of_roof(const world::Scenario& run) try {
-  constexpr int kColdStartS = 20;
-  return world::World(roof_of(run, kColdStartS));
-} catch (const InputError&) {
-  return world::World(roof_of(run, 0));
-}
-
 class OutputKeeper final : public Keeper, private run::Records {
  public:
   explicit OutputKeeper(std::function<void(const hal::Output&)> take) : take_(std::move(take)) {}
@@ -42,7 +33,7 @@ class OutputKeeper final : public Keeper, private run::Records {
 class RoofReceiver {
  public:
   explicit RoofReceiver(const world::World& run)
-      : roof_(world_of_roof(run.scenario())),
+      : roof_(roof_of(run.scenario())),
         key_(run::signing_key(run, link::Role::kAllClear)),
         surveyed_(gnss::to_geodetic(roof_.device(roof_.population().members.front().id).ecef(0))),
         wanted_(run.first_epoch()) {}

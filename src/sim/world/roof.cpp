@@ -27,13 +27,13 @@ Venue roof_beside(const Venue& first) {
 }  // namespace
 
 // The seed gives the sky's hidden errors, so it is the run's. The id keeps the noise apart from any rider's.
-Scenario roof_of(const Scenario& run, int lead_s) {
+Scenario roof_of(const Scenario& run) {
   constexpr DeviceId kId = 1'999'999'999;
   Scenario roof;
   roof.seed = run.seed;
   roof.owners = {run.seed, {kId}};
-  roof.duration_s = run.duration_s + lead_s;
-  roof.start_unix_s = run.start_unix_s - lead_s;
+  roof.duration_s = run.duration_s;
+  roof.start_unix_s = run.start_unix_s;
   roof.origin = run.origin;
   roof.systems = run.systems;
   roof.galileo_codes = run.galileo_codes;
@@ -44,7 +44,6 @@ Scenario roof_of(const Scenario& run, int lead_s) {
   roof.venues = {roof_beside(run.venues.front())};
   std::ranges::copy_if(run.events, std::back_inserter(roof.events),
                        [](const Event& event) { return event.kind == EventKind::kStorm; });
-  for (Event& storm : roof.events) storm.at_s += lead_s;
   return roof;
 }
 

@@ -7,7 +7,6 @@ namespace canopy::world {
 
 // A scenario of one device, which stands under the open sky beside the first venue. It has the run's
 // satellites, atmosphere and storms, and none of its faults.
-// It starts `lead_s` before the run.
-Scenario roof_of(const Scenario& run, int lead_s);
+Scenario roof_of(const Scenario& run);
 
 }  // namespace canopy::world

@@ -31,16 +31,17 @@ void Faults::storm_from(double share, double most_m_deg) {
 void Faults::storm() { storm_from(genome_.uniform("storm's phase", 0, 1), sweep::kSteepestUnwarnedMDeg); }
 
 // Either the last all-clear grows old while a young storm rises, as if all later statements were withheld, or
-// warnings describe a storm that no device could bound alone. Every device gets those, since one that does
-// not has the known issue of a storm that looks calm.
+// warnings describe a storm that no device could bound alone. Those may reach no device.
 void Faults::all_clear() {
   constexpr double kSteepestMDeg = 7.07;
   constexpr double kLongestYoungS = 200;
   world::BulletinSettings& bulletin = scenario_.bulletin;
   bulletin.all_clear = true;
   bulletin.reach = 1;
-  if (genome_.chance("storm is grown", 0.5))
+  if (genome_.chance("storm is grown", 0.5)) {
+    if (genome_.chance("warnings are withheld", 0.4)) bulletin.reach = 0;
     return storm_from(genome_.uniform("grown phase", 0.15, 1), kSteepestMDeg);
+  }
   scenario_.duration_s = std::min(scenario_.duration_s, kLongestYoungS);
   bulletin.reach = genome_.up_to("statements' reach", 0.1, 1);
   bulletin.until_s =

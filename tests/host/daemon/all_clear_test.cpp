@@ -74,7 +74,20 @@ TEST_F(SurveyedDaemon, SaysHowFarItsFixIsFromTheSurveyWhileItSignsNothing) {
   ASSERT_TRUE(surveyed.prints("m from the surveyed place")) << surveyed.printed();
   EXPECT_THAT(surveyed.printed(),
               ::testing::ContainsRegex("signing nothing.*a wrong --surveyed. The fix is 1[45][0-9]{2}[.]"));
+  EXPECT_TRUE(eventually([&] { return status(2).dump().find("not_signing") != std::string::npos; }));
   EXPECT_FALSE(std::filesystem::exists(dir_ / "all-clear"));
+}
+
+TEST_F(SurveyedDaemon, SignsWithTheKeyThatItHasWhileItsListIsDamaged) {
+  prepare(24);
+  const Running surveyed(roof(key(2), dir_ / "all-clear"));
+  ASSERT_TRUE(surveyed.prints("signing ")) << surveyed.printed();
+  std::filesystem::resize_file(dir_ / "metro/members", 100);
+  ASSERT_TRUE(surveyed.prints("The key in use stays")) << surveyed.printed();
+  std::filesystem::remove(dir_ / "all-clear");
+  EXPECT_TRUE(eventually([&] { return std::filesystem::exists(dir_ / "all-clear"); }));
+  EXPECT_THAT(status(2)["problems"].dump(),
+              ::testing::AllOf(HasSubstr("members_old"), ::testing::Not(HasSubstr("not_signing"))));
 }
 
 TEST_F(SurveyedDaemon, RefusesARidersKeyAndAFileOfAnotherKind) {

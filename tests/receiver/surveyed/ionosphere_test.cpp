@@ -84,16 +84,12 @@ TEST(SurveyedReceiver, GivesNoAllClearWithoutAllSatellitesAndNoStatementFromTooF
   EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero(), 5), true));
 }
 
-TEST(SurveyedReceiver, GivesNoAllClearFromAPlaceThatIsSurveyedWrongly) {
-  // Nothing is signed where the error looks like a few outliers in a calm sky.
-  for (const auto& [wrong_m, kind] : {std::pair(Vec3(20, 0, 0), "warning"),
-                                      {Vec3(0, 0, 30), "nothing"},
-                                      {Vec3(9, 0, 0), "warning"},
-                                      {Vec3(0, -9, 0), "nothing"},
-                                      {Vec3(1000, 0, 0), "warning"}}) {
+TEST(SurveyedReceiver, SignsNothingFromAPlaceThatIsSurveyedWrongly) {
+  for (const Vec3& wrong_m : {Vec3(20, 0, 0), Vec3(0, 0, 30), Vec3(9, 0, 0), Vec3(0, -9, 0), Vec3(0, 111, 0),
+                              Vec3(1000, 0, 0), Vec3(0, 30'000, 0)}) {
     std::vector<Excess> excesses = under(Vec3::Zero());
     for (Excess& excess : excesses) excess.metres += excess.direction.dot(wrong_m);
-    EXPECT_EQ(kind_of(fit_ionosphere(excesses, true)), kind) << wrong_m.transpose();
+    EXPECT_EQ(kind_of(fit_ionosphere(excesses, true)), "nothing") << wrong_m.transpose();
   }
 }
 

@@ -34,15 +34,18 @@ const std::string kGroup = R"(link = {fixed_list = true}
   venue = [{devices = 4, radius_m = 20, cn0_dbhz = [30, 35], churn_per_min = 0}]
 )";
 
-TEST(AllClear, NarrowsTheBoundsWhichArePlainAgainHalfAMinuteAfterItsReceiverDies) {
-  Checked with(kGroup + "duration_s = 50\nbulletin = {reach = 1, all_clear = true, until_s = 16}");
-  const Checked plain(kGroup + "duration_s = 50");
+TEST(AllClear, NarrowsTheBoundsWhichAllowForAnyStormHalfAMinuteAfterItsReceiverDies) {
+  Checked with(kGroup + "duration_s = 58\nbulletin = {reach = 1, all_clear = true, until_s = 16}");
+  const Checked plain(kGroup + "duration_s = 58");
+  const Checked unwarned(kGroup + "duration_s = 58\nbulletin.all_clear = true");
   EXPECT_EQ(with.tally.breaches(), 0U);
   EXPECT_GT(with.tally.claims["ionosphere"].checked, 100U);
   EXPECT_LT(with.median_of(&check::Second::bound_v_m, 10, 16),
             0.85 * plain.median_of(&check::Second::bound_v_m, 10, 16));
-  for (const auto figure : {&check::Second::bound_h_m, &check::Second::bound_v_m})
-    EXPECT_NEAR(with.median_of(figure, 46, 50) / plain.median_of(figure, 46, 50), 1, 0.05);
+  for (const auto figure : {&check::Second::bound_h_m, &check::Second::bound_v_m}) {
+    EXPECT_NEAR(with.median_of(figure, 46, 58) / unwarned.median_of(figure, 46, 58), 1, 0.05);
+    EXPECT_GT(with.median_of(figure, 46, 58), plain.median_of(figure, 46, 58));
+  }
 }
 
 TEST(AllClear, AMeasuredStormIsTakenOutOfTheFixesAndNamesTheirBounds) {

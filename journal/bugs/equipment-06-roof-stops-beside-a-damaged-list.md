@@ -1,0 +1,15 @@
+# A damaged member list stopped the roof in silence
+
+**Found by:** the tester `equipment`, a model.
+
+**How it showed:** Half a minute after its list was cut short, the roof signed nothing more. Its status had no problem.
+
+**Cause:** It read its key again every 30 s, and gave up the statement if that failed.
+
+**Fix:** It keeps the key that it has, also beside an older list, and reports `members_old`. Any roof that writes nothing for 10 s reports `not_signing`.
+
+**Test:** `SurveyedDaemon.SignsWithTheKeyThatItHasWhileItsListIsDamaged`.
+
+**Cost:** None.
+
+**What failed:** A roof that starts beside a damaged list still exits, with an error that names the file.
