@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ctime>
+
 #include "os/file.h"
 
 namespace canopy::daemon {
@@ -33,6 +35,8 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
       looking_(dropped.size()) {
   for (const std::filesystem::path& path : dropped) dropped_.push_back(read({path}));
   if (os::has_content(kept_.path)) kept_ = read(kept_);
+  device_.bulletins().set_present(gnss::gps_from_unix(static_cast<double>(std::time(nullptr))).seconds,
+                                  false);
   offer_again();
   // The search for a first fix outlasts the write.
   device_.bulletins().hold_back();
@@ -55,11 +59,12 @@ void BulletinFiles::offer(File& file) {
   std::string complaint = file.error;
   file.waits_for_time = false;
   try {
-    for (const bulletin::Shelf::Outcome& outcome :
-         device_.offer_bulletin(Bytes(file.content.begin(), file.content.end()))) {
-      file.waits_for_time = outcome.verdict == bulletin::Shelf::Verdict::kAhead ||
-                            outcome.verdict == bulletin::Shelf::Verdict::kOlder ||
-                            outcome.verdict == bulletin::Shelf::Verdict::kEnded;
+    // The last of each kind counts. A kept file may start with items that were set aside.
+    std::map<bulletin::Kind, bulletin::Shelf::Outcome> outcomes;
+    for (const auto& outcome : device_.offer_bulletin(Bytes(file.content.begin(), file.content.end())))
+      outcomes[outcome.label.kind] = outcome;
+    for (const auto& [kind, outcome] : outcomes) {
+      file.waits_for_time = bulletin::Shelf::is_by_date(outcome.verdict);
       if (const std::string why = why_refused(outcome); !why.empty()) throw InputError(why);
     }
   } catch (const InputError& error) {

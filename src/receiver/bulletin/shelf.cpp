@@ -14,6 +14,7 @@ constexpr std::uint32_t kMarksTag = 0xFFC0'0B01;
 // Among the marks, it starts the entry that names their network. Earlier releases pass over it.
 constexpr std::uint8_t kNetworkKind = 0xFF;
 constexpr std::size_t kMostEarlierMarks = 8;
+constexpr std::size_t kMostAside = 6;
 
 template <typename Content>
 bool hold(Dated<Content>& held, const Label& label, std::optional<Content> content) {
@@ -56,6 +57,29 @@ void Shelf::follow_network() {
   std::copy_n(keyring_.back().issuer.begin(), kLabelBytes - 1, network_.emplace().begin());
 }
 
+void Shelf::set_present(Epoch epoch, bool is_sure) {
+  present_ = epoch;
+  is_sure_ = is_sure;
+  const auto is_wanted = [&](const Item& item) {
+    return wants(item.head.label()) && vouch_for(item.head) == Verdict::kTaken;
+  };
+  std::vector<Item> wanted;
+  std::ranges::copy_if(aside_, std::back_inserter(wanted), is_wanted);
+  if (is_sure && !aside_.empty()) ++edition_;
+  std::erase_if(aside_, [&](const Item& item) { return is_sure || is_wanted(item); });
+  for (Item& item : wanted) offer(std::move(item));
+}
+
+void Shelf::set_aside(const Item& item) {
+  const auto label_of = [](const Item& other) { return other.head.label(); };
+  if (is_sure_ || label_of(item).kind == Kind::kAllClear ||
+      std::ranges::count(aside_, label_of(item), label_of) > 0 || !item.head.verify(keyring_))
+    return;
+  aside_.push_back(item);
+  std::ranges::sort(aside_, {}, [&](const Item& other) { return label_of(other).issued; });
+  if (aside_.size() > kMostAside) aside_.erase(aside_.begin());
+}
+
 void Shelf::use_latest() {
   held_.orbits = latest_.orbits;
   held_.venues = latest_.venues;
@@ -66,7 +90,7 @@ bool Shelf::is_ahead(const Label& label) const {
          label.issued > *present_ + (label.kind == Kind::kAllClear ? kAllClearLifeS / 2 : 2 * kMostAheadS);
 }
 
-// A clock that is behind makes the newest item seem ahead. One that had expired by then does no harm.
+// A clock that is behind makes the newest item seem ahead. One that had expired by then can serve no fix.
 bool Shelf::outranks(const Label& current, const Label& ahead) const {
   return is_ahead(ahead) && !is_ahead(current) && current.holds_in(present_.value_or(0)) &&
          (is_sure_ || current.expires <= ahead.issued);
@@ -158,12 +182,21 @@ void Shelf::mark(const Label& label) {
 }
 
 Shelf::Verdict Shelf::offer(Item item) {
+  const Verdict verdict = take(item);
+  if (is_by_date(verdict)) set_aside(item);
+  return verdict;
+}
+
+Shelf::Verdict Shelf::take(Item& item) {
   if (const Verdict verdict = judge(item.head.label()); verdict != Verdict::kTaken) return verdict;
   const std::optional<Epoch> keys_end = item.head.verify(keyring_);
   item.label = item.head.label();
   if (const Verdict verdict = judge_keys(item.label, keys_end); verdict != Verdict::kTaken) return verdict;
   item.label.expires = static_cast<std::uint32_t>(std::min<Epoch>(item.label.expires, keys_end.value_or(0)));
   if (!unpack(item)) return Verdict::kUnreadable;
+  for (const std::shared_ptr<const Item>& held : items_) {
+    if (held->label.competes_with(item.label)) set_aside(*held);
+  }
   mark(item.label);
   if (item.label.kind != Kind::kAllClear) {
     ++edition_;
@@ -172,7 +205,7 @@ Shelf::Verdict Shelf::offer(Item item) {
   }
   const auto kind_of = [](const std::shared_ptr<const Item>& held) { return held->label.kind; };
   const auto place = std::ranges::upper_bound(items_, item.label.kind, {}, kind_of);
-  items_.insert(place, std::make_shared<const Item>(std::move(item)));
+  items_.insert(place, std::make_shared<const Item>(item));
   held_.all_clears.assign(items_.begin(), std::ranges::upper_bound(items_, Kind::kAllClear, {}, kind_of));
   return Verdict::kTaken;
 }
@@ -185,6 +218,7 @@ std::vector<Shelf::Outcome> Shelf::offer_file(ByteView file) {
 
 Bytes Shelf::lasting_items() const {
   Bytes file;
+  for (const Item& item : aside_) item.append_to(file);
   for (const std::shared_ptr<const Item>& item : items_) {
     if (item->label.kind != Kind::kAllClear) item->append_to(file);
   }

@@ -18,11 +18,9 @@ class Shelf {
   const link::Keyring& keyring() const { return keyring_; }
   bool has_signers() const { return has_signers_; }
 
-  // The signal gives a sure time. Any other may be off by any amount.
-  void set_present(Epoch epoch, bool is_sure) {
-    present_ = epoch;
-    is_sure_ = is_sure;
-  }
+  // The signal gives a sure time. Any other may be off by any amount, so an item that loses by its date is
+  // set aside, and judged again until the time is sure.
+  void set_present(Epoch epoch, bool is_sure);
   // Whether the first is in force, and comes before the second because that is dated ahead.
   bool outranks(const Label& current, const Label& ahead) const;
 
@@ -36,6 +34,10 @@ class Shelf {
     kForged,       // or signed under keys that the member list lacks
     kUnreadable,   // genuine, but its content is not of this release's format
   };
+  // Whether a later or surer time may change it.
+  static bool is_by_date(Verdict verdict) {
+    return verdict == Verdict::kOlder || verdict == Verdict::kAhead || verdict == Verdict::kEnded;
+  }
   // kTaken, kForged or kEnded.
   Verdict vouch_for(const Head& head) const;
   // The item's pieces must match its head.
@@ -74,6 +76,8 @@ class Shelf {
   Verdict judge_keys(const Label& label, std::optional<Epoch> keys_end) const;
   bool is_ahead(const Label& label) const;
   bool keeps_out(const Label& mark, const Label& label) const;
+  Verdict take(Item& item);
+  void set_aside(const Item& item);
   bool unpack(const Item& item);
   void mark(const Label& label);
   void keep_earlier_mark(const Label& label);
@@ -83,6 +87,7 @@ class Shelf {
   link::Keyring keyring_;
   bool has_signers_ = false;
   std::vector<std::shared_ptr<const Item>> items_;
+  std::vector<Item> aside_;
   // Of the newest items that the device has had, whether or not it still has them.
   std::vector<Label> marks_;
   // Of lasting items that were replaced, the newest of each kind and signer, in the order of their issue.

@@ -198,8 +198,27 @@ TEST_F(Shelves, AClockThatIsBehindLetsNoOlderItemBack) {
   EXPECT_EQ(offer(metro_.venues(950)), kTaken);
 }
 
+TEST_F(Shelves, NothingThatLosesUnderAnUnsureTimeIsLost) {
+  // An old download beside a clock that is behind, and one dated ahead beside a right clock.
+  for (const auto& [clock, issued] : {std::pair(300, 200), {5100, 5800}}) {
+    shelf_ = Shelf(metro_.keyring());
+    offer(metro_.venues(5000));
+    shelf_.set_present(clock, false);
+    EXPECT_EQ(offer(metro_.venues(issued)), kTaken);
+    const Bytes kept = shelf_.lasting_items();
+    restart();
+    shelf_.set_present(clock, false);
+    offer(kept);
+    shelf_.set_present(5100, true);
+    EXPECT_EQ(offer(metro_.venues(4900)), kOlder);
+    EXPECT_EQ(venue_in(5100), "5000");
+    EXPECT_EQ(shelf_.lasting_items(), metro_.venues(5000));
+  }
+}
+
 TEST_F(Shelves, AHostCanKeepANewItemOutOfUseUntilItIsDurable) {
   offer(metro_.venues(200));
+  shelf_.set_present(300, true);
   shelf_.hold_back();
   offer(metro_.venues(201));
   EXPECT_EQ(shelf_.lasting_items(), metro_.venues(201));
