@@ -3,7 +3,7 @@ import struct
 import zlib
 from pathlib import Path
 
-SEGMENT_BYTES = 32768 - 20  # the last bytes are a copy of the header
+SEGMENT_BYTES = 32768 - 20  # a copy of the header and the mirrors follow
 HEAD = struct.Struct("<4sI")
 CHECKSUM = struct.Struct("<I")
 GRID_ID = struct.Struct("<qc")

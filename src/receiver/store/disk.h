@@ -7,6 +7,9 @@
 
 namespace canopy::store {
 
+// A disk writes, tears and loses whole pages.
+inline constexpr std::size_t kPageBytes = 4096;
+
 class Disk {
  public:
   virtual ~Disk() = default;

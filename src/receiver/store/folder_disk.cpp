@@ -14,7 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr off_t kMaxFileBytes = 16 << 20;
-constexpr off_t kPageBytes = 4096;
 // Unlike a zero, it counts as damage.
 constexpr std::uint8_t kUnreadable = 0xFF;
 
@@ -85,7 +84,7 @@ Bytes FolderDisk::read(const std::string& name) const {
     throw InputError(fmt::format("{} is longer than the limit of {} bytes", path.string(), kMaxFileBytes));
   Bytes content(status.st_size);
   for (off_t at = 0; at < status.st_size; at += kPageBytes) {
-    const std::span page = std::span(content).subspan(at, std::min(kPageBytes, status.st_size - at));
+    const std::span page = std::span(content).subspan(at, std::min<off_t>(kPageBytes, status.st_size - at));
     if (::lseek(in.get(), at, SEEK_SET) == at && ::read(in.get(), page.data(), page.size()) >= 0) continue;
     if (!is_damage(errno)) os::fail("cannot read " + path.string());
     std::ranges::fill(page, kUnreadable);

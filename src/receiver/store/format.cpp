@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
+#include "store/mirror.h"
 
 namespace canopy::store {
 namespace {
@@ -81,6 +82,11 @@ Bytes encode_frame(Tag tag, ByteView body) {
   return frame;
 }
 
+std::size_t intact_frame_bytes(ByteView bytes) {
+  const std::optional<Frame> frame = frame_at(bytes);
+  return frame ? frame->body.size() + kFrameOverhead : 0;
+}
+
 std::size_t scan_frames(ByteView bytes, const std::function<void(Tag, ByteView)>& visit) {
   std::size_t damaged = 0;
   while (!bytes.empty()) {
@@ -122,8 +128,10 @@ Bytes encode_record(const hal::GridRecord& record) {
 }
 
 LogContent decode_segment(ByteView bytes) {
+  const bool has_mirrors = bytes.size() == kSegmentBytes;
+  const Bytes mended = has_mirrors ? mended_frames(bytes) : Bytes();
   LogContent content;
-  content.damaged_bytes = scan_frames(bytes, [&](Tag tag, ByteView body) {
+  content.damaged_bytes = scan_frames(has_mirrors ? ByteView(mended) : bytes, [&](Tag tag, ByteView body) {
     if (tag == Tag::kHeader) content.device = decode_header(body);
     if (tag == Tag::kState) content.state = Bytes(body.begin(), body.end());
     if (!is_grid(tag)) return;
@@ -131,6 +139,9 @@ LogContent decode_segment(ByteView bytes) {
       (record->part == hal::kProvisionalPart ? content.provisional : content.grids)
           .push_back(std::move(*record));
   });
+  // Damage that cost nothing still tells of a failing disk.
+  if (const ByteView stored = bytes.first(mended.size()); !std::ranges::equal(stored, mended))
+    content.damaged_bytes = scan_frames(stored, [](Tag, ByteView) {});
   return content;
 }
 

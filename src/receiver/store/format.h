@@ -10,7 +10,10 @@
 namespace canopy::store {
 
 inline constexpr std::uint32_t kFormatVersion = 3;
-inline constexpr std::size_t kSegmentBytes = 32768;
+// A segment has its frames, and then the mirrors of mirror.h, which those of earlier releases lack.
+inline constexpr std::size_t kFramesBytes = 32768;
+inline constexpr std::size_t kMirrors = 2;
+inline constexpr std::size_t kSegmentBytes = kFramesBytes + kMirrors * kPageBytes;
 inline constexpr std::size_t kMaxPayloadBytes = 1200;
 inline constexpr std::size_t kFrameOverhead = 12;
 inline constexpr std::size_t kHeaderBytes = kFrameOverhead + 8;
@@ -28,6 +31,8 @@ enum class Tag : std::uint32_t {
 };
 
 Bytes encode_frame(Tag tag, ByteView body);
+// Of the frame that the bytes start with, or 0.
+std::size_t intact_frame_bytes(ByteView bytes);
 // Visits each intact frame, searching on past any damage. Returns the count of other bytes that are not zero.
 std::size_t scan_frames(ByteView bytes, const std::function<void(Tag, ByteView body)>& visit);
 

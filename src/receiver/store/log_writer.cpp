@@ -7,12 +7,9 @@
 #include <system_error>
 #include <utility>
 
-#include "store/format.h"
+#include "store/mirror.h"
 
 namespace canopy::store {
-namespace {
-constexpr std::size_t kPageBytes = 4096;
-}  // namespace
 
 LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device) {
   for (const std::uint64_t number : segment_numbers(disk)) {
@@ -56,11 +53,13 @@ bool LogWriter::write(std::span<const hal::GridRecord> records, const std::optio
     if (state->size() > kMaxPayloadBytes) return false;
     size += frames.emplace_back(encode_frame(Tag::kState, *state)).size();
   }
-  if ((!writable_ || offset_ + size > kSegmentBytes - kHeaderBytes) && !start_segment()) return false;
+  if ((!writable_ || offset_ + size > kFramesBytes - kHeaderBytes) && !start_segment()) return false;
   for (const Bytes& frame : frames) {
     if (!disk_.write(offset_, frame)) return give_up_segment();
-    offset_ += frame.size();
+    advance(frame);
   }
+  if (!disk_.write(mirror_offset(mirror_), last_page_)) return give_up_segment();
+  is_mirror_written_ = true;
   for (const hal::GridRecord& record : records) {
     if (record.part != hal::kProvisionalPart)
       segments_.back().latest = std::max(segments_.back().latest, std::optional(record.epoch));
@@ -70,9 +69,17 @@ bool LogWriter::write(std::span<const hal::GridRecord> records, const std::optio
   return true;
 }
 
+void LogWriter::advance(ByteView written) {
+  for (const std::uint8_t byte : written) {
+    if (offset_ % kPageBytes == 0) last_page_.clear();
+    last_page_.push_back(mirrored(byte, offset_++));
+  }
+}
+
 bool LogWriter::sync() {
   if (!writable_) return false;
   if (!disk_.sync()) return give_up_segment();
+  if (std::exchange(is_mirror_written_, false)) mirror_ = (mirror_ + 1) % kMirrors;
   segments_.back().epochs += std::exchange(unsynced_epochs_, 0);
   if (std::exchange(has_unsynced_state_, false)) state_segment_ = segments_.back().number;
   return true;
@@ -97,10 +104,11 @@ bool LogWriter::start_segment() {
   writable_ = create_segment();
   if (!writable_) return false;
   Bytes content = encode_header(device_);
-  offset_ = content.size();
+  offset_ = 0;
+  advance(content);
   content.resize(kSegmentBytes);
-  // Only the header names the device, so the last page has a copy.
-  std::copy_n(content.begin(), kHeaderBytes, content.end() - kHeaderBytes);
+  // Only the header names the device, so the frames' last page has a copy.
+  std::copy_n(content.begin(), kHeaderBytes, content.begin() + kFramesBytes - kHeaderBytes);
   segments_.push_back({next_number_++, 0});
   last_epoch_.reset();
   // Linux caches one large write as one large page, all of which every later grid would make dirty.

@@ -35,6 +35,7 @@ class LogWriter {
     std::optional<Epoch> latest = {};  // of its grids that have an id
   };
 
+  void advance(ByteView written);
   bool create_segment();
   bool start_segment();
   bool give_up_segment();
@@ -51,6 +52,9 @@ class LogWriter {
   std::uint64_t next_number_ = 1;
   bool writable_ = false;  // whether the last segment is this writer's and has never failed
   std::size_t offset_ = 0;
+  Bytes last_page_;  // up to the offset, as a mirror has it
+  std::size_t mirror_ = 0;  // the one that no durable frame depends on
+  bool is_mirror_written_ = false;  // since the last sync
   std::size_t unsynced_epochs_ = 0;
   std::optional<Epoch> last_epoch_;
 };

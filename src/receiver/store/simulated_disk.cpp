@@ -12,13 +12,21 @@ void put(Bytes& file, std::size_t offset, ByteView bytes) {
   std::copy(bytes.begin(), bytes.end(), file.begin() + static_cast<std::ptrdiff_t>(offset));
 }
 
-}  // namespace
-
-void tear_write(std::span<std::uint8_t> bytes, std::mt19937_64& random) {
+void spoil(std::span<std::uint8_t> bytes, std::mt19937_64& random) {
   if (bytes.empty()) return;
   const std::size_t kept = random() % 2 == 0 ? 0 : random() % bytes.size();
   const bool garbled = random() % 2 == 0;
   for (std::uint8_t& byte : bytes.subspan(kept)) byte = garbled ? static_cast<std::uint8_t>(random()) : 0;
+}
+
+}  // namespace
+
+void tear_write(std::span<std::uint8_t> file, std::span<std::uint8_t> written, std::mt19937_64& random) {
+  spoil(written, random);
+  if (written.empty() || random() % 2 == 0) return;
+  const auto offset = static_cast<std::size_t>(written.data() - file.data());
+  for (std::size_t at = offset - offset % kPageBytes; at < offset + written.size(); at += kPageBytes)
+    spoil(file.subspan(at, std::min(kPageBytes, file.size() - at)), random);
 }
 
 std::vector<std::string> SimulatedDisk::list() const {
@@ -65,9 +73,10 @@ void SimulatedDisk::remove(const std::string& name) {
 
 void SimulatedDisk::tear(std::uint64_t seed) {
   std::mt19937_64 random(seed);
-  for (Write& pending : unsynced_) {
-    tear_write(pending.bytes, random);
-    put(synced_[pending.name], pending.offset, pending.bytes);
+  for (const Write& pending : unsynced_) {
+    Bytes& file = synced_[pending.name];
+    put(file, pending.offset, pending.bytes);
+    tear_write(file, std::span(file).subspan(pending.offset, pending.bytes.size()), random);
   }
   unsynced_.clear();
 }

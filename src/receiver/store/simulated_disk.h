@@ -1,4 +1,4 @@
-// A disk in memory that can forget or garble what was not synced. A copy is a snapshot.
+// A disk in memory that can forget or garble the pages that were being written. A copy is a snapshot.
 #pragma once
 
 #include <filesystem>
@@ -9,8 +9,9 @@
 
 namespace canopy::store {
 
-// Leaves of an unsynced write what a power cut might: nothing, a first part, or garbage. `bytes` was zeros.
-void tear_write(std::span<std::uint8_t> bytes, std::mt19937_64& random);
+// Leaves of an unsynced write what a power cut might: nothing, a first part, or garbage. Half of the time it does the
+// same to the whole pages that the write touches, synced bytes included. `written` is a part of `file`.
+void tear_write(std::span<std::uint8_t> file, std::span<std::uint8_t> written, std::mt19937_64& random);
 
 class SimulatedDisk final : public Disk {
  public:

@@ -111,7 +111,7 @@ void Monitor::tear(const fs::path& folder, std::uint64_t seed, Filter is_devices
     Bytes content = disk.read(name);
     bool torn = false;
     for_unsynced(control(), os::monotonic_ns(), name, content, [&](auto bytes) {
-      store::tear_write(bytes, random);
+      store::tear_write(content, bytes, random);
       torn = true;
     });
     if (torn) os::write_file(folder / name, content);

@@ -21,7 +21,10 @@ class Damage : public ::testing::Test {
     FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
     LogWriter writer(disk, kDevice);
     for (const Epoch epoch : {1, 2, 3}) commit(writer, epoch);
+    // Without its mirrors, which would mend the damage to so short a log.
     bytes_ = disk.read(segment_name(1));
+    bytes_.resize(kFramesBytes);
+    os::write_file(folder_ / segment_name(1), bytes_);
   }
 
   static std::size_t start_of(Epoch epoch) {

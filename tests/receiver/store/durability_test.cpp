@@ -200,6 +200,30 @@ TEST(Log, EveryDurableGridSurvivesRandomFaultsAndPowerCuts) {
   }
 }
 
+TEST(Log, NoDurableGridOrStateIsLostThoughEveryPageThatAWriteTouchesIs) {
+  std::mt19937_64 random(1);
+  SimulatedDisk disk;
+  LogWriter writer(disk, kDevice);
+  ASSERT_TRUE(commit(writer, 0));
+  for (Epoch epoch = 1; epoch < 1000;) {
+    const std::string name = disk.list().back();
+    const Bytes before = disk.read(name);
+    std::vector<hal::GridRecord> batch(random() % 4);
+    for (hal::GridRecord& record : batch) record = grid(epoch++, 1 + random() % kMaxPayloadBytes);
+    ASSERT_TRUE(writer.write(batch, Bytes(1 + random() % 40, epoch)));
+    Bytes torn = disk.read(name);
+    for (std::size_t at = 0; at < torn.size(); at += kPageBytes) {
+      const std::span page = std::span(torn).subspan(at, kPageBytes);
+      if (!std::ranges::equal(page, ByteView(before).subspan(at, kPageBytes)))
+        std::ranges::fill(page, epoch % 2 == 0 ? 0 : 0xFF);
+    }
+    ASSERT_EQ(epochs_in(decode_segment(torn)), epochs_in(decode_segment(before))) << epoch;
+    ASSERT_EQ(decode_segment(torn).state, decode_segment(before).state) << epoch;
+    ASSERT_TRUE(writer.sync());
+  }
+  EXPECT_EQ(read_log(disk).damaged_bytes, 0);
+}
+
 TEST(Log, StaysSmallAndKeepsTheLastTenMinutes) {
   SimulatedDisk disk;
   LogWriter writer(disk, kDevice);
