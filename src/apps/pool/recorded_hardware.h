@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "pool/trial.h"
+#include "standalone/recorded_stamps.h"
 #include "standalone/sensor_line.h"
 
 namespace canopy::pool {
@@ -43,6 +44,7 @@ class RecordedHardware final : public hal::Hardware {
   std::size_t line_number_ = 0;
   std::optional<standalone::RoughPosition> position_;
   std::optional<standalone::SensorLine> next_line_;
+  standalone::RecordedStamps stamps_;
 };
 
 }  // namespace canopy::pool

@@ -9,6 +9,7 @@
 #include "os/bell.h"
 #include "standalone/line_source.h"
 #include "standalone/oscillator.h"
+#include "standalone/recorded_stamps.h"
 #include "standalone/sensor_gate.h"
 #include "standalone/settings.h"
 
@@ -57,6 +58,7 @@ class SensorFeed {
   std::multimap<LocalNs, SensorLine> waiting_;
   LocalNs last_at_ = 0;      // of the last reading that was read
   LocalNs handed_over_ = 0;  // the latest
+  RecordedStamps stamps_;
 
   std::optional<SensorLine> position_line_;
   mutable std::mutex position_mutex_;

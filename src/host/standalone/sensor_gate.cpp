@@ -54,7 +54,7 @@ SensorGate::Verdict SensorGate::admit(SensorLine& line) {
   if (auto* ranging = std::get_if<hal::RangingResult>(&line.reading);
       ranging != nullptr && ranging->distance_m && ranging->sent != 0) {
     if (ranging->sent <= *origin_ns_)
-      return ranging->sent < horizon_ns_ ? Verdict::kOld : Verdict::kSuperseded;
+      return ranging->sent < horizon_ns_ ? Verdict::kOldExchange : Verdict::kSuperseded;
     ranging->sent -= *origin_ns_;
   }
   return Verdict::kAdmitted;

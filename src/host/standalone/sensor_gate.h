@@ -29,6 +29,7 @@ class SensorGate {
                   // sample
     kOtherBoot,
     kOld,
+    kOldExchange,  // the line itself is recent
     kFuture,
   };
 

@@ -213,6 +213,49 @@ TEST_F(Sensors, ALiveDistanceStatesItsTimeOnTheLinesClockOrElseIsUndated) {
   EXPECT_EQ(results[1].sent, 0);
   EXPECT_FALSE(results[2].sent_is_local);
   EXPECT_EQ(feed.dropped_lines(), 1);
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("`sent_ns` is too long ago")));
+}
+
+TEST_F(Sensors, ARecordingsTimestampsAreDatedThoughTheirCountWrapsOrLeads) {
+  constexpr LocalNs kTurnNs = 125 * kNsPerMs;
+  constexpr LocalNs kUwbNs = 17'207'401'025;
+  constexpr LocalNs kNeverNs = 1000 * kNsPerSecond;
+  constexpr DeviceId kTurns = 800;
+  struct Radio {
+    LocalNs period_ns;
+    LocalNs lead_ns;
+    LocalNs backlog_ns;  // from the 30th second on
+  };
+  settings_.samples.start.emplace();
+  for (const Radio radio : {Radio{kNeverNs, 0, 0}, Radio{kNeverNs, 0, 8 * kNsPerSecond}, Radio{kUwbNs, 0, 0},
+                            Radio{kUwbNs, 0, 2 * kNsPerSecond}, Radio{1LL << 32, 0, 0}, Radio{kNeverNs, 600 * kNsPerMs, 0}}) {
+    SCOPED_TRACE(::testing::Message() << radio.period_ns << " " << radio.lead_ns << " " << radio.backlog_ns);
+    std::string lines;
+    // The peer's id tells when the exchange began.
+    for (DeviceId turn = 1; turn <= kTurns; ++turn) {
+      const LocalNs at = turn * kTurnNs;
+      const LocalNs stamp = (at + radio.lead_ns) % radio.period_ns;
+      const LocalNs delay_ns = (20 + turn % 4 * 10) * kNsPerMs + (at > 30 * kNsPerSecond ? radio.backlog_ns : 0);
+      lines += sensor_json({at + delay_ns, hal::RangingResult{turn, stamp, 5, 10, stamp + 100}});
+    }
+    scratch_.write("sensors", lines);
+    frontend::Feeder feeder(1);
+    feeder.set_clock(0, 0);
+    receiver_ = std::make_unique<frontend::Receiver>(feeder.path(), [this] { return now_; });
+    SensorFeed feed(settings_, warn_, feeder, boot_);
+    DeviceId dated = 0;
+    for (int second = 0; second < 110; ++second) {
+      for (const hal::RangingResult& result : at(feed, second).ranging) {
+        if (radio.period_ns == kNeverNs && radio.lead_ns == 0) {
+          ASSERT_TRUE(result.sent_is_local && !result.token);
+        }
+        if (!result.token && !result.sent_is_local) continue;
+        ASSERT_LE(std::abs(result.token.value_or(result.sent) - result.peer * kTurnNs), 50 * kNsPerMs) << result.peer;
+        ++dated;
+      }
+    }
+    EXPECT_GE(dated, kTurns - kTurns * kTurnNs / radio.period_ns);
+  }
 }
 
 TEST_F(Sensors, OnlyTheListOfTheOptionsIsNeverOutOfDate) {

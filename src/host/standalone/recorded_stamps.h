@@ -1,0 +1,23 @@
+// Dates a recording's ranging timestamps, whose count began as the samples' own and may wrap or lead.
+//
+// A recording cannot echo the requests of a device that runs later. So an exchange whose stamp is not the
+// samples' time gets its date as a token, and the device uses it as a distance.
+#pragma once
+
+#include "hal/hardware.h"
+#include "standalone/count_offset.h"
+
+namespace canopy::standalone {
+
+class RecordedStamps {
+ public:
+  // Call in the order of arrival. Any other kind of result is returned as it is.
+  hal::RangingResult dated(hal::RangingResult result, LocalNs arrived);
+
+ private:
+  CountOffset count_;
+  // Of the results before the first wrap. Nothing until the count has been the samples' own.
+  std::optional<LocalNs> least_lag_ns_;
+};
+
+}  // namespace canopy::standalone
