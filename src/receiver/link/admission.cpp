@@ -186,20 +186,30 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
 std::optional<Received> Admission::accept(ByteView datagram, double waited_s, const LinkTime& now) {
   const std::optional<Sealed> sealed = end_.unveil(datagram);
   if (!sealed) return std::nullopt;
+  const std::uint64_t sent_before = end_.counters.sent;
+  std::optional<Received> received = take(*sealed, datagram.size(), waited_s, now);
+  if (!received && end_.answers_anyone() && end_.counters.sent == sent_before &&
+      !is_recent(sealed->header, now))
+    greeter_.answer_alike(*sealed, now);
+  return received;
+}
+
+std::optional<Received> Admission::take(const Sealed& sealed, std::size_t datagram_bytes, double waited_s,
+                                        const LinkTime& now) {
   // Both ends of a pass read the clock again, since the datagram may have arrived after `now`.
-  const Role role = end_.sealer.role_of(sealed->header.from);
+  const Role role = end_.sealer.role_of(sealed.header.from);
   if (role == Role::kGuest && !end_.is_guest)
-    desk_.hear(*sealed, datagram.size(), now.after(end_.spent_since(now)));
-  if (role != Role::kReceiver || !is_of_interest(*sealed, now.local)) return std::nullopt;
-  std::optional<Opened> opened = end_.sealer.open(*sealed);
+    desk_.hear(sealed, datagram_bytes, now.after(end_.spent_since(now)));
+  if (role != Role::kReceiver || !is_of_interest(sealed, now.local)) return std::nullopt;
+  std::optional<Opened> opened = end_.sealer.open(sealed);
   if (!opened) {
-    const bool outsider = !end_.sealer.is_member(sealed->header.from, stamp(now));
+    const bool outsider = !end_.sealer.is_member(sealed.header.from, stamp(now));
     ++(outsider ? end_.counters.uncertified : end_.counters.unauthentic);
     return std::nullopt;
   }
   if (end_.is_guest) guest_.hear(*opened, now.local + end_.spent_since(now));
   Header& header = opened->header;
-  const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
+  const auto bytes = static_cast<int>(datagram_bytes + end_.offer.header_bytes - header.handshake_bytes());
   // A sender that understates its messages is given the room that they take.
   if (opened->message) header.terms.demand = std::max(header.terms.demand, bytes - kGrowthBytes);
   Contact* contact = admit(header, waited_s, now);

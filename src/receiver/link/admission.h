@@ -33,6 +33,8 @@ class Admission {
   std::vector<Voice> take_voices() { return std::exchange(voices_, {}); }
 
  private:
+  std::optional<Received> take(const Sealed& sealed, std::size_t datagram_bytes, double waited_s,
+                               const LinkTime& now);
   bool is_of_interest(const Sealed& sealed, LocalNs now);
   Contact* admit(const Header& header, double waited_s, const LinkTime& now);
   void note_voice(const Header& header, double waited_s, const LinkTime& now, bool is_fresh);

@@ -47,6 +47,8 @@ struct Endpoint {
         roll(id) {}
 
   bool discovers() const { return offer.multicast && offer.needs_discovery; }
+  // Answers then go to where a datagram came from, and that may be an outsider.
+  bool answers_anyone() const { return discovers() && offer.groups_are_public && !is_guest; }
   bool knows_few(LocalNs now) const { return discovers() && roll.knows_few(now); }
   // The time since the process first polled its link.
   double age_s(LocalNs now) const {

@@ -5,7 +5,6 @@
 namespace canopy::link {
 namespace {
 
-constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
 constexpr LocalNs kLateMessageNs = 1250 * kNsPerMs;
 constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
 constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
@@ -55,18 +54,37 @@ void Greeter::hear_undated(Contact& contact, const Header& header, LocalNs now) 
     contact.echo = header.challenge;
     contact.owed_echo = true;
   }
+  // The answer's length must not show what the datagram held.
+  if (end_.answers_anyone()) contact.echo = contact.echo.value_or(0);
   challenge(contact, header, now);
 }
 
+// All the members of its group may be about to challenge a multicast's sender, so they spread out.
+LocalNs Greeter::challenge_delay(const Header& header) const {
+  if (header.cast == Cast::kUnicast) return 0;
+  const double turn = std::ldexp(ring_position(end_.self ^ header.counter), -32);
+  return to_ns(turn * spread_s(PeerLink::kMaxPeers) / 2);
+}
+
 void Greeter::challenge(Contact& contact, const Header& header, LocalNs now) {
-  if (header.cast == Cast::kUnicast) {
-    contact.challenge_at = now;
-  } else if (!contact.challenge_at) {
-    // All the members of its group may be about to challenge the sender, so they spread out.
-    const double turn = std::ldexp(ring_position(end_.self ^ header.counter), -32);
-    contact.challenge_at = now + to_ns(turn * spread_s(PeerLink::kMaxPeers) / 2);
-  }
+  if (header.cast == Cast::kUnicast || !contact.challenge_at)
+    contact.challenge_at = now + challenge_delay(header);
   owe_reply(contact);
+}
+
+void Greeter::answer_alike(const Sealed& sealed, const LinkTime& now) {
+  const Header& header = sealed.header;
+  Contact* contact = end_.roster.find(header.from);
+  if (contact != nullptr && contact->guard.is_recent_by_sender(header, now.local)) return;
+  const bool is_present =
+      header.from == end_.self || (contact != nullptr && now.local - contact->heard_at < kLeaseNs);
+  if (contact != nullptr && contact->challenge_at) {
+    contact->challenge_at = decoys_.yield(header.from, *contact->challenge_at);
+  } else if (end_.sealer.role_of(header.from) == Role::kGuest) {
+    decoys_.send_pass(now);
+  } else if (header.cast == Cast::kUnicast || (sealed.is_beacon() && is_present)) {
+    decoys_.owe(header.from, now.local + challenge_delay(header));
+  }
 }
 
 void Greeter::owe_reply(const Contact& contact) {
@@ -107,7 +125,7 @@ bool Greeter::start(const LinkTime& now) {
   if (!started_at_) {
     const bool may_have_sent =
         now.gps.fraction > kEarliestMessageS && end_.age_s(now) < kEarliestMessageS * 2;
-    if (end_.roster.listed().empty() && owed_replies_.empty()) return false;
+    if (end_.roster.listed().empty() && owed_replies_.empty() && !decoys_.are_owed()) return false;
     if (may_have_sent && is_budget_tight() && !unicast_.is_multicasting()) return false;
     started_at_ = now.local;
     // Every neighbour with a free place is about to greet a newcomer, and on a starved link that is all of
@@ -120,12 +138,15 @@ bool Greeter::start(const LinkTime& now) {
   return true;
 }
 
+bool Greeter::take_turn(LocalNs now) {
+  return now - started_at_.value_or(now) >= kNsPerSecond || first_greetings_.take();
+}
+
 bool Greeter::send(Contact& contact, bool wanted, const LinkTime& now) {
   const LocalNs since_start = now.local - started_at_.value_or(now.local);
   // Every peer gets its first greeting before any gets a second.
   if (since_start < kRoundTripNs / 2 && contact.sent_at != kLongAgo) return false;
-  if (since_start < kNsPerSecond && !first_greetings_.take()) return false;
-  return unicast_.send_greeting(contact, wanted, now);
+  return take_turn(now.local) && unicast_.send_greeting(contact, wanted, now);
 }
 
 void Greeter::greet(const LinkTime& now, bool may_probe) {
@@ -133,6 +154,7 @@ void Greeter::greet(const LinkTime& now, bool may_probe) {
   unicast_.begin_sends(now);
   answer(now);
   reply(now);
+  decoys_.send_due(now, [&] { return take_turn(now.local); });
   if (may_probe && !unicast_.is_multicasting()) probe(now);
 }
 

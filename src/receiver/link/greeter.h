@@ -1,6 +1,7 @@
 // Decides which unicasts without a message to send: answers, renewals, probes and challenges.
 #pragma once
 
+#include "link/decoys.h"
 #include "link/unicast.h"
 
 namespace canopy::link {
@@ -15,6 +16,8 @@ class Greeter {
   void hear_undated(Contact& contact, const Header& header, LocalNs now);
   // Challenges the sender of a datagram that is not known to be new.
   void challenge(Contact& contact, const Header& header, LocalNs now);
+  // Call last for any datagram whose stamp is not recent, whether or not it could be opened.
+  void answer_alike(const Sealed& sealed, const LinkTime& now);
   // Sends what is due, but greets no one unasked unless it `may_probe`. Call at every step.
   void greet(const LinkTime& now, bool may_probe);
   // Tells every peer of a change at once.
@@ -32,6 +35,8 @@ class Greeter {
     return !end_.is_guest && (contact.listed || end_.discovers());
   }
   bool is_budget_tight() const;
+  LocalNs challenge_delay(const Header& header) const;
+  bool take_turn(LocalNs now);
   LocalNs renewal_period(const Contact& contact) const;
   bool send(Contact& contact, bool wanted, const LinkTime& now);
   void owe_reply(const Contact& contact);
@@ -44,6 +49,7 @@ class Greeter {
 
   Endpoint& end_;
   Unicast& unicast_;
+  Decoys decoys_{end_};
   std::optional<LocalNs> started_at_;  // when it began to greet
   std::optional<LocalNs> probed_at_;   // when it began its first round of probes
   TokenBucket first_greetings_;

@@ -21,7 +21,13 @@ constexpr int kBytesPerMulticastPeer = 360;
 void Parcels::hear_bulk(ByteView datagram, const LinkTime& now) {
   const std::vector<Section> sections = bulk_sections(datagram);
   if (sections.empty() || sections[0].type != SectionType::kParcel || arrived_.size() >= kMostWaiting) return;
-  if (std::optional<Parcel> parcel = end_.sealer.open_parcel(sections[0].content, stamp(now)))
+  std::optional<Parcel> parcel = end_.sealer.open_parcel(sections[0].content, stamp(now));
+  if (!parcel) return;
+  // A parcel has no date. An answer to one from a receiver that is not here would show an outsider whom it
+  // was for.
+  const Contact* sender = end_.roster.find(parcel->from);
+  if (!end_.answers_anyone() || end_.sealer.has_other_role(parcel->from) ||
+      (sender != nullptr && sender->heard_at != kLongAgo))
     arrived_.push_back(std::move(*parcel));
 }
 

@@ -7,11 +7,18 @@ namespace {
 constexpr LocalNs kChallengeNs = 4 * kNsPerSecond;
 constexpr LocalNs kEchoNs = 6 * kNsPerSecond;
 
+LocalNs zero_of(const Header& header, LocalNs now) { return now - LocalNs{header.second} * kNsPerSecond; }
+
 }  // namespace
+
+bool ReplayGuard::is_recent_by_sender(const Header& header, LocalNs now) const {
+  return session_ == header.session &&
+         static_cast<double>(zero_of(header, now) - zero_at_) < kOldestAgeS * kNsPerSecond;
+}
 
 ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, LocalNs now) {
   const bool echoes = take_echo(header, now);
-  const LocalNs zero_at = now - LocalNs{header.second} * kNsPerSecond;
+  const LocalNs zero_at = zero_of(header, now);
   const bool is_new_session = session_ != header.session;
   if (is_new_session) {
     // Sessions are random, so only their stamps order them.
@@ -23,8 +30,8 @@ ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, Lo
     echoed_.reset();
     zero_at_ = zero_at;
   }
-  const bool is_recent_by_sender = static_cast<double>(zero_at - zero_at_) < kOldestAgeS * kNsPerSecond;
-  if (!echoes && !is_recent && !is_recent_by_sender) return Verdict::kUndated;
+  const bool keeps_time = is_recent_by_sender(header, now);
+  if (!echoes && !is_recent && !keeps_time) return Verdict::kUndated;
   if (!take_counter(header.counter)) return Verdict::kRepeated;
   // What ends a long silence may have been held back, and be stamped by a clock that has since run ahead.
   if (is_new_session || static_cast<double>(now - admitted_at_) > kOldestAgeS * kNsPerSecond)
@@ -32,7 +39,7 @@ ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, Lo
   admitted_at_ = now;
   if (echoes && !echoed_) echoed_ = {header.counter, challenge_};
   // A datagram that is recent, but not by the sender's clock, shows that clock to have stepped back.
-  zero_at_ = is_recent_by_sender ? std::min(zero_at_, zero_at) : zero_at;
+  zero_at_ = keeps_time ? std::min(zero_at_, zero_at) : zero_at;
   newest_second_ = std::max(newest_second_, header.second);
   return is_new_session ? Verdict::kNewSession : Verdict::kNew;
 }

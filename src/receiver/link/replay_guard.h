@@ -20,6 +20,8 @@ class ReplayGuard {
 
   // Remembers the datagram if it is new. `is_recent` is by this device's clock.
   Verdict admit(const Header& header, bool is_recent, LocalNs now);
+  // Whether the datagram is of the present session, and recent by that session's clock.
+  bool is_recent_by_sender(const Header& header, LocalNs now) const;
   // Whether the datagram was sent no earlier than an echo. It then cannot have
   // reached an earlier process of this device.
   bool follows_echo(const Header& header) const {

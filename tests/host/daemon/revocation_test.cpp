@@ -411,7 +411,7 @@ class Simulation {
   }
 
   std::string spoilt(std::string content) {
-    if (content.empty() || chance(3)) return std::string(content.size(), '\0');
+    if (content.size() < 2 || chance(3)) return std::string(content.size(), '\0');
     if (chance(2)) return content.substr(0, random_() % (content.size() - 1));
     content[random_() % content.size()] ^= 1;
     return content;

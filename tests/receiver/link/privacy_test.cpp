@@ -3,6 +3,7 @@
 
 #include "link/group_aliases.h"
 #include "load_test.h"
+#include "lone_link.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -155,6 +156,62 @@ TEST_F(PublicGroups, AreFoundAgainAfterASendersClockIsSetRight) {
   cluster.node(2).clock_error_s = 0;
   cluster.run(12.2);
   EXPECT_EQ(fewest(), kDevices - 1);
+}
+
+class Replayed : public LoneLink {
+ protected:
+  static constexpr DeviceId kOther = 2;
+  static constexpr DeviceId kGuest = 9;
+
+  hal::LinkOffer offer() override {
+    return {.multicast = true, .needs_discovery = true, .groups_are_public = true};
+  }
+  // From three hours ago.
+  Bytes old(DeviceId from, std::optional<DeviceId> to, std::optional<std::uint32_t> challenge = {},
+            ByteView body = {}) {
+    Header header{from, 5, ++counter, kStartSecond - 3 * 3600, {}, to ? Cast::kUnicast : Cast::kMulticast};
+    header.challenge = challenge;
+    return Sealer(from, certified(from)).seal(to.value_or(0), header, body);
+  }
+  // The tick and the length of each unicast with which a new process answers. The datagrams come a tick
+  // apart.
+  std::vector<std::pair<std::size_t, std::size_t>> answers_to(const std::vector<Bytes>& datagrams) {
+    restart();
+    wait(10);
+    std::vector<std::pair<std::size_t, std::size_t>> answers;
+    for (std::size_t k = 0; k < 30; ++k) {
+      sent.clear();
+      deliver(k < datagrams.size() ? std::vector<Bytes>{datagrams[k]} : std::vector<Bytes>());
+      for (const Bytes& answer : sent) {
+        answers.emplace_back(k, answer.size());
+        EXPECT_TRUE(Sealer(kOther, certified(kOther)).unveil(answer));
+      }
+    }
+    EXPECT_FALSE(answers.empty());
+    return answers;
+  }
+};
+
+TEST_F(Replayed, AUnicastDrawsTheSameFromItsReceiverAsFromItsSenderOrAnyOther) {
+  for (const std::optional<std::uint32_t> challenge : {std::optional<std::uint32_t>(), std::optional(7U)}) {
+    const auto of_receiver = answers_to({old(kPeer, kSelf, challenge)});
+    EXPECT_EQ(answers_to({old(kPeer, kOther, challenge)}), of_receiver);
+    EXPECT_EQ(answers_to({old(kSelf, kOther, challenge)}), of_receiver);
+    EXPECT_EQ(answers_to({old(kPeer, kOther, challenge), old(kPeer, {})}),
+              answers_to({old(kPeer, kSelf, challenge), old(kPeer, {})}));
+    EXPECT_EQ(answers_to(std::vector(20, old(kPeer, kOther, challenge))),
+              answers_to(std::vector(20, old(kPeer, kSelf, challenge))));
+  }
+}
+
+TEST_F(Replayed, ABeaconDrawsTheSameFromItsSenderAsFromAnyOther) {
+  EXPECT_EQ(answers_to({old(kSelf, {})}), answers_to({old(kOther, {})}));
+}
+
+TEST_F(Replayed, AGuestsRequestDrawsTheSameFromItsHostAsFromAnyOther) {
+  keyring.at(0).roles = std::make_shared<const Roles>(Roles{{kGuest, Role::kGuest}});
+  const Bytes request = encode_request({});
+  EXPECT_EQ(answers_to({old(kGuest, kOther, {}, request)}), answers_to({old(kGuest, kSelf, {}, request)}));
 }
 
 }  // namespace

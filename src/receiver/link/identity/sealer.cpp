@@ -208,6 +208,18 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
   return datagram;
 }
 
+Bytes Sealer::seal_for_no_one(const Header& header, std::size_t body_bytes) {
+  const Keys* keys = sealing_keys(self_, header);
+  if (keys == nullptr) return {};
+  Bytes datagram;
+  put_head(datagram, header, body_bytes > 0);
+  const std::size_t head_bytes = datagram.size();
+  datagram.resize(datagram_bytes(header.cast, header.from, body_bytes));
+  randombytes_buf(&datagram[head_bytes], datagram.size() - head_bytes);
+  veil_preamble(datagram, keys->veil);
+  return datagram;
+}
+
 std::optional<Sealed> Sealer::unveil(ByteView datagram) {
   if (type_of(datagram).value_or(DatagramType::kBulk) >= DatagramType::kBulk) return std::nullopt;
   std::optional<Sealed> found;

@@ -29,6 +29,8 @@ class Sealer {
   // The header's second picks the generation, unless the receiver has shown that it needs the other. A
   // multicast ignores `to`. Empty if either end is no member, or if a multicast's key is exposed.
   Bytes seal(DeviceId to, const Header& header, ByteView body);
+  // A unicast that every member can unveil and none can open. Empty if this device has no keys.
+  Bytes seal_for_no_one(const Header& header, std::size_t body_bytes);
   // Reads the preamble, which costs little and proves nothing. Nothing unless the datagram is a sealed one of
   // this version, veiled under one of this device's generations.
   std::optional<Sealed> unveil(ByteView datagram);
