@@ -21,6 +21,8 @@ class Disk {
   virtual bool create(const std::string& name) = 0;
   virtual bool write(std::size_t offset, ByteView bytes) = 0;
   virtual bool sync() = 0;
+  // Gives back that file's room past `size`, if the disk can.
+  virtual void shorten(std::size_t /*size*/) {}
   virtual void remove(const std::string& name) = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <tuple>
 
 namespace canopy::store {
 namespace {
@@ -115,6 +116,10 @@ bool FolderDisk::write(std::size_t offset, ByteView bytes) {
 
 // A file that someone has deleted or moved still syncs, but is no longer in the log.
 bool FolderDisk::sync() { return ::fdatasync(file_.get()) == 0 && !has_left(file_, file_path_); }
+
+void FolderDisk::shorten(std::size_t size) {
+  std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(size));
+}
 
 void FolderDisk::remove(const std::string& name) { ::unlinkat(folder_.get(), name.c_str(), 0); }
 

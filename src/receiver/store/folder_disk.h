@@ -22,6 +22,7 @@ class FolderDisk final : public Disk {
   bool create(const std::string& name) override;
   bool write(std::size_t offset, ByteView bytes) override;
   bool sync() override;
+  void shorten(std::size_t size) override;
   void remove(const std::string& name) override;
 
   // Whether create() has found the folder deleted or moved. Nothing can be written then, even if another

@@ -10,7 +10,7 @@
 namespace canopy::store {
 
 inline constexpr std::uint32_t kFormatVersion = 3;
-// A segment has its frames, and then the mirrors of mirror.h, which those of earlier releases lack.
+// A segment has its frames, and while it is written the mirrors of mirror.h.
 inline constexpr std::size_t kFramesBytes = 32768;
 inline constexpr std::size_t kMirrors = 2;
 inline constexpr std::size_t kSegmentBytes = kFramesBytes + kMirrors * kPageBytes;

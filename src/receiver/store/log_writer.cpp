@@ -100,6 +100,7 @@ bool LogWriter::create_segment() {
 
 // A segment is filled with zeros first, so that later syncs change no file size and need no journal commit.
 bool LogWriter::start_segment() {
+  if (writable_ && !is_mirror_written_) disk_.shorten(kFramesBytes);
   remove_old_segments();
   writable_ = create_segment();
   if (!writable_) return false;

@@ -66,6 +66,11 @@ bool SimulatedDisk::sync() {
   return !syncs_fail_;
 }
 
+void SimulatedDisk::shorten(std::size_t size) {
+  if (const auto file = synced_.find(current_); file != synced_.end())
+    file->second.resize(std::min(size, file->second.size()));
+}
+
 void SimulatedDisk::remove(const std::string& name) {
   synced_.erase(name);
   std::erase_if(unsynced_, [&](const Write& pending) { return pending.name == name; });

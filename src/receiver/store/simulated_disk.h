@@ -9,8 +9,9 @@
 
 namespace canopy::store {
 
-// Leaves of an unsynced write what a power cut might: nothing, a first part, or garbage. Half of the time it does the
-// same to the whole pages that the write touches, synced bytes included. `written` is a part of `file`.
+// Leaves of an unsynced write what a power cut might: nothing, a first part, or garbage. Half of the time it
+// does the same to the whole pages that the write touches, synced bytes included. `written` is a part of
+// `file`.
 void tear_write(std::span<std::uint8_t> file, std::span<std::uint8_t> written, std::mt19937_64& random);
 
 class SimulatedDisk final : public Disk {
@@ -20,6 +21,7 @@ class SimulatedDisk final : public Disk {
   bool create(const std::string& name) override;
   bool write(std::size_t offset, ByteView bytes) override;
   bool sync() override;
+  void shorten(std::size_t size) override;
   void remove(const std::string& name) override;
 
   // Writes a whole file durably, or else leaves it as it was.

@@ -147,7 +147,7 @@ TEST_F(ReplayByHand, FindsThePlayThatTheLogsAreOf) {
 TEST_F(ReplayByHand, ALogThatHasLostItsIdStandsOnlyForItsOwnDevice) {
   append(fixes_.back());
   const auto segment = run_ / a_peers_folder() / store::segment_name(1);
-  dir_.write(segment, testing::read_text(segment).substr(1, store::kSegmentBytes - 2));
+  dir_.write(segment, testing::read_text(segment).substr(1, store::kFramesBytes - 2));
   EXPECT_EQ(replay_last().status, 0);
   const testing::Outcome log = testing::run_canopy({"log", run_ / a_peers_folder()});
   EXPECT_THAT(log.out, ::testing::StartsWith(R"({"grid":"?/)"));

@@ -227,18 +227,21 @@ TEST_F(Sensors, ARecordingsTimestampsAreDatedThoughTheirCountWrapsOrLeads) {
     LocalNs backlog_ns;  // from the 30th second on
   };
   settings_.samples.start.emplace();
-  for (const Radio radio : {Radio{kNeverNs, 0, 0}, Radio{kNeverNs, 0, 8 * kNsPerSecond}, Radio{kUwbNs, 0, 0},
-                            Radio{kUwbNs, 0, 2 * kNsPerSecond}, Radio{1LL << 32, 0, 0}, Radio{kNeverNs, 600 * kNsPerMs, 0}}) {
+  for (const Radio radio :
+       {Radio{kNeverNs, 0, 0}, Radio{kNeverNs, 0, 8 * kNsPerSecond}, Radio{kUwbNs, 0, 0},
+        Radio{kUwbNs, 0, 2 * kNsPerSecond}, Radio{1LL << 32, 0, 0}, Radio{kNeverNs, 600 * kNsPerMs, 0}}) {
     SCOPED_TRACE(::testing::Message() << radio.period_ns << " " << radio.lead_ns << " " << radio.backlog_ns);
     std::string lines;
     // The peer's id tells when the exchange began.
     for (DeviceId turn = 1; turn <= kTurns; ++turn) {
       const LocalNs at = turn * kTurnNs;
       const LocalNs stamp = (at + radio.lead_ns) % radio.period_ns;
-      const LocalNs delay_ns = (20 + turn % 4 * 10) * kNsPerMs + (at > 30 * kNsPerSecond ? radio.backlog_ns : 0);
+      const LocalNs delay_ns =
+          (20 + turn % 4 * 10) * kNsPerMs + (at > 30 * kNsPerSecond ? radio.backlog_ns : 0);
       lines += sensor_json({at + delay_ns, hal::RangingResult{turn, stamp, 5, 10, stamp + 100}});
     }
     scratch_.write("sensors", lines);
+    now_ = 0;
     frontend::Feeder feeder(1);
     feeder.set_clock(0, 0);
     receiver_ = std::make_unique<frontend::Receiver>(feeder.path(), [this] { return now_; });
@@ -250,7 +253,8 @@ TEST_F(Sensors, ARecordingsTimestampsAreDatedThoughTheirCountWrapsOrLeads) {
           ASSERT_TRUE(result.sent_is_local && !result.token);
         }
         if (!result.token && !result.sent_is_local) continue;
-        ASSERT_LE(std::abs(result.token.value_or(result.sent) - result.peer * kTurnNs), 50 * kNsPerMs) << result.peer;
+        ASSERT_LE(std::abs(result.token.value_or(result.sent) - result.peer * kTurnNs), 50 * kNsPerMs)
+            << result.peer;
         ++dated;
       }
     }

@@ -217,7 +217,9 @@ TEST(Log, NoDurableGridOrStateIsLostThoughEveryPageThatAWriteTouchesIs) {
       if (!std::ranges::equal(page, ByteView(before).subspan(at, kPageBytes)))
         std::ranges::fill(page, epoch % 2 == 0 ? 0 : 0xFF);
     }
-    ASSERT_EQ(epochs_in(decode_segment(torn)), epochs_in(decode_segment(before))) << epoch;
+    ASSERT_TRUE(std::ranges::equal(decode_segment(torn).grids, decode_segment(before).grids, {},
+                                   encode_record, encode_record))
+        << epoch;
     ASSERT_EQ(decode_segment(torn).state, decode_segment(before).state) << epoch;
     ASSERT_TRUE(writer.sync());
   }
@@ -229,7 +231,9 @@ TEST(Log, StaysSmallAndKeepsTheLastTenMinutes) {
   LogWriter writer(disk, kDevice);
   for (Epoch epoch = 1; epoch <= 4 * 3600; ++epoch) {
     ASSERT_TRUE(commit(writer, epoch));
-    ASSERT_LE(disk.list().size() * kSegmentBytes, 512 << 10);
+    std::size_t bytes = 0;
+    for (const std::string& name : disk.list()) bytes += disk.read(name).size();
+    ASSERT_LE(bytes, 512 << 10);
     if (epoch % 601 != 0) continue;
     const std::vector<Epoch> held = epochs_in(read_log(disk));
     ASSERT_EQ(held[held.size() - 600], epoch - 599);
