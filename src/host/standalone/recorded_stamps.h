@@ -1,8 +1,10 @@
 // Dates a recording's ranging timestamps, whose count began as the samples' own and may wrap or lead.
 //
 // A recording cannot echo the requests of a device that runs later. So an exchange whose stamp is not the
-// samples' time gets its date as a token, and the device uses it as a distance.
+// samples' time becomes a distance that states its time.
 #pragma once
+
+#include <map>
 
 #include "hal/hardware.h"
 #include "standalone/count_offset.h"
@@ -15,6 +17,14 @@ class RecordedStamps {
   hal::RangingResult dated(hal::RangingResult result, LocalNs arrived);
 
  private:
+  struct Peer {
+    hal::RangingResult last;
+    double rate = 1;  // of its count over this radio's
+  };
+
+  double distance_m(const hal::RangingResult& result);
+
+  std::map<DeviceId, Peer> peers_;
   CountOffset count_;
   // Of the results before the first wrap. Nothing until the count has been the samples' own.
   std::optional<LocalNs> least_lag_ns_;

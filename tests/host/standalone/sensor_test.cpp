@@ -238,7 +238,7 @@ TEST_F(Sensors, ARecordingsTimestampsAreDatedThoughTheirCountWrapsOrLeads) {
       const LocalNs stamp = (at + radio.lead_ns) % radio.period_ns;
       const LocalNs delay_ns =
           (20 + turn % 4 * 10) * kNsPerMs + (at > 30 * kNsPerSecond ? radio.backlog_ns : 0);
-      lines += sensor_json({at + delay_ns, hal::RangingResult{turn, stamp, 5, 10, stamp + 100}});
+      lines += sensor_json({at + delay_ns, hal::RangingResult{turn, stamp, 5, 10, stamp + 205}});
     }
     scratch_.write("sensors", lines);
     now_ = 0;
@@ -250,11 +250,11 @@ TEST_F(Sensors, ARecordingsTimestampsAreDatedThoughTheirCountWrapsOrLeads) {
     for (int second = 0; second < 110; ++second) {
       for (const hal::RangingResult& result : at(feed, second).ranging) {
         if (radio.period_ns == kNeverNs && radio.lead_ns == 0) {
-          ASSERT_TRUE(result.sent_is_local && !result.token);
+          ASSERT_TRUE(result.sent_is_local && !result.distance_m);
         }
-        if (!result.token && !result.sent_is_local) continue;
-        ASSERT_LE(std::abs(result.token.value_or(result.sent) - result.peer * kTurnNs), 50 * kNsPerMs)
-            << result.peer;
+        if (!result.distance_m && !result.sent_is_local) continue;
+        ASSERT_NEAR(result.distance_m.value_or(30), 30, 0.2);
+        ASSERT_LE(std::abs(result.sent - result.peer * kTurnNs), 50 * kNsPerMs) << result.peer;
         ++dated;
       }
     }
