@@ -61,8 +61,8 @@ std::optional<std::uint32_t> typed_second(const Arguments& arguments) {
 }
 
 void ask_for_copies_before_roll(const KeyFolder& folder) {
-  fmt::print("Before {}, copy {} to every device{}. A revoked device can read multicasts until then.\n",
-             utc(folder.needed_by_second()), folder.member_list().string(),
+  fmt::print("Before {}, copy {} to every device{}.\n", utc(folder.needed_by_second()),
+             folder.member_list().string(),
              folder.has_renewed_roll() ? ": the roll at that time has new keys" : "");
 }
 
@@ -91,11 +91,16 @@ void revoke(const Arguments& arguments) {
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   folder.revoke(ids);
   show_result(folder);
+  // No list can change the keys of an operator's key that the folder lacks or disputes.
+  const link::Membership& list = folder.membership();
+  const bool waits_for_roll =
+      folder.has_pending_roll() && (list.generations.front().is_lost || !list.disputed.empty());
+  fmt::print("Copy {} to every device. A revoked device can read another's messages until {}.\n",
+             folder.member_list().string(), waits_for_roll ? "the roll" : "that has the list");
   if (folder.has_pending_roll()) {
     ask_for_copies_before_roll(folder);
   } else {
-    fmt::print("Copy {} to every device. A revoked device can read multicasts until `canopy keys roll`.\n",
-               folder.member_list().string());
+    fmt::print("It can tell which ids are near it until `canopy keys roll`.\n");
   }
 }
 
@@ -158,9 +163,6 @@ void migrate(const Arguments& arguments) {
       "Give each device {} and its own file from {}. A daemon of an earlier release can read neither.\n",
       folder.member_list().string(), folder.devices().string());
   if (folder.has_renewed_roll()) ask_for_copies_before_roll(folder);
-  if (folder.may_need_roll())
-    fmt::print(
-        "A revoked device may have the keys in force, and read multicasts until `canopy keys roll`.\n");
 }
 
 void show_file(const Arguments& arguments) {

@@ -19,6 +19,8 @@ constexpr LocalNs kFreshNs = 1500 * kNsPerMs;
 // Multicast is taken not to work once no joined group has been heard for this long. It outlasts a pause or a
 // restart of a few seconds of a device's only neighbour.
 constexpr LocalNs kDeadLinkNs = 5 * kNsPerSecond;
+// A device that has fallen back to unicast joins few groups, and so seldom sees that the cause remains.
+constexpr LocalNs kUnreadableNs = 300 * kNsPerSecond;
 // A neighbour that was silent competes by its rank again after this long.
 constexpr LocalNs kRetryNs = 20 * kNsPerSecond;
 // A process that is younger than this sends no message, since the one before it may have sent this second's.
@@ -90,6 +92,8 @@ bool Multicast::needs_citation(const LinkTime& now) const {
 bool Multicast::works(LocalNs now) const {
   return end_.offer.multicast && now - std::max(heard_at_, listening_since_.value_or(now)) < kDeadLinkNs;
 }
+
+bool Multicast::has_been_unreadable(LocalNs now) const { return now - unreadable_at_ < kUnreadableNs; }
 
 int Multicast::cost(const Contact& contact, LocalNs now) const {
   const Subscription& group = contact.group;

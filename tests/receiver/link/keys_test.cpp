@@ -76,6 +76,27 @@ TEST(MemberList, ALostGenerationGivesNoKeysAndNoSignature) {
   EXPECT_EQ(keyring[0].number, 6);
 }
 
+TEST(MemberList, EachRevocationGivesAMessageKeyThatNoOtherListHas) {
+  const auto sealer_of = [](DeviceId id, const std::vector<DeviceId>& revoked) {
+    Membership membership = membership_of(4);
+    for (const DeviceId gone : revoked) std::erase(membership.members, gone);
+    membership.revoked = revoked;
+    return Sealer(id, MemberList(sign(membership)).keyring(std::array{device_key(id)}));
+  };
+  const Header header{1, 7, 1, kStartSecond, {.demand = 300}, Cast::kMulticast};
+  const Bytes body = encode_message({.report = {1, 2, 3}}, kStartSecond);
+  const auto reads = [&](Sealer reader, const std::vector<DeviceId>& revoked) {
+    const Bytes datagram = sealer_of(1, revoked).seal(0, header, body);
+    const std::optional<Opened> opened = reader.read(1, datagram);
+    return opened && opened->message && opened->message->report == Bytes{1, 2, 3};
+  };
+  EXPECT_TRUE(reads(sealer_of(2, {3, 4}), {3, 4}));
+  EXPECT_TRUE(reads(sealer_of(2, {3, 4}), {}));
+  EXPECT_FALSE(reads(sealer_of(4, {}), {4}));
+  EXPECT_FALSE(reads(sealer_of(4, {3}), {4}));
+  EXPECT_FALSE(reads(sealer_of(4, {3}), {3, 4}));
+}
+
 class LinkKeys : public ::testing::TestWithParam<bool> {
  protected:
   static constexpr DeviceId kDevices = 12;
@@ -329,6 +350,31 @@ TEST_P(LinkNotices, ADeviceThatRestartsOnAnOldListIsToldOfTheRevokedNeighbourAmo
   const std::int64_t restart = cluster.second();
   EXPECT_TRUE(is_told_within(cluster.offer.needs_discovery ? 15 : 3, revokes_second));
   EXPECT_LE(seconds_with_second_since(restart), 2);
+}
+
+TEST_P(LinkNotices, ARevokedDeviceReadsNoOneWithTheListAndAMemberWithoutItGoesOnPooling) {
+  constexpr DeviceId kFew = 12;
+  cluster.loss = 0;
+  cluster.add(kFew);
+  cluster.run(10);
+  const MemberList list(sign(latest));
+  for (DeviceId id = kFew / 2 + 1; id <= kFew; ++id)
+    cluster.node(id).link->set_keyring(list.keyring(std::array{device_key(id)}));
+  cluster.run(30);
+  for (std::int64_t second = 11; second < 39; ++second) {
+    const std::set<DeviceId>& overheard = cluster.node(2).grids[second];
+    EXPECT_EQ(overheard.upper_bound(kFew / 2), overheard.end()) << second;
+    for (DeviceId id = 1; id <= kFew && second >= 16; ++id) {
+      const std::set<DeviceId>& senders = cluster.node(id).grids[second];
+      EXPECT_TRUE(id == 2 || senders.size() - senders.count(2) == kFew - 2) << id << " " << second;
+    }
+  }
+  for (DeviceId id = 1; id <= kFew / 2; ++id)
+    cluster.node(id).link->set_keyring(list.keyring(std::array{device_key(id)}));
+  cluster.run(8);
+  EXPECT_TRUE(cluster.node(1).link->counters().multicast);
+  EXPECT_EQ(cluster.node(1).grids[46].size(), kFew - 2);
+  EXPECT_LE(cluster.peak_load(), 1);
 }
 
 TEST_P(LinkNotices, ComeAtOnceThoughMostOfTheListIsSwitchedOff) {

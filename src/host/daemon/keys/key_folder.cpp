@@ -106,13 +106,12 @@ void KeyFolder::read_list() {
       membership_.ends[end->issuer] = end->until_second;
   }
   is_of_earlier_release_ = membership_.terms.empty();
+  lacks_message_keys_ = list.lacks_message_keys();
   remember(list.membership());
   if (generations.size() > 1 && generations.back().from_second + std::int64_t{kReplacedKeptS} < now_second_)
     generations.erase(generations.begin());
   // Release 0.2.0 left a revoked device the keys of a pending roll.
-  if (!list.lacks_notices()) return;
-  renew_pending_roll();
-  may_need_roll_ = !has_pending_roll();
+  if (list.lacks_notices()) renew_pending_roll();
 }
 
 bool KeyFolder::holds(const link::PublicKey& key) const {
@@ -285,7 +284,7 @@ void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role>
 void KeyFolder::admit(std::span<const DeviceId> ids) {
   Ids members = united(membership_.members, ids);
   Drafts drafts;
-  if (is_of_earlier_release_ || members != membership_.members) {
+  if (std::exchange(lacks_message_keys_, false) || is_of_earlier_release_ || members != membership_.members) {
     membership_.members = std::move(members);
     draft_list(drafts);
   }

@@ -55,8 +55,6 @@ class KeyFolder {
   bool adopts_key() const { return adopts_key_; }
   // Whether a command has put the list in a format that the release which wrote it cannot read.
   bool has_migrated() const { return has_migrated_; }
-  // Whether release 0.2.0 may have left a revoked device the keys that are in force.
-  bool may_need_roll() const { return may_need_roll_; }
   // The ids that reconcile() has revoked because their roles are in doubt.
   const Ids& revoked_for_role() const { return revoked_for_role_; }
   const link::Membership& membership() const { return membership_; }
@@ -101,8 +99,8 @@ class KeyFolder {
   bool is_key_new_ = false;
   bool adopts_key_ = false;
   bool is_of_earlier_release_ = false;
+  bool lacks_message_keys_ = false;
   bool has_migrated_ = false;
-  bool may_need_roll_ = false;
   bool has_renewed_roll_ = false;
   bool has_new_terms_ = false;
   bool has_new_operator_key_ = false;

@@ -25,6 +25,7 @@ constexpr std::size_t kMostWaiting = 32;
 
 void Herald::set_keyring(const Keyring& keyring) {
   const std::uint32_t revision = keyring.empty() ? 0 : keyring.back().revision;
+  is_list_behind_ = is_list_behind_ && revision == revision_;
   if (std::exchange(revision_, revision) != revision) questions_.clear();
   signers_.clear();
   if (!keyring.empty() && keyring.back().roles) {
@@ -75,6 +76,7 @@ bool Herald::charge_arrival(std::size_t datagram_bytes, const LinkTime& now) {
 void Herald::hear_notice(Telling telling, std::size_t datagram_bytes, const LinkTime& now) {
   std::optional<Notice> notice = end_.sealer.open_notice(telling.notice);
   if (!notice) return;
+  is_list_behind_ = is_list_behind_ || (notice->revision > revision_ && !notice->revoked.empty());
   telling.teller = veil_id(telling.teller, notice->issuer, telling.salt);
   notice_bytes_ = std::max(notice_bytes_, telling.notice.size());
   const bool is_its_turn = charge_arrival(datagram_bytes, now) &&

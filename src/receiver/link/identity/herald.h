@@ -31,6 +31,8 @@ class Herald {
   void tell(const LinkTime& now);
   // The genuine ones that have come since the last call.
   std::vector<Notice> take_notices() { return std::exchange(heard_, {}); }
+  // Whether a neighbour has shown a later list that revokes someone.
+  bool is_list_behind() const { return is_list_behind_; }
   // Bytes a second, both directions together.
   int load() const;
 
@@ -71,6 +73,7 @@ class Herald {
   std::mt19937 random_;
   std::shared_ptr<const Notices> notices_;  // null if there are none
   std::uint32_t revision_ = 0;
+  bool is_list_behind_ = false;
   std::vector<DeviceId> signers_;  // of bulletins and all-clears
   std::size_t notice_bytes_ = 0;   // of the longest that it has or has heard
   std::optional<LocalNs> began_;   // to tell these notices

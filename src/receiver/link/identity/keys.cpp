@@ -15,6 +15,12 @@ Secret derive(const Secret& parent, const Context& purpose, std::uint64_t index)
   return child;
 }
 
+Secret keyed_hash(const Secret& key, ByteView content) {
+  Secret hash;
+  crypto_generichash(hash.data(), hash.size(), content.data(), content.size(), key.data(), key.size());
+  return hash;
+}
+
 }  // namespace
 
 void start_sodium() {
@@ -64,6 +70,17 @@ Signer identity_of(const Secret& device_secret, std::uint32_t generation) {
 
 Secret wrapping_key(const Secret& device_secret, std::uint32_t generation) {
   return derive(device_secret, "wrapping", generation);
+}
+
+Secret message_key(const NetworkKey& key, std::uint32_t generation, ByteView revoked_digest) {
+  return keyed_hash(derive(key, "message ", generation), revoked_digest);
+}
+
+Secret veil_message_key(Secret key, const Secret& device_secret, std::uint32_t generation,
+                        ByteView revoked_digest) {
+  const Secret pad = keyed_hash(derive(device_secret, "pad     ", generation), revoked_digest);
+  std::ranges::transform(key, pad, key.begin(), std::bit_xor<std::uint8_t>());
+  return key;
 }
 
 Secret veil_key(const Secret& group_key) { return derive(group_key, "veil    ", 0); }

@@ -57,6 +57,12 @@ Secret group_key(const NetworkKey& key, std::uint32_t generation);
 Signer identity_of(const Secret& device_secret, std::uint32_t generation);
 // Hides the group key in the device's entry of the member list.
 Secret wrapping_key(const Secret& device_secret, std::uint32_t generation);
+// A revoked device keeps the group key until the next roll. So once a list revokes anyone, multicasts other
+// than beacons are sealed under this key, which no list has given to one of those whose ids have that digest.
+Secret message_key(const NetworkKey& key, std::uint32_t generation, ByteView revoked_digest);
+// Hides it in the device's entry of the member list. Applied again, it shows it.
+Secret veil_message_key(Secret key, const Secret& device_secret, std::uint32_t generation,
+                        ByteView revoked_digest);
 // Hides from outsiders who has sent a datagram.
 Secret veil_key(const Secret& group_key);
 // And whose a multicast group is.
@@ -99,6 +105,7 @@ struct Credentials {
   // The list has given the group key to a device that was revoked before, so nothing is sealed under it.
   bool is_group_key_exposed = false;
   std::shared_ptr<const Roles> roles{};  // null if all are receivers
+  std::optional<Secret> message_key{};
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

@@ -18,6 +18,7 @@ constexpr std::uint16_t kNoticesSection = 1;
 constexpr std::uint16_t kPastSection = 2;
 constexpr std::uint16_t kTermsSection = 3;
 constexpr std::uint16_t kDisputedSection = 4;
+constexpr std::uint16_t kMessageKeysSection = 5;
 // A reader passes over an unknown type below this one, and refuses a list with any other.
 constexpr std::uint16_t kLeastVitalSection = 0x8000;
 // Vital, since a reader that passed over it would take guests for witnesses.
@@ -98,6 +99,24 @@ void put_entries(ByteWriter& out, std::span<const DeviceId> members, const Netwo
   }
 }
 
+auto revoked_digest(const Membership& membership) {
+  Bytes ids;
+  ByteWriter out(ids);
+  put_ids(out, membership.revoked);
+  return digest(ids);
+}
+
+void put_message_keys(ByteWriter& out, const Membership& membership, std::span<const NetworkKey> keys) {
+  const auto revoked = revoked_digest(membership);
+  for (const Generation& generation : membership.generations) {
+    if (generation.is_lost) continue;
+    const NetworkKey& key = key_of(generation, keys);
+    const Secret shared = message_key(key, generation.number, revoked);
+    for (const DeviceId id : membership.members)
+      out.put_bytes(veil_message_key(shared, device_secret(key, id), generation.number, revoked));
+  }
+}
+
 // Each operator's key in use tells of the revocations, and each that is replaced of its end.
 std::vector<Bytes> sign_notices(const Membership& membership, std::span<const NetworkKey> keys) {
   std::vector<Bytes> notices;
@@ -161,6 +180,10 @@ void put_sections(ByteWriter& list, const Membership& membership, std::span<cons
     out.put(term.number);
   }
   finish(kTermsSection);
+  if (!membership.revoked.empty()) {
+    put_message_keys(out, membership, keys);
+    finish(kMessageKeysSection);
+  }
   if (!membership.disputed.empty()) {
     put_ids(out, membership.disputed);
     finish(kDisputedSection);
@@ -256,6 +279,9 @@ void MemberList::read_sections(ByteView sections) {
     } else if (type == kTermsSection) {
       while (in.remaining() > 0 && membership_.terms.size() < kMaxOperatorKeys)
         membership_.terms.push_back({get_array<PublicKey>(in, 1).front(), in.get<std::uint32_t>()});
+    } else if (type == kMessageKeysSection) {
+      for (Entries& entries : entries_)
+        entries.message_keys = get_array<Secret>(in, entries.group_keys.size());
     } else if (type == kDisputedSection) {
       membership_.disputed = get_ids(in);
       require(membership_.disputed.size() <= kMaxPastGenerations);
@@ -371,6 +397,10 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
                                    kWrappingNonce.data(),
                                    wrapping_key(key->secret, generation.number).data()) != 0) {
       throw InputError("the key is not the one that was certified for device " + std::to_string(key->id));
+    }
+    if (!entries_[k].message_keys.empty()) {
+      credentials.message_key = veil_message_key(entries_[k].message_keys[*own], key->secret,
+                                                 generation.number, revoked_digest(membership_));
     }
     keyring.push_back(std::move(credentials));
   }

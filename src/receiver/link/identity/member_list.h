@@ -11,7 +11,7 @@ namespace canopy::link {
 inline constexpr std::size_t kMaxMembers = 1'000'000;  // the revoked included
 inline constexpr std::size_t kMaxGenerations = 2;      // the one in force, and the next
 // A revoked id takes less room than a member, its notices included.
-inline constexpr std::size_t kMaxMemberListBytes = (1 << 20) + kMaxMembers * (9 + 80 * kMaxGenerations);
+inline constexpr std::size_t kMaxMemberListBytes = (1 << 20) + kMaxMembers * (9 + 112 * kMaxGenerations);
 
 // Of the history and of the operator's keys in a list. No operator comes near them.
 inline constexpr std::size_t kMaxPastGenerations = 200'000;
@@ -82,6 +82,10 @@ class MemberList {
   bool is_issued_by(const PublicKey& issuer) const;
   // Release 0.2.0 signed no notices, so devices cannot pass on the revocations in its lists.
   bool lacks_notices() const { return !notices_ && !membership_.revoked.empty(); }
+  // Earlier releases left revoked devices the key of the multicasts.
+  bool lacks_message_keys() const {
+    return entries_.back().message_keys.empty() && !membership_.revoked.empty();
+  }
   // A later release has added something. Devices may pass over it, but a list signed anew would lose it.
   bool has_unknown_sections() const { return has_unknown_sections_; }
   // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.
@@ -99,6 +103,7 @@ class MemberList {
   struct Entries {
     std::shared_ptr<const std::vector<PublicKey>> public_keys;
     std::vector<WrappedKey> group_keys;
+    std::vector<Secret> message_keys{};  // veiled, or none
   };
 
   std::function<std::optional<PublicKey>(DeviceId)> directory(std::size_t generation) const;

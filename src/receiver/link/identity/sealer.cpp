@@ -13,6 +13,8 @@ constexpr std::uint32_t kInFlightS = 3;
 constexpr std::uint32_t kUnreadableS = 15;
 // Past this many, all are forgotten and agreed again when they are needed.
 constexpr std::size_t kMaxRememberedPeers = 4096;
+// A forged multicast costs a verification for each.
+constexpr std::size_t kMostMessageKeys = 3;
 
 static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kSignatureBytes == crypto_sign_BYTES);
 
@@ -32,7 +34,8 @@ void apply_group_key(const Secret& key, const Header& header, ByteView in, std::
 }
 
 // What a multicast's signature covers. The member list is no secret, so without the veil's key in here an
-// outsider could try its public keys on a signature.
+// outsider could try its public keys on a signature. A message key stands in its place, so that nothing is
+// decrypted with a wrong one.
 Bytes signed_content(const Secret& veil, ByteView head, ByteView secret) {
   Bytes content;
   content.reserve(veil.size() + head.size() + secret.size());
@@ -67,7 +70,13 @@ void Sealer::set_keyring(const Keyring& keyring) {
     keys.alias = link::alias_key(credentials.group_key);
     crypto_scalarmult_base(keys.exchange_key.data(), keys.exchange_secret.data());
     const auto same = std::ranges::find(generations_, keys.exchange_key, &Keys::exchange_key);
+    keys.message_keys = {credentials.message_key};
+    if (credentials.message_key) keys.message_keys.emplace_back();
     if (same == generations_.end()) continue;
+    for (const std::optional<Secret>& earlier : same->message_keys) {
+      if (keys.message_keys.size() < kMostMessageKeys && std::ranges::count(keys.message_keys, earlier) == 0)
+        keys.message_keys.push_back(earlier);
+    }
     keys.peers = std::move(same->peers);
     std::erase_if(keys.peers, [&](const auto& entry) {
       return credentials.public_key_of(entry.first) != entry.second.public_key;
@@ -191,9 +200,12 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
 
   if (header.cast == Cast::kMulticast) {
     std::uint8_t* secret = datagram.data() + head_bytes;
-    apply_group_key(keys->credentials.group_key, header, {secret, secret_bytes}, secret);
-    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(
-        signed_content(keys->veil, {datagram.data(), head_bytes}, {secret, secret_bytes})));
+    const std::optional<Secret> message_key =
+        type_of(datagram) == DatagramType::kMulticast ? keys->credentials.message_key : std::nullopt;
+    apply_group_key(message_key.value_or(keys->credentials.group_key), header, {secret, secret_bytes},
+                    secret);
+    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(signed_content(
+        message_key.value_or(keys->veil), {datagram.data(), head_bytes}, {secret, secret_bytes})));
     veil_preamble(datagram, keys->veil);
     return datagram;
   }
@@ -241,11 +253,12 @@ std::optional<Header> Sealer::sender_of_other_version(ByteView datagram) const {
   return std::nullopt;
 }
 
-std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& sealed) {
+std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& sealed,
+                                      const std::optional<Secret>& message_key) {
   const Header& header = sealed.header;
   std::array<std::uint8_t, hal::kMaxDatagramBytes> plain;
   if (header.cast == Cast::kMulticast) {
-    apply_group_key(keys.credentials.group_key, header, sealed.secret, plain.data());
+    apply_group_key(message_key.value_or(keys.credentials.group_key), header, sealed.secret, plain.data());
   } else {
     const PairKeys* pair = pair_keys(keys, peer);
     if (pair == nullptr ||
@@ -262,14 +275,22 @@ std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& s
 std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
   const Header& header = sealed.header;
   opened_until_ = keys.credentials.until_second;
-  if (header.cast == Cast::kMulticast) {
-    const Peer* peer = find_peer(keys, header.from);
-    if (peer == nullptr) return std::nullopt;
+  if (header.cast == Cast::kUnicast) return decrypt(keys, header.from, sealed);
+  Peer* peer = find_peer(keys, header.from);
+  if (peer == nullptr) return std::nullopt;
+  const auto is_signed_with = [&](const Secret& key) {
     ++public_key_operations_;
-    const Bytes content = signed_content(keys.veil, sealed.head(), sealed.secret);
-    if (!is_signed(peer->public_key, content, sealed.proof)) return std::nullopt;
+    return is_signed(peer->public_key, signed_content(key, sealed.head(), sealed.secret), sealed.proof);
+  };
+  if (sealed.is_beacon())
+    return is_signed_with(keys.veil) ? decrypt(keys, header.from, sealed) : std::nullopt;
+  for (std::size_t tried = 0; tried < keys.message_keys.size(); ++tried) {
+    const std::size_t k = (peer->message_key + tried) % keys.message_keys.size();
+    if (!is_signed_with(keys.message_keys[k].value_or(keys.veil))) continue;
+    peer->message_key = k;
+    return decrypt(keys, header.from, sealed, keys.message_keys[k]);
   }
-  return decrypt(keys, header.from, sealed);
+  return std::nullopt;
 }
 
 bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) const {
@@ -406,7 +427,10 @@ std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second
 
 std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {
   const std::optional<Sealed> sealed = unveil(datagram);
-  return sealed ? decrypt(generations_[sealed->generation], peer, *sealed) : std::nullopt;
+  if (!sealed) return std::nullopt;
+  Keys& keys = generations_[sealed->generation];
+  const bool is_key_in_doubt = sealed->header.cast == Cast::kMulticast && keys.message_keys.size() > 1;
+  return is_key_in_doubt ? open_with(keys, *sealed) : decrypt(keys, peer, *sealed);
 }
 
 std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram) {

@@ -54,8 +54,8 @@ class Sealer {
   std::optional<Parcel> open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to = 0);
   // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
   bool is_retired(std::uint32_t second, std::uint32_t now_second) const;
-  // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks no
-  // signature.
+  // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks a
+  // signature only to find the message key.
   std::optional<Opened> read(DeviceId peer, ByteView datagram);
 
   // Key agreements and verifications so far. Each takes as long as opening a hundred unicasts.
@@ -69,8 +69,9 @@ class Sealer {
   struct Peer {
     PublicKey public_key;
     std::optional<PairKeys> pair;
-    bool has_keys = false;  // a datagram of its has opened under this generation
-    bool is_using = false;  // its latest has
+    bool has_keys = false;        // a datagram of its has opened under this generation
+    bool is_using = false;        // its latest has
+    std::size_t message_key = 0;  // which is tried first
   };
   struct Keys {
     Credentials credentials;
@@ -81,6 +82,9 @@ class Sealer {
     std::unordered_set<DeviceId> lacking{};
     Secret veil{};
     Secret alias{};
+    // The list's own first, and then those of members whose lists are older. Nothing stands for the group
+    // key.
+    std::vector<std::optional<Secret>> message_keys{};
   };
 
   Keys* keys_from(IssuerTag issuer);
@@ -90,7 +94,8 @@ class Sealer {
   Keys* sealing_keys(DeviceId to, const Header& header);
   static Peer* find_peer(Keys& keys, DeviceId id);
   const PairKeys* pair_keys(Keys& keys, DeviceId id);
-  std::optional<Opened> decrypt(Keys& keys, DeviceId peer, const Sealed& sealed);
+  std::optional<Opened> decrypt(Keys& keys, DeviceId peer, const Sealed& sealed,
+                                const std::optional<Secret>& message_key = {});
   std::optional<Opened> open_with(Keys& keys, const Sealed& sealed);
 
   DeviceId self_;
