@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <utility>
 
 #include "gnss/rinex_lines.h"
 #include "gnss/signal.h"
@@ -102,6 +103,26 @@ std::size_t least_lines(std::string_view letter) {
   return is_one_of(letter, "GECJI") ? 7 : 0;
 }
 
+// What each of several joined files may state. That of the file with the latest records stands, in any order.
+template <typename T>
+class Stated {
+ public:
+  void state(const T& value) { of_file_ = value; }
+  void end_file(GpsTime last_record) {
+    if (of_file_ && (!latest_ || last_record >= dated_)) {
+      latest_ = of_file_;
+      dated_ = last_record;
+    }
+    of_file_.reset();
+  }
+  const std::optional<T>& latest() const { return latest_; }
+
+ private:
+  std::optional<T> of_file_;
+  std::optional<T> latest_;
+  GpsTime dated_;
+};
+
 class Parser {
  public:
   Parser(std::string_view text, std::string_view name) : lines_(text, name), name_(name) {}
@@ -111,6 +132,7 @@ class Parser {
     read_header();
     while (lines_.next()) {
       if (lines_.label() == kRinexVersionLabel) {
+        end_file();
         read_header();  // of a file that was joined to this one
       } else if (version_ == 4) {
         read_tagged_record();
@@ -131,7 +153,9 @@ class Parser {
                                    data_.passed_over.empty() ? "" : ". ",
                                    fmt::join(data_.passed_over, "; ")));
     }
-    data_.leap_seconds = leap_seconds_.value_or(leap_seconds_at(data_.ephemerides.back().toe));
+    end_file();
+    data_.ionosphere = ionosphere_.latest().value_or(data_.ionosphere);
+    data_.leap_seconds = leap_seconds_.latest().value_or(leap_seconds_at(data_.ephemerides.back().toe));
     return std::move(data_);
   }
 
@@ -142,6 +166,14 @@ class Parser {
     return lines_.fields(indent(), required, skipped);
   }
 
+  void end_file() {
+    const std::span records =
+        std::span(data_.ephemerides).subspan(std::exchange(earlier_records_, data_.ephemerides.size()));
+    const GpsTime last = records.empty() ? GpsTime{} : std::ranges::max(records, {}, &Ephemeris::toc).toc;
+    leap_seconds_.end_file(last);
+    ionosphere_.end_file(last);
+  }
+
   // One impossible value costs only what holds it.
   void pass_over(std::string_view cause) {
     constexpr std::size_t kMostNamed = 5;
@@ -150,7 +182,7 @@ class Parser {
 
   void take_ionosphere(const Klobuchar& terms) {
     if (can_be_sent(terms)) {
-      data_.ionosphere = terms;
+      ionosphere_.state(terms);
     } else {
       pass_over("the ionosphere terms up to here are larger than a satellite can send");
     }
@@ -187,15 +219,17 @@ class Parser {
       pass_over(fmt::format("{} leap seconds are TAI's count, not GPS's", count));
       return;
     }
-    leap_seconds_ = count;
+    leap_seconds_.state(count);
     // Writers leave fields out, so only a step of one second on a stated day announces anything.
-    const double step = lines_.number(6, 6) - *leap_seconds_;
+    const double step = lines_.number(6, 6) - count;
     if (std::abs(step) != 1 || lines_.word(18, 6).empty()) return;
-    const int next = *leap_seconds_ + static_cast<int>(step);
+    const int next = count + static_cast<int>(step);
+    const GpsTime at{field(2, 9999, "the leap second's week") * kSecondsPerWeek +
+                         field(3, 7, "the leap second's day") * 86400 + next,
+                     0};
+    if (data_.next_leap > at) return;
     data_.next_leap_seconds = next;
-    data_.next_leap = {field(2, 9999, "the leap second's week") * kSecondsPerWeek +
-                           field(3, 7, "the leap second's day") * 86400 + next,
-                       0};
+    data_.next_leap = at;
   }
 
   void read_header() {
@@ -313,7 +347,9 @@ class Parser {
   RinexLines lines_;
   std::string_view name_;
   int version_ = 0;
-  std::optional<int> leap_seconds_;
+  std::size_t earlier_records_ = 0;  // of the files before the one that is being read
+  Stated<int> leap_seconds_;
+  Stated<Klobuchar> ionosphere_;
   NavigationData data_;
 };
 

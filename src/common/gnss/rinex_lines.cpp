@@ -4,7 +4,6 @@
 #include <zlib.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <charconv>
 #include <cstring>
 #include <memory>
@@ -18,6 +17,7 @@ namespace {
 constexpr std::size_t kFieldWidth = 19;
 constexpr std::size_t kLineWidth = 80;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kGzipMark = "\x1F\x8B";
 constexpr std::string_view kIndent = "   ";  // of a record's lines after its first
 
 std::string_view trimmed(std::string_view text) {
@@ -26,27 +26,53 @@ std::string_view trimmed(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kSpace) + 1);
 }
 
+void require_size(const std::filesystem::path& path, std::uintmax_t bytes) {
+  if (bytes <= kMaxRinexBytes) return;
+  throw InputError(fmt::format("{}: over the limit of {} MiB", path.string(), kMaxRinexBytes >> 20));
+}
+
+// Appends the gzip member that `bytes` starts with, and returns its length. gzread would drop any text after
+// it.
+std::size_t inflate_member(std::span<char> bytes, std::string& text, const std::filesystem::path& path) {
+  constexpr int kGzipWindowBits = MAX_WBITS + 16;
+  z_stream stream{};
+  if (inflateInit2(&stream, kGzipWindowBits) != Z_OK) throw std::bad_alloc();
+  const std::unique_ptr<z_stream, decltype(&inflateEnd)> ender(&stream, inflateEnd);
+  stream.next_in = reinterpret_cast<Bytef*>(bytes.data());
+  stream.avail_in = bytes.size();
+  std::array<char, 1 << 14> chunk;
+  for (int status = Z_OK; status != Z_STREAM_END;) {
+    stream.next_out = reinterpret_cast<Bytef*>(chunk.data());
+    stream.avail_out = chunk.size();
+    status = inflate(&stream, Z_NO_FLUSH);
+    if (status == Z_BUF_ERROR) throw InputError(fmt::format("{}: the gzip file is cut off", path.string()));
+    if (status != Z_OK && status != Z_STREAM_END)
+      throw InputError(
+          fmt::format("{}: {}", path.string(), stream.msg != nullptr ? stream.msg : zError(status)));
+    text.append(chunk.data(), chunk.size() - stream.avail_out);
+    require_size(path, text.size());
+  }
+  return stream.total_in;
+}
+
 }  // namespace
 
-// zlib passes a file that is not gzipped through as it is.
+// Plain and gzipped files may have been joined in any order.
 std::string read_rinex_text(const std::filesystem::path& path) {
-  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(path.c_str(), "rb"), gzclose);
-  if (!file) throw InputError(fmt::format("{}: {}", path.string(), std::strerror(errno)));
-  const auto check_size = [&](std::uintmax_t bytes) {
-    if (bytes <= kMaxRinexBytes) return;
-    throw InputError(fmt::format("{}: over the limit of {} MiB", path.string(), kMaxRinexBytes >> 20));
-  };
-  if (std::filesystem::is_regular_file(path)) check_size(std::filesystem::file_size(path));
+  std::error_code shown_by_the_read;
+  if (std::filesystem::is_regular_file(path, shown_by_the_read))
+    require_size(path, std::filesystem::file_size(path));
+  std::string bytes = os::read_file(path, kMaxRinexBytes);
+  if (bytes.find(kGzipMark) == std::string::npos) return bytes;
   std::string text;
-  std::vector<char> chunk(1 << 16);
-  for (int count = 0; (count = gzread(file.get(), chunk.data(), chunk.size())) > 0;) {
-    text.append(chunk.data(), count);
-    check_size(text.size());
+  for (std::size_t at = 0; at < bytes.size();) {
+    const std::size_t member = std::min(bytes.find(kGzipMark, at), bytes.size());
+    text.append(bytes, at, member - at);
+    if (member == bytes.size()) break;
+    // gzip allows zeros after a member.
+    at = bytes.find_first_not_of('\0', member + inflate_member(std::span(bytes).subspan(member), text, path));
   }
-  int status = Z_OK;
-  const char* message = gzerror(file.get(), &status);
-  if (status == Z_BUF_ERROR) throw InputError(fmt::format("{}: the gzip file is cut off", path.string()));
-  if (status != Z_OK) throw InputError(message);
+  require_size(path, text.size());
   return text;
 }
 

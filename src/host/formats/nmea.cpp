@@ -96,6 +96,14 @@ std::string motion(const hal::Fix& fix) {
                      static_cast<double>(course_tenths) / 10);
 }
 
+// NMEA has only the height above sea level, which is unknown without the geoid.
+std::string heights(const gnss::Geodetic& place) {
+  const std::optional<double> geoid_m = client::geoid_height_m(place);
+  if (!geoid_m) return ",M,,M";
+  const double separation_m = std::round(*geoid_m * 10) / 10;
+  return fmt::format("{:.2f},M,{:.1f},M", place.height_m - separation_m, separation_m);
+}
+
 class FixWriter {
  public:
   FixWriter(std::string& out, const hal::Fix& fix)
@@ -109,10 +117,8 @@ class FixWriter {
   void write(const std::string& time, const std::tm& date) {
     const std::string place =
         angle(fix_.position.lat_deg, 2, 'N', 'S') + "," + angle(fix_.position.lon_deg, 3, 'E', 'W');
-    // Without the geoid, the ellipsoid stands in for it: altitude plus separation is still the true height.
-    const double geoid_m = std::round(client::geoid_height_m(fix_.position).value_or(0) * 10) / 10;
-    sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{:.2f},M,{:.1f},M,,", talker_, time, place,
-             fix_.satellites.size(), dilution_.horizontal, fix_.position.height_m - geoid_m, geoid_m);
+    sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{},,", talker_, time, place, fix_.satellites.size(),
+             dilution_.horizontal, heights(fix_.position));
     // After GGA, or gpsd would take its horizontal error from the dilution of the epoch before.
     sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_), date);
     for (const gnss::System system : gnss::kSystems) write_used(system);

@@ -27,6 +27,11 @@ constexpr int kPeakLags = 3;
 // C/A codes leak into each other at least 21 dB down, in lines 1 kHz apart. Two such leaks may add up.
 constexpr double kMostLeakDb = -17;
 constexpr double kLeakReachHz = 80;
+// A leak has power at every code phase, and at most about 8 times the mean at one. Noise adds to that.
+constexpr double kMostLeakOverMean = 16;
+constexpr int kLeakPhases = 127;
+// No satellite is strong enough to leak more.
+constexpr double kStrongestLeakDbHz = 40;
 // Any code leaks into a longer one at least 24 dB down, but at any Doppler.
 constexpr double kMostLongLeakDb = -21;
 // Neither noise nor a leak makes a peak of so many deviations at a wrong millisecond of a long code.
@@ -146,6 +151,15 @@ double Searcher::excess_at(const Measurement& peak, double chips) {
   return pieces.powers(peak.first_period).excess()[kFineTaps / 2];
 }
 
+// QZSS and SBAS have codes of GPS's family, and are not searched for.
+bool Searcher::is_leak(const Measurement& peak) {
+  if (peak.cn0_dbhz > kStrongestLeakDbHz) return false;
+  double sum = 0;
+  for (int k = 1; k <= kLeakPhases; ++k)
+    sum += excess_at(peak, std::round(k * gnss::kCodeChips / (kLeakPhases + 1.0)));
+  return peak.excess < kMostLeakOverMean * sum / kLeakPhases;
+}
+
 std::vector<Measurement> Searcher::acquire(gnss::SystemSet systems, double limit_ppm) {
   const std::vector<gnss::SatelliteId> all = gnss::satellites_of(systems);
   const double false_alarm = kAcquireFalseAlarm / static_cast<double>(all.size());
@@ -170,6 +184,7 @@ std::vector<Measurement> Searcher::acquire(gnss::SystemSet systems, double limit
       pilots.push_back(s);
     } else {
       search_for(s);
+      if (std::optional<Measurement>& peak = results[s]; peak && is_leak(*peak)) peak.reset();
     }
   }
   const auto found = [&] {

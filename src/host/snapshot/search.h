@@ -36,6 +36,7 @@ class Searcher {
  private:
   class Scanner;
 
+  bool is_leak(const Measurement& peak);
   const Channels& channels(gnss::SatelliteId satellite);
   const PilotSearch& pilot_search(gnss::System system);
   std::optional<Signal> scan_gps(gnss::SatelliteId satellite, double centre_hz, double reach_hz,

@@ -16,7 +16,8 @@ class CountOffset {
   static constexpr LocalNs kRestartedNs = 3 * kNsPerSecond;
 
   // The offset at a stamp that has arrived at `now`. Nothing for one stamp far back, which may as well be the
-  // first after a wrap. Nor after a wrap of unknown period that fell in a silence, until the count has come as far again.
+  // first after a wrap. Nor after a wrap of unknown period that fell in a silence, until the count has come
+  // as far again.
   std::optional<LocalNs> observe(LocalNs stamp, LocalNs now);
   bool has_wrapped() const { return has_wrapped_; }
   LocalNs last_stamp() const { return last_stamp_; }

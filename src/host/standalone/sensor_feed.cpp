@@ -158,8 +158,9 @@ void SensorFeed::take_live(SensorLine line, const LineSource::Line& text) {
   // A driver's log holds its past, which is no fault.
   if (verdict == kSuperseded || (text.was_there && settings_.live() && verdict != kFuture)) return;
   if (verdict == kOtherBoot) return drop(text.number, "`boot_id` is not this machine's, " + gate_.boot().id);
-  drop(text.number, fmt::format("{} is {}: CLOCK_BOOTTIME reads {} ns", verdict == kOldExchange ? "`sent_ns`" : "its time",
-                                verdict == kFuture ? "in the future" : "too long ago", gate_.boot().now_ns()));
+  drop(text.number,
+       fmt::format("{} is {}: CLOCK_BOOTTIME reads {} ns", verdict == kOldExchange ? "`sent_ns`" : "its time",
+                   verdict == kFuture ? "in the future" : "too long ago", gate_.boot().now_ns()));
 }
 
 void SensorFeed::take_recorded(SensorLine line, std::uint64_t number) {
@@ -196,7 +197,8 @@ void SensorFeed::hand_over(const SensorLine& line) {
   if (const auto* motion = std::get_if<hal::MotionSample>(&line.reading)) feeder_.push(*motion);
   if (const auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) feeder_.push(*felt);
   if (const auto* height = std::get_if<hal::BarometerSample>(&line.reading)) feeder_.push(*height);
-  if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) feeder_.push(line.is_live() ? *ranging : stamps_.dated(*ranging, line.at), line.at);
+  if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading))
+    feeder_.push(line.is_live() ? *ranging : stamps_.dated(*ranging, line.at), line.at);
   if (line.is_position()) position_line_ = line;
   if (const auto* list = std::get_if<std::vector<frontend::Neighbour>>(&line.reading))
     feeder_.set_neighbours(*list);

@@ -52,8 +52,8 @@ class LogWriter {
   std::uint64_t next_number_ = 1;
   bool writable_ = false;  // whether the last segment is this writer's and has never failed
   std::size_t offset_ = 0;
-  Bytes last_page_;  // up to the offset, as a mirror has it
-  std::size_t mirror_ = 0;  // the one that no durable frame depends on
+  Bytes last_page_;                 // up to the offset, as a mirror has it
+  std::size_t mirror_ = 0;          // the one that no durable frame depends on
   bool is_mirror_written_ = false;  // since the last sync
   std::size_t unsynced_epochs_ = 0;
   std::optional<Epoch> last_epoch_;

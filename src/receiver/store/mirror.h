@@ -1,5 +1,6 @@
-// A power cut may tear the whole page that is being written, with the durable frames in it. So each write also
-// copies the last page of frames to one of two mirrors, in turn. The other mirror has all that was durable there.
+// A power cut may tear the whole page that is being written, with the durable frames in it. So each write
+// also copies the last page of frames to one of two mirrors, in turn. The other mirror has all that was
+// durable there.
 #pragma once
 
 #include "store/format.h"
@@ -8,8 +9,8 @@ namespace canopy::store {
 
 constexpr std::size_t mirror_offset(std::size_t mirror) { return kFramesBytes + mirror * kPageBytes; }
 
-// A byte at this offset as a mirror has it, or the reverse. Each page has its own mask, so a mirror's frames are
-// found neither in the mirror nor in any other page.
+// A byte at this offset as a mirror has it, or the reverse. Each page has its own mask, so a mirror's frames
+// are found neither in the mirror nor in any other page.
 constexpr std::uint8_t mirrored(std::uint8_t byte, std::size_t offset) {
   return byte ^ static_cast<std::uint8_t>(0x80 + offset / kPageBytes);
 }

@@ -312,6 +312,30 @@ TEST(Rinex, ReadsGzipAndNamesACutOffOne) {
   EXPECT_THAT(refusal([&] { read_navigation(scratch.path()); }), HasSubstr("Is a directory"));
 }
 
+TEST(Rinex, ReadsPlainAndGzippedFilesJoinedInAnyOrder) {
+  const testing::Scratch scratch;
+  write_gzip(scratch / "nav.gz", sample(3));
+  const std::string packed = testing::read_text(scratch / "nav.gz");
+  const std::array parts{sample(3), packed, packed + std::string(9, '\0')};
+  const std::size_t each = parse_navigation(sample(3), "nav").ephemerides.size();
+  for (const std::string& first : parts) {
+    for (const std::string& second : parts)
+      EXPECT_EQ(read_navigation(scratch.write("joined", first + second)).ephemerides.size(), 2 * each);
+  }
+}
+
+TEST(Rinex, TheLeapSecondsOfJoinedFilesAreThoseOfTheLatestInAnyOrder) {
+  const auto day = [](const char* date, int count) {
+    std::string text = replaced(sample(3), "2024 03 01", date);
+    return text.insert(text.rfind('\n', text.find("END OF HEADER")) + 1,
+                       fmt::format("{:6}{:54}LEAP SECONDS\n", count, ""));
+  };
+  const std::string yesterday = day("2026 12 31", 18);
+  const std::string today = day("2027 01 01", 19);
+  EXPECT_EQ(parse_navigation(today + yesterday, "nav").leap_seconds, 19);
+  EXPECT_EQ(parse_navigation(yesterday + today, "nav").leap_seconds, 19);
+}
+
 TEST(Rinex, RefusesFilesPastItsLimits) {
   const testing::Scratch scratch;
   std::filesystem::resize_file(scratch.write("big", sample(3)), kMaxRinexBytes + 1);

@@ -78,6 +78,12 @@ TEST(Nmea, DilutionReachesTheWidestBoundInSentencesOfLegalLength) {
   EXPECT_THAT(sentences(output), ::testing::Contains(StartsWith("PGRME,1200.0,M,1200.0,M,")));
 }
 
+TEST(Nmea, WithoutTheGeoidThereIsNoAltitude) {
+  hal::Output output = some_fix(kSomeEpoch);
+  output.fix.position.lon_deg = 180.001;  // off the geoid's grid, which is as if that were not installed
+  EXPECT_THAT(sentences(output)[0], HasSubstr(",,M,,M,,"));
+}
+
 // gpsd 3.26 and later drop a dilution over 89.99, and then report an error of a few metres.
 TEST(Nmea, FixThatNoDilutionCanDescribeIsInvalid) {
   for (const auto& [horizontal_m, vertical_m] :

@@ -1,6 +1,7 @@
 // canopy acquire and canopy solve, on recordings that canopy generate makes.
 #include <gmock/gmock.h>
 
+#include <complex>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -98,6 +99,33 @@ TEST_F(SnapshotCommands, AJammerInTheSidelobesCostsLittle) {
   const json truth =
       generate("5e6", "[[event]]\nat_s = 0\nfor_s = 5\nkind = \"jammer\"\njn_db = 25\noffset_hz = 1500100\n");
   EXPECT_LT(worst_error_m(truth, {"--every", "0.5"}, 3), 15);
+}
+
+// The sum of three Gold codes is another of their family, as those of QZSS and SBAS are.
+TEST_F(SnapshotCommands, AStrongSatelliteThatIsNotSearchedForMakesNoGhosts) {
+  constexpr double kRateHz = 2.048e6;
+  constexpr double kSigma = 20;
+  std::mt19937 random(1);
+  std::normal_distribution<double> noise(0, kSigma);
+  for (int prn = 1; prn <= 6; ++prn) {
+    const auto code = [](int number) {
+      return gnss::CodeBook().primary({gnss::System::kGps, number}, gnss::Component::kData);
+    };
+    const std::array codes{code(prn), code(prn + 7), code(prn + 20)};
+    const double amplitude = kSigma * std::sqrt(2 * std::pow(10, 4.8) / kRateHz);
+    std::string bytes;
+    for (int k = 0; k < 2048 * 64; ++k) {
+      const int chip = k * gnss::kCodeChips / 2048 % gnss::kCodeChips;
+      const std::complex<double> signal = std::polar(amplitude, 2 * M_PI * 110 * prn * k / kRateHz) *
+                                          (1.0 * codes[0][chip] * codes[1][chip] * codes[2][chip]);
+      for (const double part : {signal.real(), signal.imag()})
+        bytes += static_cast<char>(std::lround(part + noise(random)));
+    }
+    const Outcome outcome = run_canopy({"acquire", scratch.write("raw", bytes), "--format", "ci8", "--rate",
+                                        "2.048e6", "--ppm", "2", "--systems", "G", "--json"});
+    EXPECT_EQ(outcome.out, "") << prn;
+    EXPECT_THAT(outcome.err, HasSubstr("no satellite"));
+  }
 }
 
 TEST_F(SnapshotCommands, AVeryStrongSatelliteMakesNoGhosts) {

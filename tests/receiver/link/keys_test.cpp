@@ -372,7 +372,7 @@ TEST_P(LinkNotices, ARevokedDeviceReadsNoOneWithTheListAndAMemberWithoutItGoesOn
   for (DeviceId id = 1; id <= kFew / 2; ++id)
     cluster.node(id).link->set_keyring(list.keyring(std::array{device_key(id)}));
   cluster.run(8);
-  EXPECT_TRUE(cluster.node(1).link->counters().multicast);
+  EXPECT_EQ(cluster.node(1).link->counters().multicast, cluster.offer.multicast);
   EXPECT_EQ(cluster.node(1).grids[46].size(), kFew - 2);
   EXPECT_LE(cluster.peak_load(), 1);
 }

@@ -1,0 +1,15 @@
+# `acquire` listed GPS satellites that were leaks of a QZSS signal
+
+**Found by:** the tester `inputs`, a model.
+
+**How it showed:** Under a QZSS signal of 48 dB-Hz, 2 of 30 lists had the absent G25 at about 30 dB-Hz.
+
+**Cause:** Leaks were only dropped beside a strong satellite that had been searched for.
+
+**Fix:** A leak has power at every code phase, whoever causes it. A GPS peak under 40 dB-Hz must have 16 times the mean excess of 127 other phases, at its own Doppler.
+
+**Test:** `SnapshotCommands.AStrongSatelliteThatIsNotSearchedForMakesNoGhosts`.
+
+**Cost:** A true satellite about 18 dB under such a signal, and on one of its Doppler lines, is dropped, as it already was under a GPS satellite.
+
+**What failed:** Searching the 49 codes of QZSS and SBAS would more than double the search, and miss any that are added.
