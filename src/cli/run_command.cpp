@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "check/folder.h"
+#include "check/promises.h"
 #include "check/verdict.h"
 #include "cli/commands.h"
 #include "realtime/session.h"
@@ -67,6 +68,7 @@ bool show_figures(const run::Folder& folder, const Arguments& arguments) {
   } else {
     fmt::print("\nThis machine's summary, for canopy check: {}\n", folder.summary().string());
   }
+  verdict.tally.broken.erase(std::string(check::promise::kNoCrash));  // that has an exit code of its own
   return verdict.passed();
 }
 

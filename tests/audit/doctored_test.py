@@ -135,6 +135,7 @@ class Doctored(unittest.TestCase):
             ("one_line_an_epoch", lambda: self.lines.remove(self.fix)),
             ("one_line_an_epoch", lambda: self.lines.append(self.fix)),
             ("deadline", lambda: self.fix.update(latency_ms=250.1)),
+            ("deadline", lambda: self.fix.update(latency_ms=180 - 1000)),
             ("names_its_device", lambda: self.line_at(self.killed, 12).update(device="99")),
             ("no_position_without_fix", lambda: self.fix.update(status="no_fix", reason="none")),
             ("reason_code_is_listed", lambda: self.line_at(self.killed, 12).update(reason_code="tired")),

@@ -34,8 +34,10 @@ def check_sequence(run: Run, device: str, verdict: Verdict) -> None:
         if epoch >= owed_from and true["age_s"] >= GRACE_S and epoch + GRACE_S in truth:
             verdict.hold("one_line_an_epoch", counts[epoch] == 1, device, epoch, "has", counts[epoch])
     for line in lines:
-        if line["status"] == "fix" or (line["status"] == "no_fix" and line["epoch"] >= owed_from):
-            verdict.hold("deadline", -1000 <= line["latency_ms"] <= 250,
+        if line["status"] == "fix" or line["epoch"] >= owed_from:
+            # A fix that comes a whole second before its deadline is that of the epoch before.
+            has_begun = line["latency_ms"] > -750 if line["status"] == "fix" else line["latency_ms"] >= -1000
+            verdict.hold("deadline", has_begun and (line["status"] == "missed" or line["latency_ms"] <= 250),
                          device, line["epoch"], line["status"], line["latency_ms"], "ms")
 
 

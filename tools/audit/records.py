@@ -58,7 +58,8 @@ class Run:
 
     def forgeries(self) -> list[Json]:
         """Those that alter messages. By hand, one that cheats with bulletins does nothing else."""
-        return [event for event in self.events("forge") if not self.by_hand or event["bulletins"] == "honest"]
+        return [event for event in self.events("forge")
+                if not event.get("only_bulletins") and (not self.by_hand or event["bulletins"] == "honest")]
 
     def all_fixes(self) -> list[Json]:
         return [fix for lines in self.outputs.values() for fix in fixes(lines)]

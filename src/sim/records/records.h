@@ -143,6 +143,7 @@ struct EventInfo {
   double kbit_s = 0;              // the budget that a link event sets, or 0
   double time_s = 0;              // how wrong a bad_assist event makes the time
   std::string group{};            // events with one name draw the same devices
+  bool only_bulletins = false;    // a forge that alters nothing else, so its devices stay sound
 };
 
 struct CpuUse {

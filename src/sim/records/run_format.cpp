@@ -30,6 +30,7 @@ json event_to_json(const EventInfo& event) {
   if (event.kbit_s > 0) object["kbit_s"] = event.kbit_s;
   if (event.time_s != 0) object["time_s"] = event.time_s;
   if (!event.group.empty()) object["group"] = event.group;
+  if (event.only_bulletins) object["only_bulletins"] = true;
   return object;
 }
 
@@ -41,7 +42,8 @@ EventInfo event_from_json(const json& object) {
                   {},
                   object.value("kbit_s", 0.0),
                   object.value("time_s", 0.0),
-                  object.value("group", "")};
+                  object.value("group", ""),
+                  object.value("only_bulletins", false)};
   for (const json& device : object.at("devices"))
     event.devices.push_back(parse_device(device.get<std::string>()));
   return event;

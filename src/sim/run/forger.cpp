@@ -60,7 +60,8 @@ Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
   }
   if (opened && (opened->guest_request || opened->guest_pass))
     return alter_guest_terms(to, *opened, world_.scenario().events[*event]);
-  if (!opened || !opened->message) return {datagram.begin(), datagram.end()};
+  if (!opened || !opened->message || world::spoils_only_bulletins(world_.scenario().events[*event]))
+    return {datagram.begin(), datagram.end()};
 
   // A multicast has one face for all, so it changes with the second.
   const std::uint32_t second = opened->header.second;

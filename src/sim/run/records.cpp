@@ -34,7 +34,8 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
                            .devices = world.population().drawn[index],
                            .kbit_s = event.link.kbit_s.value_or(0),
                            .time_s = event.time_s,
-                           .group = event.group});
+                           .group = event.group,
+                           .only_bulletins = world::spoils_only_bulletins(event)});
   }
   return info;
 }

@@ -22,9 +22,20 @@ inline bool moves_signal(const Event& event) {
   return event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater;
 }
 
+// Any peer may withhold, damage or replay a bulletin, so a forger that does nothing else stays sound.
+inline bool spoils_only_bulletins(const Event& event) {
+  return event.kind == EventKind::kForge && event.bulletins != Relaying::kHonest &&
+         event.grids == Forgery::kHonest && event.db == 0 && event.precision == 1 &&
+         event.reports == Forgery::kHonest && event.beacons == Beacons::kHonest && event.time_s == 0;
+}
+
+inline bool forges_messages(const Event& event) {
+  return event.kind == EventKind::kForge && !spoils_only_bulletins(event);
+}
+
 // Whether it makes its devices unsound.
 inline bool corrupts(const Event& event) {
-  return moves_signal(event) || event.kind == EventKind::kBadRanging || event.kind == EventKind::kForge;
+  return moves_signal(event) || event.kind == EventKind::kBadRanging || forges_messages(event);
 }
 
 // Whether it puts its devices' assistance in the wrong place.

@@ -88,7 +88,7 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
   };
   // A forger's own inputs are true.
   const auto misleads = [&](DeviceId id) {
-    return wrong(world.device(id)) || world.device(id).latest_event(EventKind::kForge, time_s);
+    return wrong(world.device(id)) || world.device(id).latest_event(time_s, forges_messages);
   };
   if (std::ranges::count_if(neighbours, misleads) > most_wrong(std::ssize(neighbours))) return false;
   if (!wrong(device)) return true;

@@ -234,8 +234,11 @@ std::string claims(const json& all) {
 }
 
 std::string promises(const json& all) {
-  if (all["broken"].empty()) return "No promise was broken.\n";
   std::string out;
+  for (const json& gap : all.value("unchecked", json::array()))
+    out += fmt::format("UNCHECKED: {}\n", text(gap));
+  if (all["broken"].empty())
+    return out.empty() ? "No promise was broken.\n" : out + "The rest shows no broken promise.\n";
   for (const auto& [promise, found] : all["broken"].items()) {
     out += fmt::format("BROKEN {}: {}\n", text(promise), text(found["count"]));
     for (const json& example : found["examples"]) out += fmt::format("    {}\n", text(example));

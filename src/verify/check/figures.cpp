@@ -227,6 +227,7 @@ json figures(const Verdict& verdict) {
   json object = figures(verdict.tally);
   object.update(
       {{"passed", verdict.passed()},
+       {"unchecked", verdict.unchecked()},
        {"scenario", run.name},
        {"seed", run.seed},
        {"signal", run.signal},

@@ -11,6 +11,9 @@ inline constexpr std::string_view kOrder = "order";
 inline constexpr std::string_view kOneLine = "one_line_an_epoch";
 inline constexpr std::string_view kDeadline = "deadline";
 inline constexpr std::string_view kRightEpoch = "right_epoch";
+inline constexpr std::string_view kNotEarly = "no_line_before_its_window";
+inline constexpr std::string_view kNoCrash = "no_crash";
+inline constexpr std::string_view kAnswers = "some_answer";
 inline constexpr std::string_view kWholeFix = "whole_fix";
 inline constexpr std::string_view kNoPosition = "no_position_without_fix";
 inline constexpr std::string_view kBounds = "bounds";
@@ -35,6 +38,7 @@ inline constexpr std::string_view kClaimsStated = "claims_stated";
 inline constexpr std::string_view kClaimPrefix = "claim ";
 }  // namespace promise
 
+inline constexpr int kWindowMs = 1000;
 inline constexpr double kDeadlineMs = 250;
 inline constexpr double kGoodErrorM = 15;
 inline constexpr double kGoodBoundM = 75;

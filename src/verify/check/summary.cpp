@@ -68,7 +68,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     height_error_m, bound_h_m, bound_v_m, code_phase_m, doppler_hz, latency_ms, calibration, good_by_cluster,
     reasons, outage_s, device_seconds, fixes, violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
     cluster_epochs, grids_verified, grids_unverifiable, error_over_bound, link_kbit_s, first_fix_s,
-    restart_fix_s, cut_offs, plot, claims, broken, riders)
+    restart_fix_s, cut_offs, plot, claims, broken, riders, answered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Timeline, good, fixing, with_signal, in_crowds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VenueTally, good, fixed_epochs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoggedGrids, epochs, fingerprints)

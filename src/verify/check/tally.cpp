@@ -31,6 +31,7 @@ void merge_whole_run(Tally& sum, const Tally& other) {
                      &Tally::grids_verified, &Tally::grids_unverifiable}) {
     sum.*count += other.*count;
   }
+  sum.answered.merge(other.answered);
   sum.link_kbit_s.merge(other.link_kbit_s);
   sum.first_fix_s.merge(other.first_fix_s);
   sum.restart_fix_s.merge(other.restart_fix_s);

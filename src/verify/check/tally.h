@@ -120,6 +120,8 @@ struct Tally {
 
   // Over the whole run.
   std::uint64_t device_seconds = 0;
+  Rate
+      answered;  // lines of `fix` or `no_fix`, among those and the ones that a settled, running device missed
   std::uint64_t fixes = 0;
   std::uint64_t violations = 0;
   std::uint64_t uncovered_fixes = 0;

@@ -74,7 +74,11 @@ void take_roll(std::span<const Summary> machines, Verdict& verdict) {
     if (has_ended && !machine.run.complete && !is_about_to_finish(machine))
       verdict.missing_machines.push_back(name);
     if (!machine.run.down.empty()) verdict.rejoined_machines.push_back(name);
-    if (machine.run.crashes > 0) verdict.crashing_machines.push_back(name);
+    if (machine.run.crashes > 0) {
+      verdict.crashing_machines.push_back(name);
+      verdict.tally.breach(promise::kNoCrash, fmt::format("canopyd ended by itself {} times on machine {}",
+                                                          machine.run.crashes, machine.run.host_index));
+    }
   }
   for (std::size_t index = 0; index < present.size(); ++index) {
     if (!present[index]) verdict.missing_machines.push_back(machine_name(verdict.run, index));
@@ -205,7 +209,36 @@ void judge_confidence(const CutOffs& cut, Tally& tally) {
                            cut.count, cut.before_sum / count, cut.after_sum / count));
 }
 
+// The client writes `missed` by itself, so devices that hang keep every other promise.
+void require_an_answer(Tally& tally) {
+  if (tally.answered.hits > 0 || tally.answered.of == 0) return;
+  tally.breach(promise::kAnswers, "no device gave a `fix` or a `no_fix`, though some ran for over 10 s");
+}
+
 }  // namespace
+
+std::vector<std::string> Verdict::unchecked() const {
+  std::vector<std::string> gaps;
+  if (tally.fixes == 0) {
+    gaps.emplace_back("No device had a fix.");
+  } else if (!run.scored) {
+    gaps.emplace_back("No truth was given, so errors are unknown and no bound could be checked.");
+  } else if (tally.uncovered_fixes == tally.fixes) {
+    gaps.emplace_back("No fix was inside the integrity envelope, so none was held to its bounds.");
+  }
+  if (tally.grids_unverifiable > 0)
+    gaps.push_back(fmt::format("{} grids could not be traced to a log.", tally.grids_unverifiable));
+  if (!missing_machines.empty()) {
+    gaps.push_back(fmt::format("{} of {} machines are missing, and could not be checked.",
+                               missing_machines.size(), run.hosts.size()));
+  }
+  if (!unfinished_machines.empty()) {
+    gaps.push_back(run.hosts.size() > 1 ? fmt::format("{} of {} machines did not finish.",
+                                                      unfinished_machines.size(), run.hosts.size())
+                                        : "The run did not finish.");
+  }
+  return gaps;
+}
 
 Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> faults,
                  const FailedMachines& failed) {
@@ -219,6 +252,7 @@ Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> f
   verify_across_machines(machines, failed, verdict.tally);
   for (const CutOffs cut : {verdict.tally.cut_offs, verdict.guests.cut_offs})
     judge_confidence(cut, verdict.tally);
+  require_an_answer(verdict.tally);
 
   for (const EventInfo& event : power_losses(machines, failed))
     verdict.events.push_back({event, {}, {}, {}, 0});

@@ -32,6 +32,8 @@ struct Verdict {
   std::vector<std::string> rejoined_machines;
   std::vector<std::string> crashing_machines;
 
+  // What the records cannot show to be sound, in a sentence each.
+  std::vector<std::string> unchecked() const;
   bool passed() const { return tally.breaches() == 0 && missing_machines.empty(); }
 };
 

@@ -8,6 +8,7 @@
 #include "relative_nav/measurements/report.h"
 #include "run/keys.h"
 #include "run/radio.h"
+#include "run/records.h"
 #include "world/envelope.h"
 
 namespace canopy::run {
@@ -35,9 +36,17 @@ world::Scenario with_forgers(double share, Forgery grids, Forgery reports) {
   return scenario;
 }
 
+world::Scenario with_bulletins_withheld() {
+  world::Scenario scenario = with_forgers(0.9, Forgery::kHonest, Forgery::kHonest);
+  scenario.events[0].db = scenario.events[0].time_s = 0;
+  scenario.events[0].bulletins = world::Relaying::kWithheld;
+  return scenario;
+}
+
 class Forging {
  public:
-  Forging(Forgery grids, Forgery reports) : world(with_forgers(0.1, grids, reports)) {
+  Forging(Forgery grids, Forgery reports) : Forging(with_forgers(0.1, grids, reports)) {}
+  explicit Forging(const world::Scenario& scenario) : world(scenario) {
     grid.reference =
         device::rounded({world.first_epoch() + 20, 5 * kNsPerSecond, 0, world.device(id).ecef(kNowS)});
     grid.looks = 40;
@@ -125,6 +134,18 @@ TEST(Forger, ForgersCountInTheEnvelopesFifth) {
     EXPECT_TRUE(world::covered(world, 1, 5));
     EXPECT_EQ(world::covered(world, 1, 20), share < 0.2);
   }
+}
+
+TEST(Forger, AnyNumberMaySpoilBulletinsInsideTheEnvelope) {
+  Forging forging(with_bulletins_withheld());
+  EXPECT_TRUE(world::covered(forging.world, 1, 20));
+  EXPECT_TRUE(world::sound(forging.world.device(forging.id), 20));
+  EXPECT_TRUE(run_info(forging.world, {}).events.at(0).only_bulletins);
+  EXPECT_EQ(Forging::payload(forging.heard_by(100)), Forging::payload(forging.honest));
+
+  world::Scenario louder = with_bulletins_withheld();
+  louder.events[0].db = 1;
+  EXPECT_FALSE(world::covered(world::World(louder), 1, 20));
 }
 
 }  // namespace

@@ -126,6 +126,7 @@ TEST_F(Machines, OneThatIsNamedAsEmptiedOwesItsLogOnlyFromItsReturn) {
   const Verdict verdict = conclude(all, {}, failed);
   EXPECT_TRUE(verdict.passed()) << describe(verdict);
   EXPECT_EQ(verdict.tally.grids_unverifiable, 2 * 3 * 40);
+  EXPECT_THAT(verdict.unchecked(), ElementsAre("240 grids could not be traced to a log."));
   EXPECT_TRUE(verdict.events.empty());
 
   emptied.devices[1].log.erase(emptied.devices[1].log.begin());

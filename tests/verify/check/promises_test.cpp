@@ -11,6 +11,7 @@ namespace canopy::check {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::EndsWith;
 using ::testing::IsEmpty;
 using testing::kStart;
 using testing::MadeDevice;
@@ -89,7 +90,48 @@ TEST_F(Promises, OnlyMissedMayBeLate) {
 TEST_F(Promises, AFixForAnEpochStillToCome) {
   run.info.audit = false;
   device().latency_ms[kStart + kAt] = -1770;
-  EXPECT_THAT(check(), ElementsAre(promise::kDeadline));
+  EXPECT_THAT(check(), ElementsAre(promise::kRightEpoch));
+}
+
+TEST_F(Promises, ATimelyFixUnderTheNextEpoch) {
+  run.info.audit = false;
+  device().latency_ms[kStart + kAt] = 250 - 1000;
+  EXPECT_THAT(check(), ElementsAre(promise::kRightEpoch));
+}
+
+TEST_F(Promises, AnEpochThatIsGivenUpBeforeItBegins) {
+  for (const hal::Status status : {hal::Status::kMissed, hal::Status::kNoFix}) {
+    device().withhold(kAt, status);
+    device().latency_ms[kStart + kAt] = -1000;
+    EXPECT_THAT(check(), IsEmpty());
+    device().latency_ms[kStart + kAt] = -1001;
+    EXPECT_THAT(check(), ElementsAre(promise::kNotEarly));
+  }
+}
+
+TEST_F(Promises, ADaemonThatEndsByItself) {
+  run.info.crashes = 1;
+  EXPECT_THAT(check(), ElementsAre(promise::kNoCrash));
+}
+
+TEST_F(Promises, ARunWithoutAnAnswerFailsAndOneWithoutAFixIsNotCalledSound) {
+  EXPECT_THAT(describe(conclude(run.summary())), EndsWith("\nNo promise was broken.\n"));
+  for (auto& [id, made] : run.devices) {
+    for (int second = 0; second < std::ssize(made.outputs); ++second)
+      made.withhold(second, hal::Status::kMissed);
+  }
+  EXPECT_THAT(check(), ElementsAre(promise::kAnswers));
+  device().withhold(kAt, hal::Status::kNoFix);
+  EXPECT_THAT(check(), IsEmpty());
+  EXPECT_THAT(describe(conclude(run.summary())),
+              EndsWith("UNCHECKED: No device had a fix.\nThe rest shows no broken promise.\n"));
+}
+
+TEST_F(Promises, ARunWhollyOutsideTheEnvelopeIsNotCalledSound) {
+  for (auto& [id, made] : run.devices) {
+    for (TruthLine& truth : made.truth) truth.covered = false;
+  }
+  EXPECT_THAT(conclude(run.summary()).unchecked(), ElementsAre(::testing::HasSubstr("envelope")));
 }
 
 TEST_F(Promises, OutsideTheHorizontalBoundEvenInTheWarmUp) {
@@ -208,6 +250,14 @@ TEST_F(Velocity, IsNotOwedUnderARepeater) {
   EXPECT_THAT(check(), IsEmpty());
 }
 
+TEST_F(Velocity, IsOwedAgainThreeSecondsAfterARepeater) {
+  fix().velocity_enu_m_s = {12, 0, 0};
+  run.info.events = {{"repeater", kAt - 8, 5.1, "", {1}}};
+  EXPECT_THAT(check(), IsEmpty());
+  run.info.events[0].for_s = 5;
+  EXPECT_THAT(check(), ElementsAre(promise::kVelocity));
+}
+
 TEST_F(Promises, ConfidenceMayRiseWhenADeviceLeavesOutPeersThatItStillHears) {
   for (auto& [id, made] : run.devices) {
     hal::Fix& alone = made.outputs[kAt].fix;
@@ -283,6 +333,11 @@ TEST_F(WrongTime, LinesAreOwedOnlyFromTheFirstFix) {
   device().outputs.erase(device().outputs.begin() + 2);
   EXPECT_THAT(check(), ElementsAre(promise::kOneLine));
   run.info.events.clear();
+  EXPECT_THAT(check(), ElementsAre(promise::kOneLine, promise::kOrder));
+}
+
+TEST_F(WrongTime, ThatAForgerOnlyTellsOthersExcusesNoLine) {
+  run.info.events[0].kind = "forge";
   EXPECT_THAT(check(), ElementsAre(promise::kOneLine, promise::kOrder));
 }
 

@@ -61,5 +61,14 @@ TEST_F(SoundBounds, OnlyAnUnsoundDeviceInTheFixExcusesThem) {
   EXPECT_EQ(violations_under("reflection", 38, 1), 1);
 }
 
+TEST_F(SoundBounds, AreOwedBesideAPeerThatSpoilsOnlyBulletins) {
+  fix().sound_bound_h_m = 2;
+  run.info.events = {{"forge", 38, 5, "", {1, 3}}};
+  run.info.events[0].only_bulletins = true;
+  const testing::Scratch scratch;
+  run.write(scratch.path());
+  EXPECT_EQ(check_folder(scratch.path()).tally.violations, 1);
+}
+
 }  // namespace
 }  // namespace canopy::check

@@ -63,8 +63,11 @@ DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, const Span& sp
       span_(span),
       receivers_(tally),
       guests_(guests),
-      wrong_time_(std::ranges::any_of(
-          run.events, [&](const EventInfo& event) { return event.time_s != 0 && drew(event, device); })),
+      wrong_time_(std::ranges::any_of(run.events,
+                                      [&](const EventInfo& event) {
+                                        return event.kind == "bad_assist" && event.time_s != 0 &&
+                                               drew(event, device);
+                                      })),
       lines_owed_from_(wrong_time_ ? kMaxEpoch : 0) {}
 
 void DeviceHistory::add_truth(TruthLine truth) {
@@ -128,6 +131,7 @@ void DeviceHistory::add_output(OutputLine output) {
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   Second& second = seconds_[truth.epoch];
   const bool missed = output.status == hal::Status::kMissed;
+  if (!missed || (truth.running && truth.age_s >= kEligibleAgeS)) tally().answered.add(!missed);
   if (second.eligible) {
     tally().missed.add(missed);
     if (!missed && output.epoch >= lines_owed_from_) tally().latency_ms.add(output.latency_ms);

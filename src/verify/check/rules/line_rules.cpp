@@ -69,7 +69,6 @@ void breach_at(Tally& tally, std::string_view promise, DeviceId device, Epoch ep
 }
 
 void check_timing(const OutputLine& line, bool wrong_time, Tally& tally) {
-  if (line.status == hal::Status::kMissed) return;
   const bool fix = line.status == hal::Status::kFix;
   const auto breach = [&](std::string_view promise, std::string_view what) {
     breach_at(tally, promise, line.device, line.epoch,
@@ -77,12 +76,13 @@ void check_timing(const OutputLine& line, bool wrong_time, Tally& tally) {
   };
   // A fix is made in the second before its deadline, so one that is named whole seconds wrong falls outside
   // it.
-  if (wrong_time && fix && !(line.latency_ms > kDeadlineMs - 1000 && line.latency_ms <= kDeadlineMs)) {
+  const bool is_late = !(line.latency_ms <= kDeadlineMs);
+  if (fix && (line.latency_ms <= kDeadlineMs - kWindowMs || (wrong_time && is_late))) {
     breach(promise::kRightEpoch, "so it names the wrong epoch");
-  } else if (!(line.latency_ms <= kDeadlineMs)) {
+  } else if (is_late && line.status != hal::Status::kMissed) {
     breach(promise::kDeadline, "and not as `missed`");
-  } else if (fix && line.latency_ms < -1000) {
-    breach(promise::kDeadline, "which had not begun");
+  } else if (line.latency_ms < -kWindowMs) {
+    breach(promise::kNotEarly, "which had not begun");
   }
 }
 

@@ -12,8 +12,6 @@
 namespace canopy::check {
 namespace {
 
-constexpr int kWindowMs = 1000;
-
 Fingerprint fingerprint(std::uint64_t hash) { return static_cast<Fingerprint>(hash); }
 
 bool overlap(const LoggedGrid& a, const LoggedGrid& b) {
@@ -32,8 +30,8 @@ bool has_earlier_part(const GridName& grid) { return grid.part.size() == 1 && gr
 bool may_be_forged(const RunInfo& run, const GridName& grid) {
   const auto from_s = static_cast<double>(grid.epoch - run.start_epoch);
   return std::ranges::any_of(run.events, [&](const EventInfo& event) {
-    return event.kind == "forge" && from_s + 2 > event.at_s && from_s < event.at_s + event.for_s &&
-           drew(event, grid.device);
+    return event.kind == "forge" && !event.only_bulletins && from_s + 2 > event.at_s &&
+           from_s < event.at_s + event.for_s && drew(event, grid.device);
   });
 }
 

@@ -23,9 +23,11 @@ constexpr std::array<std::string_view, 3> kMisleadingKinds{"repeater", "bad_rang
 // Like the sound bounds, a velocity rests on the signals and the ranges being the devices' own.
 bool may_be_misled(const OutputLine& fix, const RunInfo& run) {
   const auto end_s = static_cast<double>(fix.epoch + 1 - run.start_epoch);
+  const auto from_s = static_cast<double>(fix.epoch - kPooledLagS - run.start_epoch);
   return std::ranges::any_of(run.events, [&](const EventInfo& event) {
     const auto is_drawn = [&](const GridName& grid) { return drew(event, grid.device); };
-    return event.at_s < end_s && std::ranges::count(kMisleadingKinds, event.kind) > 0 &&
+    return event.at_s < end_s && event.at_s + event.for_s > from_s &&
+           std::ranges::count(kMisleadingKinds, event.kind) > 0 && !event.only_bulletins &&
            (drew(event, fix.device) || std::ranges::any_of(fix.grids, is_drawn));
   });
 }

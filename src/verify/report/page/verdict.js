@@ -3,19 +3,18 @@
 const wrongFixes = figures.violations + figures.uncovered_violations;
 
 function verdictText() {
-  const { breaches, fixes, violations, uncovered_violations: uncovered, machines } = figures;
-  const [missing, unfinished] = [figures.missing_machines.length, figures.unfinished_machines.length];
+  const { breaches, fixes, violations, uncovered_violations: uncovered, unchecked } = figures;
   const ofAll = (count) => `${counted(count)} of ${plural(fixes, "fix", "fixes")}`;
   return [
     violations && `${ofAll(violations)} broke a bound inside the integrity envelope.`,
     uncovered &&
       `${ofAll(uncovered)} broke a bound outside the integrity envelope, where Canopy promises nothing.`,
-    !fixes && "No device had a fix.",
-    !figures.scored && "No truth was given, so errors are unknown and no bound could be checked.",
-    breaches ? `Breaches of a promise: ${counted(breaches)}.` : "No promise was broken.",
-    missing && `${missing} of ${machines} machines are missing, and could not be checked.`,
-    unfinished &&
-      (machines > 1 ? `${unfinished} of ${machines} machines did not finish.` : "The run did not finish."),
+    ...unchecked,
+    breaches
+      ? `Breaches of a promise: ${counted(breaches)}.`
+      : unchecked.length
+        ? "The rest shows no broken promise."
+        : "No promise was broken.",
     !figures.eligible_seconds && "The run is too short for rates and errors, which count from 30 s.",
   ]
     .filter(Boolean)
@@ -24,9 +23,7 @@ function verdictText() {
 
 function verdictClass() {
   if (!figures.passed) return "failed";
-  return wrongFixes || !figures.fixes || !figures.scored || figures.unfinished_machines.length
-    ? "doubtful"
-    : "passed";
+  return wrongFixes || figures.unchecked.length ? "doubtful" : "passed";
 }
 
 function writeHeadline() {
