@@ -32,6 +32,9 @@ TEST(Changes, ReachAnyKey) {
   EXPECT_EQ(changed("venue.central.cn0_dbhz=[1,2],[3,4]").venues[0].cn0_dbhz.high, 4);
   EXPECT_EQ(changed("venue.b.1.floors=7").venues[1].floors, 7);
   EXPECT_EQ(changed("venue.b.1.floors=7").venues[0].floors, 2);
+  EXPECT_EQ(changed("venue.navigation.sigma_m=5").venues[0].navigation.sigma_m, 5);
+  EXPECT_EQ(changed("venue.b.1.navigation.sigma_m=5").venues[1].navigation.sigma_m, 5);
+  EXPECT_EQ(changed("venue.b.1.navigation.sigma_m=5").venues[0].navigation.sigma_m, 0);
   EXPECT_EQ(changed("event.fade.db=8").events[0].db, 8);
   EXPECT_EQ(changed("systems=['G'],['G','E']").sample_rate_hz, 4096000);
 }

@@ -68,6 +68,13 @@ TEST(Scenario, ReadsTheKeysOfEveryEvent) {
   EXPECT_EQ(again.events[5].speed_m_s, 15);
 }
 
+TEST(Scenario, WritesAVenuesOwnNavigation) {
+  const Scenario scenario = parse_scenario("[[venue]]\nnavigation = {sigma_m = 30, ionosphere = false}");
+  const Scenario again = parse_scenario(to_toml(scenario));
+  EXPECT_EQ(again.venues[0].navigation.sigma_m, 30);
+  EXPECT_EQ(to_json(again), to_json(scenario));
+}
+
 TEST(Scenario, ReadsSystemsAndRadios) {
   const Scenario scenario = parse_scenario(to_toml(parse_scenario(
       "systems = ['C', 'G']\ngalileo_codes = 'e1.txt'\n[link]\nmulticast = true\nair_mbit_s = 6\n[ranging]\n"

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "toml_text/parse.h"
@@ -51,7 +52,13 @@ std::vector<toml::table*> tables_at(std::string_view path, toml::table& root) {
   const std::string_view label = path.substr(std::min(path.size(), first.size() + 1));
   if (first == "venue" || first == "event") {
     toml::array* tables = root[first].as_array();
-    return tables != nullptr ? labelled(*tables, first, label) : std::vector<toml::table*>{};
+    if (tables == nullptr) return {};
+    std::vector<toml::table*> found = labelled(*tables, first, label);
+    constexpr std::string_view kInner = ".navigation";
+    if (!found.empty() || first != "venue" || !path.ends_with(kInner)) return found;
+    for (toml::table* venue : tables_at(path.substr(0, path.size() - kInner.size()), root))
+      std::ranges::copy(tables_at(kInner.substr(1), *venue), std::back_inserter(found));
+    return found;
   }
   toml::table* table = root.emplace<toml::table>(first).first->second.as_table();
   if (table == nullptr || !label.empty()) return {};

@@ -76,6 +76,11 @@ Json describe(Scenario scenario) {
 // JSON spells numbers, strings and their lists as TOML does, but for the largest integers and one character.
 std::string spelling(const std::string& key, const Json& value) {
   if (key == "start") return value;
+  if (value.is_object()) {
+    std::vector<std::string> pairs;
+    for (const auto& [name, inner] : value.items()) pairs.push_back(name + " = " + spelling(name, inner));
+    return fmt::format("{{{}}}", fmt::join(pairs, ", "));
+  }
   if (value.is_number_unsigned() && value.get<std::uint64_t>() > std::numeric_limits<std::int64_t>::max())
     return '"' + value.dump() + '"';
   try {
@@ -88,10 +93,7 @@ std::string spelling(const std::string& key, const Json& value) {
 }
 
 void write_values(const Json& table, std::string& out) {
-  for (const auto& [key, value] : table.items()) {
-    if (value.is_object() || (value.is_array() && (value.empty() || value.front().is_object()))) continue;
-    out += fmt::format("{} = {}\n", key, spelling(key, value));
-  }
+  for (const auto& [key, value] : table.items()) out += fmt::format("{} = {}\n", key, spelling(key, value));
 }
 
 }  // namespace
@@ -101,7 +103,9 @@ nlohmann::json to_json(const Scenario& scenario) { return describe(scenario); }
 std::string to_toml(const Scenario& scenario) {
   const Json root = describe(scenario);
   std::string out;
-  write_values(root, out);
+  for (const auto& [key, value] : root.items()) {
+    if (!value.is_object() && key != "venue" && key != "event") write_values({{key, value}}, out);
+  }
   for (const auto& [key, value] : root.items()) {
     if (!value.is_object()) continue;
     out += fmt::format("\n[{}]\n", key);
