@@ -23,6 +23,7 @@ enum Remedy {
   kTimestamps,
   kDisk,
   kAssistance,
+  kAccelerometer,
   kAnchors
 };
 
@@ -30,6 +31,7 @@ struct Advice {
   std::vector<std::string_view> causes;  // reason codes, hypotheses, or how a cause begins
   std::string_view meaning;
   std::vector<Remedy> remedies;  // the likeliest to help comes first
+  bool is_for_guests = false;
 };
 
 const std::vector<Advice>& all_advice() {
@@ -53,8 +55,13 @@ const std::vector<Advice>& all_advice() {
        "the ranges leave open where the device stands among its peers",
        {kRanging, kDevices, kLink, kAnchors}},
       {{"anchors"},
-       "the anchors in reach are too few, or all to one side, once those that may be wrong are left out",
+       "the anchors that it ranges to are too few, or all to one side, without those that may be wrong",
        {kAnchors, kRanging}},
+      {{"ride"},
+       "a guest has no signal of its own, and its ranges do not show that no train or lift has carried it "
+       "off",
+       {kDevices, kAccelerometer, kRanging, kAnchors},
+       true},
       {{"ride"},
        "the signal is too weak, or ends too early in the second, to show that no train or lift has carried "
        "the device off",
@@ -113,6 +120,8 @@ std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
       return scenario.ranging.timestamps ? "" : "ranging with timestamps (ranging.timestamps)";
     case kDisk:
       return "a disk that syncs faster and has room";
+    case kAccelerometer:
+      return scenario.device.accelerometer ? "" : "an accelerometer (device.accelerometer)";
     case kAnchors:
       return "more anchors (--anchors-for)";
     case kAssistance:
@@ -123,17 +132,20 @@ std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
 
 }  // namespace
 
-std::string explain(std::string_view cause, const world::Scenario& scenario) {
+std::string explain(std::string_view cause, const world::Scenario& scenario, Known known) {
   const std::size_t colon = cause.rfind(": ");
   const std::string_view name =
       colon == std::string_view::npos ? cause.substr(0, cause.find(' ')) : cause.substr(colon + 2);
   for (const Advice& advice : all_advice()) {
-    if (std::ranges::count(advice.causes, name) == 0) continue;
+    if (std::ranges::count(advice.causes, name) == 0 || (advice.is_for_guests && !known.is_of_guests))
+      continue;
     std::vector<std::string_view> remedies;
     for (const Remedy remedy : advice.remedies) {
+      if (remedy == kAnchors && known.anchors_were_counted) continue;
       if (const std::string_view text = text_of(remedy, scenario); !text.empty()) remedies.push_back(text);
     }
-    return fmt::format("\"{}\" means that {}. Try {}.", cause, advice.meaning, fmt::join(remedies, ", or "));
+    return fmt::format("\"{}\" means that {}.", cause, advice.meaning) +
+           (remedies.empty() ? "" : fmt::format(" Try {}.", fmt::join(remedies, ", or ")));
   }
   // The rest come from a fault in the scenario's events, and no choice of a planner's changes them.
   const hal::Reason reason = hal::parse_reason(name);

@@ -61,9 +61,12 @@ std::vector<AnchorNeed> anchor_needs(const Request& request, std::span<const Cas
       const std::string& venue = one.venues[index++];
       const Figures figures = one.figures(venue, &Sky::pooled);
       const double rate = figures["good_fix_rate"];
-      if (!need.is_met)
-        need = {
-            one.scenario, changes, venue, anchors, rate, best_rate(figures), rate >= *request.anchors_for};
+      const bool is_met = rate >= *request.anchors_for;
+      if (need.is_met && !is_met) need.harmful.push_back(anchors);
+      if (anchors == kCounts.front() || (!need.is_met && rate > need.good_fix_rate))
+        need = {one.scenario, changes, venue, anchors, rate, 0, is_met, 0, {}};
+      need.best_rate = best_rate(figures);
+      need.most_tried = anchors;
     }
   }
   return needs;
@@ -74,14 +77,18 @@ std::string describe(const AnchorNeed& need) {
                                         need.changes, need.venue);
   if (std::isnan(need.good_fix_rate))
     return where + ", has no seconds to count, so no need of anchors shows.";
-  if (need.is_met)
-    return fmt::format("{}, needs {} anchors, and then has {:.1f}% good fixes.", where,
-                       need.anchors == 0 ? "no" : std::to_string(need.anchors), 100 * need.good_fix_rate);
-  return fmt::format(
-      "{}, falls short: it has {:.1f}% good fixes with {} anchors. Anchors only narrow bounds, which could "
-      "give "
-      "it {:.1f}% at most.",
-      where, 100 * need.good_fix_rate, need.anchors, 100 * need.best_rate);
+  const std::string anchors = need.anchors == 0 ? "no" : std::to_string(need.anchors);
+  if (!need.is_met) {
+    return fmt::format(
+        "{}, falls short: its best is {:.1f}% good fixes, with {} anchors. Up to {} were tried{}.", where,
+        100 * need.good_fix_rate, anchors, need.most_tried,
+        need.most_tried == kCounts.back() ? "" : ", since narrower bounds alone would not be enough");
+  }
+  return fmt::format("{}, needs {} anchors, and then has {:.1f}% good fixes.", where, anchors,
+                     100 * need.good_fix_rate) +
+         (need.harmful.empty()
+              ? ""
+              : fmt::format(" It falls short again with {}.", fmt::join(need.harmful, ", ")));
 }
 
 }  // namespace canopy::plan

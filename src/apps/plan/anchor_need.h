@@ -13,10 +13,12 @@ struct AnchorNeed {
   std::string scenario;
   std::string changes;  // but for the anchors
   std::string venue;
-  int anchors = 0;  // the fewest that reached the rate, or else the most that were tried
+  int anchors = 0;  // the fewest that reached the rate, or else those that came nearest
   double good_fix_rate = 0;
-  double best_rate = 0;  // if no bound were too wide
+  double best_rate = 0;  // with the most tried, if no bound were too wide
   bool is_met = false;
+  int most_tried = 0;
+  std::vector<int> harmful;  // larger numbers, with which the rate was lost again
 };
 
 // Of what run_with_more_anchors returned. Empty unless the request asks for a rate.

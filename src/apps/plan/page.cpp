@@ -19,7 +19,7 @@ body { font: 15px/1.4 system-ui, sans-serif; margin: 1.5em auto; max-width: 76em
 table { border-collapse: collapse; margin: .8em 0; font-variant-numeric: tabular-nums }
 th, td { padding: .2em .6em; text-align: right; border-bottom: 1px solid #ddd; white-space: nowrap }
 tr > :nth-child(-n+2), tr > :last-child { text-align: left }
-td:last-child { white-space: normal; min-width: 14em }
+th, td:first-child, td:last-child { white-space: normal } td:last-child:not(:empty) { min-width: 14em }
 svg { font-size: 12px } line { stroke: #ddd } line.goal { stroke: #666; stroke-dasharray: 4 3 }
 .pooled { fill: #0072b2; color: #0072b2 } .solo { fill: #d55e00; color: #d55e00 } .broken { color: #b00020 }
 </style>
@@ -133,6 +133,7 @@ std::string format_page(const Request& request, std::span<const Case> cases) {
       "dot for each sky. "
       "A dashed line is the limit of a good fix. A second without a fix counts as an infinite error.</p>\n",
       kHead, label(request));
+  html += fmt::format("<p{}><b>{}</b></p>\n", passed(cases) ? "" : " class=broken", verdict_line(cases));
   for (const std::string& line : fault_lines(cases))
     html += fmt::format("<p class=broken>Broken: {}</p>\n", escaped(line));
   for (const Table& table : make_tables(request, cases)) {

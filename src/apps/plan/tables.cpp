@@ -129,11 +129,14 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
 
 std::vector<std::string> advice_lines(const Request& request, std::span<const Case> cases) {
   std::vector<std::string> lines;
-  std::set<std::string> explained;
+  std::set<std::pair<std::string, bool>> explained;
   for (const Case& one : cases) {
     for (const std::string& venue : one.venues) {
+      const Known known{venue == kGuests, request.anchors_for.has_value()};
       for (const std::string& cause : main_causes(one.figures(venue, &Sky::pooled))) {
-        if (explained.insert(cause).second) lines.push_back(explain(cause, one.setting));
+        const std::string line = explain(cause, one.setting, known);
+        if (explained.emplace(cause, known.is_of_guests).second && std::ranges::count(lines, line) == 0)
+          lines.push_back(line);
       }
     }
   }
@@ -157,12 +160,26 @@ std::vector<std::string> fault_lines(std::span<const Case> cases) {
   return lines;
 }
 
+std::string verdict_line(std::span<const Case> cases) {
+  const auto total = [&](const char* key) {
+    double sum = 0;
+    for (const Case& one : cases) {
+      for (const auto mode : {&Sky::pooled, &Sky::solo}) sum += std::fmax(one.figures("", mode)[key], 0);
+    }
+    return sum;
+  };
+  if (!passed(cases))
+    return fmt::format("The plan failed, with {:.0f} violations in {:.0f} fixes.", total("violations"),
+                       total("fixes"));
+  return total("fixes") > 0 ? "No promise was broken." : "No device had a fix, so no bound was checked.";
+}
+
 std::string describe(const Request& request, std::span<const Case> cases) {
   std::string out = label(request) + "\n";
   for (const Table& table : make_tables(request, cases)) out += aligned(table);
   const std::vector<std::string> advice = advice_lines(request, cases);
   if (!advice.empty()) out += fmt::format("\n{}\n", fmt::join(advice, "\n"));
-  out += passed(cases) ? "\nNo promise was broken.\n" : "\n";
+  out += fmt::format("\n{}\n", verdict_line(cases));
   for (const std::string& line : fault_lines(cases))
     out += fmt::format("BROKEN {}\n", check::printable(line));
   return out;

@@ -23,6 +23,7 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
 std::vector<std::string> advice_lines(const Request& request, std::span<const Case> cases);
 // Each broken promise, with the case and the sky.
 std::vector<std::string> fault_lines(std::span<const Case> cases);
+std::string verdict_line(std::span<const Case> cases);
 
 // For a terminal.
 std::string describe(const Request& request, std::span<const Case> cases);

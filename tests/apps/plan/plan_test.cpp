@@ -105,6 +105,37 @@ TEST(Advice, OffersOnlyWhatTheScenarioLacks) {
   EXPECT_THAT(explain("no fix: no_geometry", changed("link.range_m=30")), Not(HasSubstr("reaches further")));
 }
 
+// A hall and its guests with 0, 3, 12 and 255 anchors.
+std::vector<Case> ladder_of_anchors() {
+  std::vector<Case> cases;
+  for (const auto& [anchors, hall, guests] :
+       {std::tuple(0, 1.0, 0.0), {3, 0.0, 0.1}, {12, 1.0, 0.5}, {255, 0.6, 0.25}}) {
+    const FiguresByVenue figures{
+        {"hall", {{{"good_fix_rate", hall}}, {{"bound over 75 m: anchors", 1 - hall}}}},
+        {kGuests, {{{"good_fix_rate", guests}}, {{"bound over 75 m: ride", 1 - guests}}}}};
+    const std::string set = "venue.anchors=" + std::to_string(anchors);
+    cases.push_back({"site", set, {"hall", kGuests}, {Sky{1, figures, {}, {}}}, changed(set)});
+  }
+  return cases;
+}
+
+TEST(Advice, SaysNothingThatThePlansFiguresRefute) {
+  Request request;
+  request.anchors_for = 0.85;
+  const std::vector<std::string> lines = advice_lines(request, ladder_of_anchors());
+  EXPECT_THAT(lines, ::testing::Contains(HasSubstr("It falls short again with 3, 255.")));
+  EXPECT_THAT(lines, ::testing::Contains(HasSubstr("its best is 50.0% good fixes, with 12 anchors")));
+  for (const char* refuted : {"only narrow", "more anchors", "stronger signal"})
+    EXPECT_THAT(lines, ::testing::Each(Not(HasSubstr(refuted))));
+}
+
+TEST(Plan, WithoutAFixIsNotCalledSound) {
+  std::vector<Case> cases = ladder_of_anchors();
+  EXPECT_THAT(verdict_line(cases), HasSubstr("no bound was checked"));
+  cases[0].skies[0].pooled[""].values = {{"fixes", 9}, {"violations", 0}};
+  EXPECT_EQ(verdict_line(cases), "No promise was broken.");
+}
+
 TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   const testing::Scratch scratch;
   std::ofstream(scratch / "site.toml")
