@@ -65,8 +65,8 @@ class Checker::State {
       if (history.seconds().empty()) continue;
       if (observe) observe(device, history.seconds());
       if (history.is_guest()) {
-        RiderBreakdown unused;
-        count_rider(device, history.seconds(), summary_.run, summary_.span, summary_.guests.riders, unused);
+        count_rider(device, history.seconds(), summary_.run, summary_.span, summary_.guests.riders,
+                    summary_.guest_riders);
         continue;
       }
       count_in_venues(history.seconds());

@@ -255,7 +255,11 @@ json figures(const Verdict& verdict) {
         {{"canopyd", number(share(run.cpu.device_seconds, run.cpu.canopyd_s))},
          {"world", number(share(run.cpu.device_seconds, run.cpu.world_s))},
          {"together", number(share(run.cpu.device_seconds, run.cpu.canopyd_s + run.cpu.world_s))}}}});
-  if (verdict.guests.device_seconds > 0) object["guests"] = figures(verdict.guests);
+  if (verdict.guests.device_seconds > 0) {
+    json& guests = object["guests"] = figures(verdict.guests);
+    guests["riders_by_venue"] = riders(verdict.guest_riders.by_venue);
+    guests["waits_by_start"] = waits_by_start(verdict.guest_riders.by_start);
+  }
   if (verdict.under_faults && run.scored) object["under_faults"] = under_faults(*verdict.under_faults);
   object["scored"] = run.scored;
   if (!run.scored) drop_errors(object);

@@ -99,7 +99,10 @@ std::string gzipped(const Summary& summary) {
   json object = summary;
   object["canopy_summary"] = kFormatVersion;
   object["riders"] = summary.riders;
-  if (summary.guests.device_seconds > 0) object["guests"] = summary.guests;
+  if (summary.guests.device_seconds > 0) {
+    object["guests"] = summary.guests;
+    object["guest_riders"] = summary.guest_riders;
+  }
   if (summary.span.from_s) object["from_s"] = *summary.span.from_s;
   if (summary.span.to_s) object["to_s"] = *summary.span.to_s;
   object["logs_lag"] = summary.logs_lag;
@@ -164,6 +167,7 @@ Summary read_summary(const std::filesystem::path& file) {
     if (object.contains("from_s")) summary.span.from_s = object["from_s"].get<double>();
     if (object.contains("to_s")) summary.span.to_s = object["to_s"].get<double>();
     summary.guests = object.value("guests", Tally());
+    summary.guest_riders = object.value("guest_riders", RiderBreakdown());
     summary.logs_lag = object.value("logs_lag", false);
     return summary;
   } catch (const std::exception& error) {

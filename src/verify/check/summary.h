@@ -55,6 +55,7 @@ struct Summary {
   std::map<std::string, Timeline> timelines;
   std::map<std::string, VenueTally> venues;
   RiderBreakdown riders;
+  RiderBreakdown guest_riders;
   std::vector<Rate> good_of_drawn;  // for each event: its own devices, while it lasted
   std::map<DeviceId, SenderLog> logged;
   std::map<DeviceId, std::map<std::string, UsedGrids>> used;  // of senders on other machines, by part

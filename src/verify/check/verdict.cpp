@@ -99,6 +99,7 @@ Timelines add_machines(std::span<const Summary> machines, Verdict& verdict) {
     verdict.tally.merge(machine.tally);
     verdict.guests.merge(machine.guests);
     verdict.riders.merge(machine.riders);
+    verdict.guest_riders.merge(machine.guest_riders);
     verdict.run.cpu.device_seconds += machine.run.cpu.device_seconds;
     verdict.run.cpu.canopyd_s += machine.run.cpu.canopyd_s;
     verdict.run.cpu.world_s += machine.run.cpu.world_s;
@@ -162,7 +163,8 @@ double recovery_s(const EventInfo& event, double first_event_s, const Timelines&
   const double target = rate_between(good, 0, first_event_s).value() - kRecoveredWithin;
   const double end_s = event.at_s + event.for_s;
   double result_s = std::numeric_limits<double>::quiet_NaN();
-  if (std::isnan(target)) return result_s;
+  // A venue that had no good fixes has nothing to recover.
+  if (!(target > 0)) return result_s;
   for (std::size_t t = 0; t + kRateWindowS <= good.size(); ++t) {
     if (static_cast<double>(t) < end_s) continue;
     Rate window;

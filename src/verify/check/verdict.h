@@ -19,6 +19,7 @@ struct Verdict {
   Tally tally;  // as in Summary
   Tally guests;
   RiderBreakdown riders;
+  RiderBreakdown guest_riders;
   std::map<std::string, Rate> good_by_venue;  // a venue with all its copies
   std::map<std::string, Rate> good_by_copy;
   std::vector<EventFigures> events;

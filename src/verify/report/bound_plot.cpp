@@ -12,8 +12,8 @@ void BoundPlot::add(std::span<const Outcome> outcomes) {
       ++cell.fixes;
       if (breaks) cell.worst = std::max(cell.worst, fix.grade());
     };
-    count(horizontal_, fix.line->bound_h_m, fix.error->horizontal_m, fix.breaks_horizontal());
-    count(vertical_, fix.line->bound_v_m, fix.error->vertical_m, fix.breaks_vertical());
+    count(horizontal_, fix.bound_h_m(), fix.error->horizontal_m, fix.breaks_horizontal());
+    count(vertical_, fix.bound_v_m(), fix.error->vertical_m, fix.breaks_vertical());
   }
 }
 

@@ -27,7 +27,7 @@ Grade Outcome::grade() const {
 
 double Outcome::error_over_bound() const {
   if (!error) return 0;
-  const double ratio = std::fmax(error->horizontal_m / line->bound_h_m, error->vertical_m / line->bound_v_m);
+  const double ratio = std::fmax(error->horizontal_m / bound_h_m(), error->vertical_m / bound_v_m());
   // A fix without a usable bound is wrong, too.
   constexpr double kLargest = 1e6;
   return std::isnan(ratio) ? kLargest : std::clamp(ratio, is_wrong() ? 1.0 : 0.0, kLargest);

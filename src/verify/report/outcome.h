@@ -20,9 +20,11 @@ struct Outcome {
 
   Grade grade() const;
   bool is_wrong() const { return error && (!error->inside_bounds || breaks_sound_bounds); }
-  // Each is of a fix.
-  bool breaks_horizontal() const { return !(error.value().horizontal_m <= line->bound_h_m); }
-  bool breaks_vertical() const { return !(error.value().vertical_m <= line->bound_v_m); }
+  // Each is of a fix. One that breaks only a sound bound is measured against those.
+  double bound_h_m() const { return breaks_sound_bounds ? line->sound_bound_h_m : line->bound_h_m; }
+  double bound_v_m() const { return breaks_sound_bounds ? line->sound_bound_v_m : line->bound_v_m; }
+  bool breaks_horizontal() const { return !(error.value().horizontal_m <= bound_h_m()); }
+  bool breaks_vertical() const { return !(error.value().vertical_m <= bound_v_m()); }
   // The larger of the two ratios, or zero without a fix.
   double error_over_bound() const;
 };

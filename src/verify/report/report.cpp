@@ -85,15 +85,15 @@ json page_data(std::span<const check::RunFolder> machines, std::optional<DeviceI
       if (records.truth.empty()) return;
       const check::TruthLine& first = records.truth.front();
       const std::vector<Outcome> outcomes = outcomes_of(records, run);
-      tracks.add(first.device, group_name(first), outcomes);
+      tracks.add(first.device, outcomes);
       venues.add(records, outcomes);
       plot.add(outcomes);
       images.request(machine, first.device, thin(outcomes, run, map_stride_s), image_stride_s, false);
       featured.offer(machine, first.device, outcomes);
     };
     const auto add_seconds = [&](DeviceId id, const check::Seconds& seconds) {
-      tracks.add_rates(id, seconds);
-      venues.add(id, seconds);
+      tracks.add(id, seconds);
+      venues.add(seconds);
     };
     summaries.push_back(check::check_folder(machine, {}, add_records, add_seconds));
   }

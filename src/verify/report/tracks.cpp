@@ -4,6 +4,7 @@
 
 #include "check/promises.h"
 #include "client/json.h"
+#include "report/venues.h"
 
 namespace canopy::report {
 namespace {
@@ -53,11 +54,13 @@ json Tracks::point(const Outcome& outcome, const Vec3& moved_m, Numbering<Device
                    tenths(line->bound_h_m), tenths(line->bound_v_m),
                    hypotheses_.number(line->bound_h_hypothesis), hypotheses_.number(line->bound_v_hypothesis),
                    limits_passed(outcome), tenths(line->confidence * 10), peer_mask(*line, peers)});
+    if (outcome.breaks_sound_bounds)
+      values.insert(values.end(), {tenths(line->sound_bound_h_m), tenths(line->sound_bound_v_m)});
   }
   return values;
 }
 
-void Tracks::add(DeviceId device, const std::string& venue, std::span<const Outcome> outcomes) {
+void Tracks::add(DeviceId device, std::span<const Outcome> outcomes) {
   const check::Place origin = origin_.value_or(outcomes.front().truth);
   origin_ = origin;
   const Vec3 home_m = check::offset_enu_m(origin, outcomes.front().truth);
@@ -67,7 +70,6 @@ void Tracks::add(DeviceId device, const std::string& venue, std::span<const Outc
   for (const Outcome& outcome : thin(outcomes, run_, stride_s_))
     points.push_back(point(outcome, check::offset_enu_m(origin, outcome.truth) - home_m, peers));
   json& entry = devices_[device] = {{"id", device},
-                                    {"venue", venue},
                                     {"home", {tenths(home_m.x()), tenths(home_m.y())}},
                                     {"wrong", std::ranges::count_if(outcomes, &Outcome::is_wrong)},
                                     {"peers", peers.keys()}};
@@ -77,12 +79,20 @@ void Tracks::add(DeviceId device, const std::string& venue, std::span<const Outc
                     {"value", run_.scored ? worst->error_over_bound() : worst->line->bound_h_m}};
 }
 
-void Tracks::add_rates(DeviceId device, const check::Seconds& seconds) {
+void Tracks::add(DeviceId device, const check::Seconds& seconds) {
+  json& entry = devices_.at(device);
   check::Rate good;
+  const check::Second* before = nullptr;
   for (const auto& [epoch, second] : seconds) {
     if (second.eligible) good.add(run_.scored ? second.good : second.available);
+    const Epoch at_s = epoch - run_.start_epoch;
+    if (before == nullptr || before->venue != second.venue)
+      entry["stays"].push_back(json::array({at_s, group_name(second.venue, second.guest)}));
+    if (second.running && second.signal && (before == nullptr || !before->running || !before->signal))
+      entry["starts"].push_back(at_s);
+    before = &second;
   }
-  devices_.at(device)["rate"] = good.value();
+  entry["rate"] = good.value();
 }
 
 json Tracks::take_json() {

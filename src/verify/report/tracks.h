@@ -28,8 +28,8 @@ class Tracks {
   Tracks(const check::RunInfo& run, int stride_s) : run_(run), stride_s_(stride_s) {}
 
   // `outcomes` is not empty.
-  void add(DeviceId device, const std::string& venue, std::span<const Outcome> outcomes);
-  void add_rates(DeviceId device, const check::Seconds& seconds);
+  void add(DeviceId device, std::span<const Outcome> outcomes);
+  void add(DeviceId device, const check::Seconds& seconds);
   // page/run.js describes the form. Call once.
   nlohmann::json take_json();
 

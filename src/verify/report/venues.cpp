@@ -38,37 +38,27 @@ Group::Step& Group::step_of(Epoch epoch) {
   return steps_[std::clamp<Epoch>(step, 0, std::ssize(steps_) - 1)];
 }
 
-void Group::add(const check::DeviceRecords& records, std::span<const Outcome> outcomes) {
-  for (const Outcome& outcome : outcomes) {
-    Step& step = step_of(outcome.epoch);
-    if (outcome.is_wrong()) ++step.wrong_fixes;
-    if (outcome.line != nullptr && outcome.line->status != hal::Status::kMissed)
-      step.latency_ms.add(outcome.line->latency_ms);
-  }
-  double bytes = 0;
-  for (std::size_t k = 0; k < records.truth.size(); ++k) {
-    bytes += records.truth[k].link_bytes;
-    if (k >= check::kRateWindowS) bytes -= records.truth[k - check::kRateWindowS].link_bytes;
-    step_of(records.truth[k].epoch).link_kbit_s.add(bytes * 8 / 1000 / check::kRateWindowS);
-  }
+void Group::add(const Outcome& outcome) {
+  Step& step = step_of(outcome.epoch);
+  if (outcome.is_wrong()) ++step.wrong_fixes;
+  if (outcome.line != nullptr && outcome.line->status != hal::Status::kMissed)
+    step.latency_ms.add(outcome.line->latency_ms);
 }
 
-void Group::add(const check::Seconds& seconds) {
-  for (const auto& [epoch, second] : seconds) {
-    const auto count_in = [eligible = second.eligible](Count& count) {
-      ++count.all;
-      if (eligible) ++count.eligible;
-    };
-    count_in(second.fix ? hypotheses_[second.hypothesis] : reasons_[second.reason]);
-    if (second.fix && second.bound_h_m > check::kGoodBoundM) {
-      count_in(poor_[second.hypothesis.empty() ? "unknown" : second.hypothesis]);
-    } else if (second.fix && run_.scored && second.error_h_m > check::kGoodErrorM) {
-      count_in(poor_[""]);
-    }
-    const auto t = std::min(static_cast<std::size_t>(epoch - run_.start_epoch), fixing_.size() - 1);
-    if (second.running) fixing_[t].add(second.fix);
-    if (second.eligible) good_[t].add(run_.scored ? second.good : second.available);
+void Group::add(Epoch epoch, const check::Second& second) {
+  const auto count_in = [eligible = second.eligible](Count& count) {
+    ++count.all;
+    if (eligible) ++count.eligible;
+  };
+  count_in(second.fix ? hypotheses_[second.hypothesis] : reasons_[second.reason]);
+  if (second.fix && second.bound_h_m > check::kGoodBoundM) {
+    count_in(poor_[second.hypothesis.empty() ? "unknown" : second.hypothesis]);
+  } else if (second.fix && run_.scored && second.error_h_m > check::kGoodErrorM) {
+    count_in(poor_[""]);
   }
+  const auto t = std::min(static_cast<std::size_t>(epoch - run_.start_epoch), fixing_.size() - 1);
+  if (second.running) fixing_[t].add(second.fix);
+  if (second.eligible) good_[t].add(run_.scored ? second.good : second.available);
 }
 
 json Group::to_json() const {
@@ -103,25 +93,43 @@ json Group::to_json() const {
             {"link_max", percentile(&Step::link_kbit_s, 100)}}}};
 }
 
-void Venues::add(const check::DeviceRecords& records, std::span<const Outcome> outcomes) {
-  const check::TruthLine& first = records.truth.front();
-  Group& venue = by_name_.try_emplace(group_name(first), run_).first->second;
-  by_device_[first.device] = &venue;
-  venue.add(records, outcomes);
-  if (!first.guest) all_.add(records, outcomes);
+std::vector<Group*> Venues::groups_of(const std::string& venue, bool is_guest) {
+  Group* own = &groups_.try_emplace({venue, is_guest}, run_).first->second;
+  return is_guest ? std::vector{own} : std::vector{own, &all_};
 }
 
-void Venues::add(DeviceId device, const check::Seconds& seconds) {
-  by_device_.at(device)->add(seconds);
-  if (!seconds.begin()->second.guest) all_.add(seconds);
+void Venues::add(const check::DeviceRecords& records, std::span<const Outcome> outcomes) {
+  auto outcome = outcomes.begin();
+  double bytes = 0;
+  for (std::size_t k = 0; k < records.truth.size(); ++k) {
+    const check::TruthLine& truth = records.truth[k];
+    const std::vector<Group*> groups = groups_of(truth.venue, truth.guest);
+    bytes += truth.link_bytes;
+    if (k >= check::kRateWindowS) bytes -= records.truth[k - check::kRateWindowS].link_bytes;
+    for (Group* group : groups) group->add_load(truth.epoch, bytes * 8 / 1000 / check::kRateWindowS);
+    // The windows in which it enters and leaves go with the nearest truth line.
+    const bool is_last = k + 1 == records.truth.size();
+    for (; outcome != outcomes.end() && (is_last || outcome->epoch <= truth.epoch); ++outcome) {
+      for (Group* group : groups) group->add(*outcome);
+    }
+  }
+}
+
+void Venues::add(const check::Seconds& seconds) {
+  for (const auto& [epoch, second] : seconds) {
+    for (Group* group : groups_of(second.venue, second.guest)) group->add(epoch, second);
+  }
 }
 
 json Venues::to_json() const {
   json venues = json::array({all_.to_json()});
-  for (const auto& [name, venue] : by_name_) {
-    venues.push_back(venue.to_json());
-    venues.back()["name"] = name;
-    venues.back()["copy_of"] = run_.without_copy_number(name);
+  for (const auto& [key, group] : groups_) {
+    const auto& [venue, of_guests] = key;
+    venues.push_back(group.to_json());
+    venues.back().update({{"name", group_name(venue, of_guests)},
+                          {"place", venue},
+                          {"copy_of", run_.without_copy_number(venue)},
+                          {"of_guests", of_guests}});
   }
   return venues;
 }

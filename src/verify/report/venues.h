@@ -8,17 +8,18 @@
 namespace canopy::report {
 
 // The guests of a venue are shown as a venue of their own.
-inline std::string group_name(const check::TruthLine& truth) {
-  return truth.guest ? "guests of " + truth.venue : truth.venue;
+inline std::string group_name(const std::string& venue, bool of_guests) {
+  return of_guests ? "guests of " + venue : venue;
 }
 
-// Of some devices.
+// Of some device-seconds.
 class Group {
  public:
   explicit Group(const check::RunInfo& run);
 
-  void add(const check::DeviceRecords& records, std::span<const Outcome> outcomes);
-  void add(const check::Seconds& seconds);
+  void add(const Outcome& outcome);
+  void add(Epoch epoch, const check::Second& second);
+  void add_load(Epoch epoch, double kbit_s) { step_of(epoch).link_kbit_s.add(kbit_s); }
   nlohmann::json to_json() const;
 
  private:
@@ -48,21 +49,23 @@ class Group {
   std::map<std::string, Count> poor_;
 };
 
+// As in the checker, a second counts in the venue in which its device then was.
 class Venues {
  public:
   explicit Venues(const check::RunInfo& run) : run_(run), all_(run) {}
 
   // The records hold a truth line.
   void add(const check::DeviceRecords& records, std::span<const Outcome> outcomes);
-  void add(DeviceId device, const check::Seconds& seconds);
+  void add(const check::Seconds& seconds);
   // The first has no name, and is the whole run.
   nlohmann::json to_json() const;
 
  private:
+  std::vector<Group*> groups_of(const std::string& venue, bool is_guest);
+
   const check::RunInfo& run_;
   Group all_;
-  std::map<std::string, Group> by_name_;
-  std::map<DeviceId, Group*> by_device_;
+  std::map<std::pair<std::string, bool>, Group> groups_;  // by venue, and whether it is of guests
 };
 
 }  // namespace canopy::report

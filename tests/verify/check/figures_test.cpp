@@ -97,6 +97,8 @@ TEST_F(Figures, RecoveryAndRatesAroundAnEvent) {
   EXPECT_EQ(found["restart_fix_s"]["max"], 4);
   withhold(53, 80, 1);
   EXPECT_EQ(all()["events"][0]["recovery_s"], "inf");
+  withhold(30, 80, 10);
+  EXPECT_EQ(all()["events"][0]["recovery_s"], nullptr);
 }
 
 TEST_F(Figures, AFaultFromOutsideTheScenario) {

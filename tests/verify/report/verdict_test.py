@@ -70,6 +70,35 @@ class OtherRuns(PageTest):
         self.assertIn("1 of 30 fixes broke a bound inside", self.find("#verdict.failed").text)
         self.assertEqual(self.selected(), (2, 4))
         self.assertIn("violation of a sound bound", self.find("#detail").text)
+        self.assertEqual(self.texts("#detail .failed"),
+                         ["Height 40.0 m: error 20.0 m over sound bound 10.0 m, bound 50.0 m"])
+        self.assertEqual(self.find("#worst").text, "Worst fix: 2.00 times its sound bound")
+        self.assertEqual(len(self.texts("#vertical .wrong")), 1)
+
+    def test_the_worst_venue_may_be_one_that_devices_only_visit(self) -> None:
+        folder = self.simulate("visit", """duration_s = 45
+            venue = [{name = "street", radius_m = 3, devices = 2, churn_per_min = 0, cn0_dbhz = 40},
+                     {name = "vault", radius_m = 3, devices = 0, cn0_dbhz = -10}]
+            event = [{kind = "transfer", venue = "street", to = "vault", at_s = 33, for_s = 4}]""")
+        worst = json.loads(canopy("check", "--json", folder))["worst_venues"][0]
+        self.open(self.report(folder))
+        self.assertEqual(self.find("#worst-venue").text, f"Worst venue: vault, {100 * worst['rate']:.2f}%")
+        self.click("#worst-venue")
+        self.wait(lambda: set(self.texts(".venue-name")) == {"vault"})
+        self.assertGreater(self.selected()[1], 33)
+
+    def test_guests_have_their_events_and_waits_and_a_return_leads_to_one_that_was_down(self) -> None:
+        folder = self.simulate("guests", """duration_s = 30
+            venue = [{name = "hall", radius_m = 9, devices = 3, guests = 5, churn_per_min = 0, cn0_dbhz = 40}]
+            event = [{kind = "kill", among = "guests", share = 0.2, at_s = 12, for_s = 3}]""")
+        guests = json.loads(canopy("check", "--json", folder))["guests"]
+        [killed] = json.loads((folder / "run.json").read_text())["events"][0]["devices"]
+        self.open(self.report(folder), "#venue=guests+of+hall")
+        self.assertNotEqual(self.selected()[0], int(killed))
+        self.assertEqual(self.texts("#events text"), ["kill"])
+        self.assertEqual(sum(map(int, self.texts("#waits td:nth-child(2)"))), guests["wait_s"]["count"])
+        self.click("#waits tr:last-child a")
+        self.wait(lambda: self.selected() == (int(killed), 15))
 
     def test_a_long_verdict_leaves_the_numbers_in_view(self) -> None:
         broken = {"height_m": 80, "latency_ms": 400, "grids": ["1/0/a", "1/0/a"]}

@@ -12,8 +12,9 @@ let selection = {};
 let player = null;
 let addressTimer = null;
 
-function writeAxis(id, title, { error, bound, hypothesis, broken }) {
-  const errorText = figures.scored ? `error ${error.toFixed(1)} m${broken ? " over" : ","} ` : "";
+function writeAxis(id, title, { error, bound, soundBound, hypothesis, broken }) {
+  const over = !broken ? "," : isNaN(soundBound) ? " over" : ` over sound bound ${soundBound.toFixed(1)} m,`;
+  const errorText = figures.scored ? `error ${error.toFixed(1)} m${over} ` : "";
   const text = `${title}: ${errorText}bound ${bound.toFixed(1)} m${hypothesis ? ` (${hypothesis})` : ""}`;
   Object.assign(byId(id), { textContent: text, className: broken ? "failed" : "" });
 }
@@ -134,7 +135,7 @@ function goToWrongFix(direction) {
   const isBeyond = ({ second, device }) =>
     direction * (second - selection.second || device.id - selection.device.id) > 0;
   const found = cases.find(isBeyond) ?? cases[0];
-  select({ ...found, venue: selection.venue === wholeRun ? wholeRun : venueOf(found.device) });
+  select({ ...found, venue: selection.venue === wholeRun ? wholeRun : venueOf(found.device, found.second) });
   view.reveal();
 }
 

@@ -1,9 +1,11 @@
 // The run's data, and the address of a selection.
 //
-// A device is {id, venue, home, peers, points, wrong, worst, rate}. Its points are in order of time, and each is
+// A device is {id, stays, starts, home, peers, points, wrong, worst, rate}. A stay is [first second, venue], and a
+// start is a second from which it runs and has signal. Its points are in order of time, and each is
 //   [second, east, north, height, grade, ...]  followed by
 //   [reason]                                   without a fix, or
 //   [error east, north, up, bound h, v, hypothesis h, v, limits passed, confidence, mask]  with one.
+// A fix that breaks only a sound bound ends with those: [h, v].
 // Lengths are decimetres, and east and north count from `home`. The mask picks from `peers`.
 
 const run = JSON.parse(byId("run").textContent);
@@ -24,14 +26,20 @@ const GRADES = [
 const [NO_FIX, GOOD, POOR, WRONG_OUTSIDE_ENVELOPE, VIOLATION] = GRADES.keys();
 
 const devicesOf = (venue) =>
-  map.devices.filter((device) => venue === wholeRun || device.venue === venue.name);
-const venueOf = (device) => venues.find(({ name }) => name === device.venue);
+  map.devices.filter((device) => venue === wholeRun || device.stays.some(([, name]) => name === venue.name));
+
+function venueOf({ stays }, second) {
+  const [, found] = stays.findLast(([first]) => first <= second) ?? stays[0];
+  return venues.find(({ name }) => name === found);
+}
+
+const isIn = (venue, { device, second }) => venue === wholeRun || venueOf(device, second) === venue;
 
 function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
   const truth = [(device.home[0] + east) / 10, (device.home[1] + north) / 10, height / 10];
   if (grade === NO_FIX) return { device, second, truth, grade, reason: map.reasons[rest[0]] };
   const [offEast, offNorth, offUp, boundH, boundV] = rest.slice(0, 5).map((length) => length / 10);
-  const [hypothesisH, hypothesisV, passed, confidence, mask] = rest.slice(5);
+  const [hypothesisH, hypothesisV, passed, confidence, mask, soundH, soundV] = rest.slice(5);
   return {
     ...{ device, second, truth, grade, confidence, mask },
     breaksSoundBounds: passed & 16,
@@ -39,6 +47,7 @@ function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
     horizontal: {
       error: Math.hypot(offEast, offNorth),
       bound: boundH,
+      soundBound: soundH / 10,
       hypothesis: map.hypotheses[hypothesisH],
       broken: passed & 1,
       isWide: passed & 4,
@@ -47,6 +56,7 @@ function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
     vertical: {
       error: Math.abs(offUp),
       bound: boundV,
+      soundBound: soundV / 10,
       hypothesis: map.hypotheses[hypothesisV],
       broken: passed & 2,
     },
@@ -89,7 +99,7 @@ function findAll(devices, test) {
 const worstFirst = (devices) => [...devices].sort((a, b) => (b.worst?.value ?? -1) - (a.worst?.value ?? -1));
 
 // A selection is {venue, device, second}. An empty venue in the address is the whole run.
-function addressOf({ device, second, venue = venueOf(device) }) {
+function addressOf({ device, second, venue = venueOf(device, second) }) {
   return `#${new URLSearchParams({ venue: venue.name ?? "", device: device?.id ?? "", second })}`;
 }
 
@@ -109,9 +119,11 @@ function selectionAt(hash) {
     look("device", (text) => deviceById.get(+text)) ??
     present.find(({ id }) => id === run.featured) ??
     present[0];
-  if (!present.includes(device) || !venue) venue = device ? venueOf(device) : wholeRun;
-  const second = look("second", (text) => (/^\d+$/.test(text) && +text <= lastSecond ? +text : undefined));
-  return { venue, device, second: second ?? firstSecondOf(device), unknown };
+  const second =
+    look("second", (text) => (/^\d+$/.test(text) && +text <= lastSecond ? +text : undefined)) ??
+    firstSecondOf(device);
+  if (!present.includes(device) || !venue) venue = device ? venueOf(device, second) : wholeRun;
+  return { venue, device, second, unknown };
 }
 
 // The worst wrong fix, or else a fix in the middle of the run.

@@ -65,6 +65,7 @@ function listCauses(venue) {
   const lastCase = new Map();
   for (const device of devicesOf(venue)) {
     for (const point of device.points) {
+      if (device.stays.length > 1 && !isIn(venue, { device, second: point[0] })) continue;
       const [, code, sentence] = point[4] === NO_FIX ? map.reasons[point[5]] : [];
       for (const key of causesOf(device, point)) {
         if (!(lastCase.get(key)?.second >= point[0]))

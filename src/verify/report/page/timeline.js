@@ -4,8 +4,8 @@ const EVENT_LANE_PIXELS = 18;
 const LETTER_PIXELS = 6.5;
 
 // An event names a venue with all its copies, such as "block" for "block.3".
-function concerns(event, { name, copy_of }) {
-  return !name || !event.venue || event.venue === name || event.venue === copy_of;
+function concerns(event, { place, copy_of }) {
+  return !place || !event.venue || event.venue === place || event.venue === copy_of;
 }
 
 class Timeline {
@@ -19,7 +19,10 @@ class Timeline {
 
   drawVenue(venue) {
     const { series } = venue;
-    this.events = figures.events.filter((event) => concerns(event, venue));
+    // The checker measures the recovery of receivers alone.
+    this.events = figures.events
+      .filter((event) => concerns(event, venue))
+      .map((event) => (venue.of_guests ? { ...event, recovery_s: null } : event));
     const steps = (name) => series[name].map((value, k) => [(k + 0.5) * series.step_s, value]);
     const spread = (name) => [
       [steps(`${name}_max`), COLOUR.poor, "worst device"],

@@ -55,7 +55,7 @@ function writeJumps() {
   if (device?.worst) {
     const { second, value } = device.worst;
     const text = figures.scored
-      ? `Worst fix: ${value.toFixed(2)} times its bound`
+      ? `Worst fix: ${value.toFixed(2)} times its ${stateAt(device, second).breaksSoundBounds ? "sound " : ""}bound`
       : `Widest bound: ${value.toFixed(0)} m`;
     addLink(jumps, { device, second }, text).id = "worst";
   }
@@ -69,7 +69,8 @@ function writeJumps() {
   const [venue] = worstVenuesFirst;
   if (venues.length > 1 && venue.rate !== null) {
     const [worst] = devicesOf(venue).sort((a, b) => (a.rate ?? 2) - (b.rate ?? 2));
-    const second = findAll([worst], (point) => point[4] !== GOOD).at(-1)?.second ?? firstSecondOf(worst);
+    const poor = findAll([worst], (point) => point[4] !== GOOD).findLast((found) => isIn(venue, found));
+    const second = poor?.second ?? firstSecondOf(worst);
     addLink(jumps, { venue, device: worst, second }, `Worst venue: ${venue.name}, ${percent(venue.rate)}`).id =
       "worst-venue";
   }

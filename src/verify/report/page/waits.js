@@ -2,6 +2,10 @@
 
 const WAIT_CAUSES = { entry: "Start", return: "Back from a fault", signal: "Signal back" };
 
+const waitStarts = map.devices.flatMap((device) =>
+  (device.starts ?? []).map((from) => ({ device, from, venue: venueOf(device, from) })),
+);
+
 const waitText = (wait) => (wait === "inf" ? "never" : shown(wait, 1, " s"));
 
 // An infinite wait fills the bar.
@@ -16,21 +20,29 @@ function addWaitBar(cell, { p50, p90 }, fullS) {
 function addStartLabel(cell, start, selected) {
   const place = selected === wholeRun && venues.length > 1 ? `${start.venue}: ` : "";
   if (start.at_s === null) return cell.append(`${place}Later arrivals`);
-  const venue = selected === wholeRun ? venues.find(({ copy_of }) => copy_of === start.venue) : selected;
+  const second = Math.floor(start.at_s);
+  const isOfStart = (venue) =>
+    selected === wholeRun ? venue.copy_of === start.venue && !venue.of_guests : venue === selected;
+  // The device whose own wait begins nearest to that time.
+  const away = (found) => Math.abs(found.from - start.at_s);
+  const [found] = waitStarts
+    .filter(({ venue, from }) => from >= second && isOfStart(venue))
+    .sort((a, b) => away(a) - away(b));
   const text = `${place}${WAIT_CAUSES[start.cause]} at ${+start.at_s.toFixed(1)} s`;
-  addLink(cell, { venue: venue ?? wholeRun, second: Math.floor(start.at_s) }, text);
+  addLink(cell, { venue: selected, ...found, second }, text);
 }
 
 // The checker counts a venue with all its copies.
 function listWaits(venue) {
   byId("waits-panel").hidden = !figures.scored;
-  const riders = venue === wholeRun ? figures : figures.riders_by_venue[venue.copy_of];
+  const source = venue.of_guests ? figures.guests : figures;
+  const riders = venue === wholeRun ? figures : source.riders_by_venue[venue.copy_of];
   byId("any-age").textContent = riders
-    ? `${venue.copy_of === venue.name ? "" : `All copies of ${venue.copy_of}. `}` +
+    ? `${venue.copy_of === venue.place ? "" : `All copies of ${venue.copy_of}. `}` +
       `Any-age rate ${percent(riders.any_age_rate)}, sound rate ${percent(riders.sound_rate)}. ` +
       `Median wait ${waitText(riders.wait_s.p50)}, 90th percentile ${waitText(riders.wait_s.p90)}.`
     : "";
-  const starts = figures.waits_by_start.filter((start) => venue === wholeRun || start.venue === venue.copy_of);
+  const starts = source.waits_by_start.filter((start) => venue === wholeRun || start.venue === venue.copy_of);
   const finite = starts.flatMap(({ wait_s }) => [wait_s.p50, wait_s.p90]).filter((wait) => wait !== "inf");
   const fullS = 1.1 * finite.reduce((a, b) => Math.max(a, b), 10);
   fillTable(
