@@ -120,8 +120,7 @@ struct Tally {
 
   // Over the whole run.
   std::uint64_t device_seconds = 0;
-  Rate
-      answered;  // lines of `fix` or `no_fix`, among those and the ones that a settled, running device missed
+  Rate answered;  // `fix` and `no_fix`, against the `missed` of settled devices under an open sky
   std::uint64_t fixes = 0;
   std::uint64_t violations = 0;
   std::uint64_t uncovered_fixes = 0;

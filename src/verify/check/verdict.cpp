@@ -214,7 +214,8 @@ void judge_confidence(const CutOffs& cut, Tally& tally) {
 // The client writes `missed` by itself, so devices that hang keep every other promise.
 void require_an_answer(Tally& tally) {
   if (tally.answered.hits > 0 || tally.answered.of == 0) return;
-  tally.breach(promise::kAnswers, "no device gave a `fix` or a `no_fix`, though some ran for over 10 s");
+  tally.breach(promise::kAnswers,
+               "no device gave a `fix` or a `no_fix`, though some ran for 10 s under an open sky");
 }
 
 }  // namespace

@@ -120,8 +120,10 @@ TEST_F(Promises, ARunWithoutAnAnswerFailsAndOneWithoutAFixIsNotCalledSound) {
     for (int second = 0; second < std::ssize(made.outputs); ++second)
       made.withhold(second, hal::Status::kMissed);
   }
+  EXPECT_THAT(check(), IsEmpty());
+  device().truth[kAt].satellites.assign(8, {1, 0, 0, 40});
   EXPECT_THAT(check(), ElementsAre(promise::kAnswers));
-  device().withhold(kAt, hal::Status::kNoFix);
+  device().withhold(kAt + 1, hal::Status::kNoFix);
   EXPECT_THAT(check(), IsEmpty());
   EXPECT_THAT(describe(conclude(run.summary())),
               EndsWith("UNCHECKED: No device had a fix.\nThe rest shows no broken promise.\n"));

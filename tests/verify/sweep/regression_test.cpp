@@ -134,7 +134,8 @@ void expect_fault_was_met(const world::World& world, const SecondsByDevice& pool
   EXPECT_GE(met, std::stoll(kLeastFixes));
 }
 
-// A device that hangs or never starts gives no fix either, so a run that owes none must give its reasons.
+// A device that hangs or never starts gives no fix either, so a run that owes none must give its reasons. The
+// client writes `silent` by itself, so such a device must show on its link that it still runs at the end.
 void expect_fixes_or_reasons(const SecondsByDevice& pooled, const std::vector<std::string>& stated) {
   std::map<std::string, std::int64_t> reasons;
   std::int64_t explained = 0;
@@ -144,6 +145,10 @@ void expect_fixes_or_reasons(const SecondsByDevice& pooled, const std::vector<st
       ++reasons[second.reason];
       explained += second.fix || std::ranges::count(stated, second.reason) > 0 ? 1 : 0;
     }
+    const auto& [last_epoch, last] = *seconds.rbegin();
+    if (!last.running || last.reason != "silent") continue;
+    const auto has_traffic = [](const auto& entry) { return entry.second.link_bytes > 0; };
+    EXPECT_TRUE(std::any_of(seconds.lower_bound(last_epoch - 2), seconds.end(), has_traffic)) << device;
   }
   EXPECT_GE(explained, std::stoll(kLeastFixes)) << ::testing::PrintToString(reasons);
 }

@@ -49,6 +49,15 @@ double median_cn0_dbhz(const TruthLine& truth) {
   return levels_dbhz.empty() ? -kInfinity : levels_dbhz[levels_dbhz.size() / 2];
 }
 
+// Under a poorer sky a device may never find the time, and then it can name no epoch.
+bool has_open_sky(const TruthLine& truth) {
+  constexpr double kOpenDbhz = 35;
+  constexpr int kLeastSatellites = 8;
+  return std::ranges::count_if(truth.satellites, [](const SatelliteLine& satellite) {
+           return satellite.cn0_dbhz >= kOpenDbhz;
+         }) >= kLeastSatellites;
+}
+
 }  // namespace
 
 bool excused(const RunInfo& run, Epoch epoch) {
@@ -131,7 +140,8 @@ void DeviceHistory::add_output(OutputLine output) {
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   Second& second = seconds_[truth.epoch];
   const bool missed = output.status == hal::Status::kMissed;
-  if (!missed || (truth.running && truth.age_s >= kEligibleAgeS)) tally().answered.add(!missed);
+  if (!missed || (truth.running && truth.age_s >= kEligibleAgeS && has_open_sky(truth)))
+    tally().answered.add(!missed);
   if (second.eligible) {
     tally().missed.add(missed);
     if (!missed && output.epoch >= lines_owed_from_) tally().latency_ms.add(output.latency_ms);
