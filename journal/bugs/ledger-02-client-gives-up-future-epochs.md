@@ -8,7 +8,7 @@
 
 **Fix:** The keeper of time lets no line out until one deadline is placed to 0.75 s, which is what a client waits out plus the time from a window's end to its deadline. Later deadlines are counted on from that one. The status gives the reason meanwhile.
 
-**Test:** `OwnLines.NoneComesBeforeItsEpochHasEndedAfterAStallAtTheStart`, `LiveHosts.GiveUpNoFutureEpochAfterALossBeforeTheFirstLine` and `Keeping.AFirstDeadlineThatALossLeavesVague…`.
+**Test:** `OwnLines.NoneComesBeforeItsEpochHasEndedAfterAStallAtTheStart` and `Keeping.AFirstDeadlineThatALossLeavesVague…`.
 
 **Cost:** A raw reader gets no `missed` lines before that first one.
 

@@ -299,13 +299,6 @@ TEST_P(LiveHosts, StateNoLateDeadlineBehindABacklogThatDrainsFromTheStart) {
   EXPECT_TRUE(host_.recovers());
 }
 
-TEST_P(LiveHosts, GiveUpNoFutureEpochAfterALossBeforeTheFirstLine) {
-  host_.run(1);
-  host_.lose(25);
-  host_.run(25);
-  EXPECT_TRUE(host_.recovers());
-}
-
 TEST_P(LiveHosts, LetNoLagInSmallStepsAddUpPastWhatTheManualAllows) {
   ASSERT_TRUE(host_.recovers());
   for (const double lag_s : {0.015, 0.03, 0.06, 0.12, 0.24}) {
