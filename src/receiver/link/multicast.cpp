@@ -23,6 +23,9 @@ constexpr LocalNs kDeadLinkNs = 5 * kNsPerSecond;
 constexpr LocalNs kUnreadableNs = 300 * kNsPerSecond;
 // A neighbour that was silent competes by its rank again after this long.
 constexpr LocalNs kRetryNs = 20 * kNsPerSecond;
+// That is so only if peers that are heard fill this share of the link. Otherwise it takes its turn in the
+// rest.
+constexpr double kFullShare = 0.8;
 // A process that is younger than this sends no message, since the one before it may have sent this second's.
 constexpr double kLeastAgeS = 0.6;
 // A process introduces itself at this age, so that introductions stay within the first rate in any crash
@@ -50,8 +53,11 @@ bool is_silent(const Contact& contact, LocalNs now) {
 }
 
 // Lower is better. The silent come last and take turns: the one that was tried longest ago is next.
-std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now) {
-  if (is_silent(contact, now)) return {contact.group.joined ? now : contact.group.silent_at, contact.rank};
+std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now, bool has_trial_places) {
+  const Subscription& group = contact.group;
+  if (is_silent(contact, now)) return {group.joined ? now : group.silent_at, contact.rank};
+  if (has_trial_places && group.silent_at != kLongAgo)
+    return {group.joined ? kLongAgo + 1 : group.silent_at, contact.rank};
   return {kLongAgo, contact.standing(contact.group.joined)};
 }
 
@@ -155,6 +161,9 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
     subscribed += cost(*contact, now);
     if (!is_silent(*contact, now)) useful_load_ += cost(*contact, now);
   }
+  // Without room for one group, it could never find that multicast works again.
+  if (offered && !works(now))
+    useful_load_ = std::max(useful_load_, sending + std::max(kFirstDemand, typical_demand_));
   end_.budget.set_subscribed(subscribed);
   const bool listening = offered && !end_.roster.listed().empty();
   listening_since_ = listening ? std::optional(listening_since_.value_or(now)) : std::nullopt;
@@ -162,9 +171,22 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   return true;
 }
 
+double Multicast::heard_share(LocalNs now, int bytes_s, std::size_t most_groups) const {
+  double bytes = 0;
+  double groups = 0;
+  for (const Contact* contact : end_.roster.subscriptions()) {
+    if (!contact->group.is_heard(now)) continue;
+    bytes += cost(*contact, now);
+    ++groups;
+  }
+  return std::max(bytes / std::max(bytes_s, 1),
+                  groups / static_cast<double>(std::max<std::size_t>(most_groups, 1)));
+}
+
 void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
   std::vector<Contact*>& joined = end_.roster.subscriptions();
-  const auto order = [now](const Contact* contact) { return preference(*contact, now); };
+  const bool has_trial_places = heard_share(now, bytes_s, most_groups) < kFullShare;
+  const auto order = [&](const Contact* contact) { return preference(*contact, now, has_trial_places); };
   int spare = bytes_s;
   std::erase_if(released_, [now](const Released& group) { return now - group.at >= kNsPerSecond; });
   const auto has_enough_searchers = [&](std::size_t more) {

@@ -51,6 +51,7 @@ class Multicast {
   bool is_air_free(LocalNs now, double turn_s) const;
 
  private:
+  double heard_share(LocalNs now, int bytes_s, std::size_t most_groups) const;
   void choose(LocalNs now, int bytes_s, std::size_t most_groups);
   int cost(const Contact& contact, LocalNs now) const;
   int extra_ranging_load(LocalNs now) const;

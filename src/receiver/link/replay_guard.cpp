@@ -36,6 +36,11 @@ ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, Lo
   // What ends a long silence may have been held back, and be stamped by a clock that has since run ahead.
   if (is_new_session || static_cast<double>(now - admitted_at_) > kOldestAgeS * kNsPerSecond)
     cited_counter_.reset();
+  // So may one that is old by the sender's clock, unless that clock has stepped back. Only a new echo tells.
+  if (!is_recent_by_sender) {
+    echoed_.reset();
+    cited_counter_.reset();
+  }
   admitted_at_ = now;
   if (echoes && !echoed_) echoed_ = {header.counter, challenge_};
   // A datagram that is recent, but not by the sender's clock, shows that clock to have stepped back.

@@ -73,7 +73,8 @@ void MockCluster::spread(Node& from, hal::GroupId group, ByteView datagram) {
   for (const auto& target : nodes_) {
     const bool member =
         target->link && target->offered.multicast && std::ranges::binary_search(target->groups, group);
-    if (member && target.get() != &from && (target->place - from.place).norm() <= kRangeM) {
+    if (member && target.get() != &from && target->access_point == from.access_point &&
+        (target->place - from.place).norm() <= kRangeM) {
       deliver(from, *target, datagram);
     }
   }

@@ -36,6 +36,7 @@ class MockCluster {
     bool has_signal = true;
     bool claims_best_rank = false;  // its unicasts are altered to say so
     int side = 0;
+    int access_point = 0;  // only unicasts cross from one to another
     Role role = Role::kReceiver;
     std::unique_ptr<PeerLink> link;  // null while the process is down
 

@@ -1,5 +1,6 @@
 // Who hears whom by multicast, and at what load.
 #include "load_test.h"
+#include "support/expected_failure.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -166,6 +167,46 @@ TEST_F(ThinMulticast, FallsBackToUnicastWhereMulticastIsFiltered) {
     cluster.run(1);
   }
   EXPECT_FALSE(cluster.node(1).link->counters().multicast);
+}
+
+TEST_F(LinkMulticast, AFullLinkReturnsToMulticastOnceThatIsPassedAgain) {
+  cluster.loss = 0;
+  cluster.kbit_s = 45;
+  cluster.grid_bytes = 125;
+  cluster.offer.needs_discovery = true;
+  cluster.add(12);
+  cluster.run(15.2);
+  const int before = median();
+  cluster.filters_multicast = true;
+  cluster.run(8);
+  cluster.filters_multicast = false;
+  cluster.run(25);
+  for (Node* node : cluster.running()) EXPECT_TRUE(node->link->counters().multicast) << node->id;
+  EXPECT_GE(median(), before);
+}
+
+TEST_F(LinkMulticast, ListedNeighboursThatAreSwitchedOffEvictNoPeer) {
+  cluster.loss = 0;
+  for (Node* node : cluster.add(500)) {
+    if (node->id > 12) node->link.reset();
+  }
+  cluster.run(150.2);
+  for (Node* node : cluster.running()) {
+    // The first pass through the list is over by then. An eviction lasts for seconds.
+    for (int second = 55; second < 150; ++second) {
+      std::set<DeviceId> heard = node->grids[second];
+      heard.insert(node->grids[second - 1].begin(), node->grids[second - 1].end());
+      ASSERT_EQ(heard.size(), 11) << node->id << " at " << second;
+    }
+  }
+}
+
+TEST_F(LinkMulticast, OpenListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMulticast) {
+  cluster.loss = 0;
+  for (Node* node : cluster.add(12)) node->access_point = static_cast<int>(node->id % 2);
+  cluster.run(30.2);
+  EXPECT_GE(fewest(), 5);
+  canopy::testing::expect_failure("fewest", [&] { EXPECT_EQ(fewest(), 11); });
 }
 
 TEST_F(LinkMulticast, ALooseLimitOnTheAssistancesTimeCostsNoMessage) {

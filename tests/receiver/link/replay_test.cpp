@@ -137,6 +137,19 @@ TEST_P(LinkReplay, FailsAtTheTimeThatASendersFastClockNamed) {
   }
 }
 
+TEST_P(LinkReplay, WhatIsHeldBackForAsLongAsTheSendersClockIsFastStaysOut) {
+  peer_error_s = 20;
+  talk(8);
+  ASSERT_EQ(accepted, 1);
+  std::vector<Bytes> held;
+  for (int second = 0; second < 32; ++second) {
+    ++message.report[0];
+    held.push_back(sealed(header_of()));
+    EXPECT_EQ(replay(std::span(held).subspan(std::max(second - 20, 0), second < 20 ? 0 : 1)), 0) << second;
+    tick += second < 20 ? 10 : 8;
+  }
+}
+
 TEST_P(LinkReplay, FailsAtAReceiverWhoseClockIsBehindByItsAge) {
   const std::vector<Bytes> recorded = talk(12);
   ASSERT_EQ(accepted, 1);
