@@ -6,9 +6,9 @@
 
 **Cause:** A line counted as outside the constant limit if any part of its circle was.
 
-**Fix:** It counts as outside only if its centre is.
+**Fix:** It counts as outside only if its centre is. That [caused a bug](laggard-03-fresh-coarse-position.md), so the constant limit now takes in the line's circle.
 
-**Test:** `RoughPosition.ACoarseOneDoesNotPutTheDeviceOutsideThatLimit`.
+**Test:** `RoughPosition.ACoarseOneWidensThatLimitOnlyToItsOwnReach`.
 
 **Cost:** None.
 

@@ -6,7 +6,7 @@
 
 **Cause:** The first line's deadline was true but vague: 25 s early, with 25 s of doubt. A client counts on from the early end, and waits out only 0.5 s.
 
-**Fix:** The keeper of time lets no line out until one deadline is placed to 0.75 s, which is what a client waits out plus the time from a window's end to its deadline. Later deadlines are counted on from that one. The status gives the reason meanwhile.
+**Fix:** The keeper of time lets no line out until one deadline is placed to 0.75 s, which is what a client waits out plus the time from a window's end to its deadline. Later deadlines are counted on from that one. The status gives the reason meanwhile. A stricter checker then showed a sibling: after a leap of the oscillator by 2 s, a vague line made clients write `missed` 1.25 s early. So a vague deadline that falls over 0.25 s before the last one, counted on, is withheld too.
 
 **Test:** `OwnLines.NoneComesBeforeItsEpochHasEndedAfterAStallAtTheStart` and `Keeping.AFirstDeadlineThatALossLeavesVague…`.
 

@@ -132,12 +132,12 @@ bool has_unread_bytes(const Descriptor& socket) {
 }
 
 // A socket here that is bound to every address would pass for another machine's on the same port.
-bool has_unread_datagrams(const Descriptor& socket, const SocketAddress& reader) {
+std::size_t unread_datagram_bytes(const Descriptor& socket, const SocketAddress& reader) {
   Flow flow{IPPROTO_UDP, own_end(socket), {}};
   std::memcpy(&flow.to, reader.get(), reader.size());
-  if (!reaches_this_machine(reader)) return false;
+  if (!reaches_this_machine(reader)) return 0;
   const std::optional<inet_diag_msg> end = far_end(flow);
-  return end && end->idiag_rqueue > 0;
+  return end ? end->idiag_rqueue : 0;
 }
 
 bool has_reader_gone(const Descriptor& socket) {

@@ -13,9 +13,9 @@ namespace canopy::os {
 // Whether anything written to `socket` has yet to be taken by its reader. Of a TCP reader on another machine,
 // or in another network namespace, only what its kernel has not acknowledged can be seen.
 bool has_unread_bytes(const Descriptor& socket);
-// The same for whoever gets the datagrams that `socket` sends to `reader`. False for one on another machine,
-// or in another network namespace.
-bool has_unread_datagrams(const Descriptor& socket, const SocketAddress& reader);
+// The size of the queue in which datagrams from `socket` to `reader` wait, with those of any other sender. It
+// is 0 for a reader on another machine, or in another network namespace.
+std::size_t unread_datagram_bytes(const Descriptor& socket, const SocketAddress& reader);
 
 // Whether the reader has closed its socket. One that has only shut down its sending side is still there,
 // though of a TCP reader that cannot be seen the two look alike.

@@ -40,9 +40,12 @@ std::optional<DeadlineRecord::Held> DeadlineRecord::read() const try {
 }
 
 void DeadlineRecord::keep(const std::optional<Held>& held) {
-  if (!held || !is_sane(*held) || (written_ && held->epoch - *written_ < kPeriodEpochs)) return;
+  if (!held || !is_sane(*held)) return;
+  if (written_ && held->epoch - written_->epoch < kPeriodEpochs &&
+      held->host.suspended_ns == written_->host.suspended_ns)
+    return;
   if (writing_.valid() && writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-  written_ = held->epoch;
+  written_ = held;
   const std::string text =
       fmt::format("{} {} {} {} {} {}\n", held->epoch, held->due.least_ns, held->due.most_ns,
                   held->host.suspended_ns, held->host.slewed_ns, boot_id_);

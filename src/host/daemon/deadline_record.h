@@ -23,7 +23,7 @@ class DeadlineRecord {
  private:
   std::filesystem::path file_;
   std::string boot_id_;
-  std::optional<Epoch> written_;
+  std::optional<Held> written_;
   std::future<void> writing_;
 };
 

@@ -90,21 +90,36 @@ TimeKeeper::Interval TimeKeeper::slews_since(LocalNs since) const {
   return slews;
 }
 
-// One gain is jitter, or a backlog that has gone. A drain in bursts may leave out a second.
+// One gain is jitter, or a backlog that has gone. A drain that has lasted may stop for a while, and go on.
 bool TimeKeeper::is_catching_up() const {
+  return is_dated_by_arrival_ && (gains_in_last(4) >= 2 || gains_in_last(12) >= 5);
+}
+
+int TimeKeeper::gains_in_last(std::size_t seconds) const {
   int gains = 0;
-  for (std::size_t k = std::max<std::size_t>(seconds_.size(), 5) - 4; k < seconds_.size(); ++k) {
+  for (std::size_t k = std::max(seconds_.size(), seconds + 1) - seconds; k < seconds_.size(); ++k) {
     const Second& before = seconds_[k - 1];
     const std::int64_t slewed_ns = std::min<std::int64_t>(host_.slewed_ns - before.slewed_ns, 0);
     gains += before.origins.least_ns - seconds_[k].origins.least_ns + slewed_ns > kMostGainNs ? 1 : 0;
   }
-  return is_dated_by_arrival_ && gains >= 2;
+  return gains;
 }
 
-void TimeKeeper::take_recalled() {
+std::int64_t TimeKeeper::gained_ns() const {
+  std::int64_t gained_ns = 0;
+  for (const Second& second : seconds_) {
+    const std::int64_t slewed_ns = std::min<std::int64_t>(host_.slewed_ns - second.slewed_ns, 0);
+    gained_ns = std::max(gained_ns, second.origins.least_ns - origin_ns_ + slewed_ns);
+  }
+  return gained_ns;
+}
+
+// One that is further ahead than any backlog explains was of another signal.
+void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {
   std::optional<Held> held = std::exchange(recalled_, {});
   if (!held || !is_dated_by_arrival_ ||
-      std::abs(held->host.suspended_ns - host_.suspended_ns) > os::kSuspendedSlackNs)
+      std::abs(held->host.suspended_ns - host_.suspended_ns) > os::kSuspendedSlackNs ||
+      shown.least_ns - kMostBacklogNs > counted_on(*held, epoch).most_ns)
     return;
   held->host.suspended_ns = host_.suspended_ns;
   held_ = held;
@@ -133,7 +148,6 @@ TimeKeeper::Interval TimeKeeper::narrow(const Interval& old, const Interval& sho
 }
 
 Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
-  take_recalled();
   const std::int64_t read_ns = monotonic_ns_at(due) + host_.suspended_ns;
   // While a time service runs the host's clock slow, the deadline comes sooner on it than the last reading
   // says. While it runs it fast, a driver that goes by arrivals moves the origin on only seconds later.
@@ -142,6 +156,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   const Interval shown{by_count_ns + origins.least_ns - origin_ns_,
                        read_ns + origins.most_ns - origin_ns_ + slews_since(output.time_shown_at).most_ns +
                            output.due_doubt_ns};
+  take_recalled(output.epoch, shown);
 
   const bool slept_through = wake_ && monotonic_ns_at(due) - kWindowToDeadlineNs < wake_->monotonic_ns;
   const auto is_of_older_generation = [&] { return held_ && held_->host.suspended_ns != host_.suspended_ns; };
@@ -160,8 +175,11 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
     stated = old;
     why = hal::Reason::kSamplesLate;
-  } else if (is_catching_up()) {
-    stated = narrow(old, {shown.least_ns - kMostBacklogNs, shown.most_ns}, by_count_ns, output);
+  } else if (is_catching_up() &&
+             (old.most_ns >= kFarNs || gained_ns() > output.due_doubt_ns + kUnseenLossNs)) {
+    // No fix vouches for the stated delay, or the gain refutes it. The old interval may then be as late.
+    stated =
+        narrow({-kFarNs, old.most_ns}, {shown.least_ns - kMostBacklogNs, shown.most_ns}, by_count_ns, output);
     why = hal::Reason::kSamplesLate;
   } else {
     stated = narrow(old, shown, by_count_ns, output);
@@ -176,7 +194,8 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
     why = hal::Reason::kNone;
   }
   const std::int64_t doubt_ns = stated.most_ns - stated.least_ns;
-  is_placed_ = is_placed_ || doubt_ns <= kMostPlacedDoubtNs || why == hal::Reason::kNone;
+  const bool follows_on = is_placed_ && stated.least_ns > old.least_ns - (kWindowToDeadlineNs - kNsPerSecond);
+  is_placed_ = follows_on || doubt_ns <= kMostPlacedDoubtNs || why == hal::Reason::kNone;
   return {monotonic_ns, stated.least_ns, doubt_ns, why, is_placed_};
 }
 

@@ -132,7 +132,10 @@ class TimeKeeper {
   // The least and the most by which the host's clock has been slewed since any second from then on.
   Interval slews_since(LocalNs since) const;
   bool is_catching_up() const;
-  void take_recalled();
+  int gains_in_last(std::size_t seconds) const;
+  // The most by which the origin has moved earlier in the seconds that are remembered.
+  std::int64_t gained_ns() const;
+  void take_recalled(Epoch epoch, const Interval& shown);
   Interval counted_on(const Held& held, Epoch epoch) const;
   // The intersection, which it then holds.
   Interval narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,
@@ -149,7 +152,7 @@ class TimeKeeper {
   std::deque<Second> seconds_;
   std::optional<Held> held_;
   std::optional<Held> recalled_;
-  bool is_placed_ = false;  // a deadline that `held_` rests on
+  bool is_placed_ = false;  // the last deadline
 };
 
 }  // namespace canopy::frontend

@@ -19,7 +19,12 @@ hal::Assistance with_position(hal::Assistance constant, const std::optional<Roug
   const double limit_m = reading->limit_m + integrity::kEnvelope.ride_m_s * (age_s + kUsedForS);
   // The constant place is the better one once the reading is old, unless the device was last seen outside it.
   const double apart_m = (gnss::to_ecef(place) - gnss::to_ecef(constant.position)).norm();
-  if (limit_m > constant.position_limit_m && apart_m <= constant.position_limit_m) return constant;
+  // A coarse reading may reach outside too, so that limit takes in the reading's as it was when new.
+  const double around_both_m = std::max(constant.position_limit_m, apart_m + reading->limit_m);
+  if (limit_m > around_both_m && apart_m <= constant.position_limit_m) {
+    constant.position_limit_m = around_both_m;
+    return constant;
+  }
   constant.position = place;
   constant.position_limit_m = limit_m;
   return constant;

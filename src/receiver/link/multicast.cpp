@@ -55,6 +55,12 @@ bool is_silent(const Contact& contact, LocalNs now) {
 // Lower is better. The silent come last and take turns: the one that was tried longest ago is next.
 std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now, bool has_trial_places) {
   const Subscription& group = contact.group;
+  if (has_trial_places && !group.joined) {
+    // One that is heard in another way is tried before any that may be switched off.
+    const bool is_there = now - contact.heard_at < kLeaseNs;
+    const bool is_untried = group.silent_at == kLongAgo;
+    if (is_there != is_untried) return {kLongAgo + (is_there ? 2 : 3), contact.rank};
+  }
   if (is_silent(contact, now)) return {group.joined ? now : group.silent_at, contact.rank};
   if (has_trial_places && group.silent_at != kLongAgo)
     return {group.joined ? kLongAgo + 1 : group.silent_at, contact.rank};

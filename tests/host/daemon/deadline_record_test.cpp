@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "os/file.h"
-#include "support/scratch.h"
+#include "support.h"
 
 namespace canopy::daemon {
 namespace {
@@ -21,6 +21,16 @@ TEST(DeadlineRecord, IsReadOnlyWholeAndInItsOwnBoot) {
     dir.write("deadline.txt", whole.substr(0, size));
     EXPECT_FALSE(DeadlineRecord(dir / "", "boot-a").read()) << size;
   }
+}
+
+TEST(DeadlineRecord, IsWrittenAgainAtOnceAfterASuspend) {
+  const testing::Scratch dir;
+  DeadlineRecord record(dir / "", "boot");
+  record.keep(DeadlineRecord::Held{7, {100, 200}, {}});
+  EXPECT_TRUE(eventually([&] {
+    record.keep(DeadlineRecord::Held{12, {100, 200}, {0, 4 * kNsPerSecond}});
+    return record.read().value_or(DeadlineRecord::Held{}).epoch == 12;
+  }));
 }
 
 }  // namespace

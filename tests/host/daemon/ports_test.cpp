@@ -185,6 +185,19 @@ TEST(Datagrams, AReaderThatStallsFindsTwoEpochsAtMostAndThenTheLastWords) {
   }
 }
 
+TEST(Datagrams, APromptReaderThatAnotherSenderKeepsBusyGetsEveryEpoch) {
+  const os::Descriptor reader = os::bind_udp(os::parse_udp_address("127.0.0.1:0"));
+  std::int64_t now_ns = 0;
+  Broadcaster port(os::bound_address(reader), "!", [&] { return now_ns; });
+  Broadcaster compass(os::bound_address(reader));
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    compass.send("north");
+    now_ns += kNsPerSecond;
+    port.send_by(os::boottime_ns() + 100 * kNsPerSecond, "fix", "late");
+    EXPECT_EQ(drain(reader), "northfix");
+  }
+}
+
 // A port whose connections lie in a network namespace that the sending thread cannot see into.
 class RemoteReaders : public ::testing::Test {
  protected:

@@ -134,6 +134,30 @@ TEST_F(Keeping, AFirstDeadlineThatALossLeavesVagueIsNotPlacedUntilTheSignalShows
   EXPECT_EQ(deadline.monotonic_ns, 61250 * kMs);
 }
 
+TEST_F(Keeping, ADeadlineThatALeapLeavesVagueIsNotPlacedEither) {
+  EXPECT_TRUE(fix(0, 1250 * kMs).is_placed);
+  doubt_ns_ = 2 * kS;
+  for (const Epoch epoch : {1, 2}) {
+    keeper_.watch({epoch * kS + 1100 * kMs});
+    EXPECT_FALSE(no_fix(epoch, epoch * kS - 750 * kMs).is_placed);
+  }
+}
+
+// The stated delay is 0.3 s, and the true one stands still for the first fixes. It then falls by 10 ms a
+// second.
+TEST_F(Keeping, ADelayThatFallsCostsFixesOnlyOnceItHasFallenByMoreThanWasStated) {
+  keeper_.set_dated_by_arrival(true);
+  doubt_ns_ = 300 * kMs;
+  for (Epoch epoch = 0; epoch < 60; ++epoch) {
+    const std::int64_t gained_ns = std::max<Epoch>(epoch - 5, 0) * 10 * kMs;
+    const LocalNs local = epoch * kS + 900 * kMs;
+    fall_behind(local - gained_ns, -gained_ns);
+    keeper_.watch({local - gained_ns});
+    const hal::Reason why = fix(epoch, local + 50 * kMs, local).why_missed;
+    EXPECT_EQ(why, gained_ns <= 320 * kMs ? hal::Reason::kNone : hal::Reason::kSamplesLate) << epoch;
+  }
+}
+
 // The next run's count begins at 10 s, with samples that are 2 s old.
 TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
   keeper_.set_dated_by_arrival(true);
@@ -141,6 +165,7 @@ TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
   const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
   for (const auto& [late_ns, suspended_ns, why] : {std::tuple{2 * kS, 0 * kS, hal::Reason::kSamplesLate},
                                                    {0, 0, hal::Reason::kNone},
+                                                   {60 * kS, 0, hal::Reason::kNone},
                                                    {2 * kS, 600 * kS, hal::Reason::kNone}}) {
     keeper_ = TimeKeeper({10 * kS, suspended_ns});
     keeper_.recall(held);

@@ -26,11 +26,11 @@ TEST(RoughPosition, AnOldOneYieldsToTheConstantPlaceOnlyIfItLayWithinThatLimit) 
   EXPECT_DOUBLE_EQ(assisted(48, 60).position_limit_m, 6250);
 }
 
-TEST(RoughPosition, ACoarseOneDoesNotPutTheDeviceOutsideThatLimit) {
+TEST(RoughPosition, ACoarseOneWidensThatLimitOnlyToItsOwnReach) {
   const hal::Assistance constant{3600 * kNsPerSecond, {}, 0.2, {47, 8, 400}, 3000};
-  for (const auto& [lat_deg, limit_m] : {std::pair{47.0, 3500.0}, {47.01, 2000.0}}) {
+  for (const auto& [lat_deg, limit_m] : {std::pair{47.0, 3500.0}, {47.01, 2000.0}, {47.01, 20000.0}}) {
     const RoughPosition reading{.lat_deg = lat_deg, .lon_deg = 8, .limit_m = limit_m};
-    EXPECT_EQ(with_position(constant, reading).position_limit_m, 3000) << limit_m;
+    EXPECT_NEAR(with_position(constant, reading).position_limit_m, (lat_deg - 47) * 111'200 + limit_m, 2);
   }
 }
 

@@ -70,6 +70,11 @@ class LiveHost : hal::Network, hal::OutputSink {
   void pause(double seconds) { step_ns_ = monotonic_ns() + to_ns(seconds); }
   void step_wall_clock(double error_s) { wall_error_s_ = error_s; }
   void slew(double rate) { slew_ = rate; }
+  // As by a driver that sets the clock once a second, by whichever buffer has just come.
+  void jitter_clock(double seconds) {
+    clock_jitter_s_ = seconds;
+    settings_.sample_delay_s += seconds;
+  }
   // Beyond what the daemon was told.
   void lag(double seconds, double drains_s_s = 0) {
     lag_s_ = seconds;
@@ -125,8 +130,17 @@ class LiveHost : hal::Network, hal::OutputSink {
         generator_.fill(next_frame_++, frame_);
         feed_.take(frame_, monotonic_ns(), to_ns(slewed_s_));
       }
+      if (clock_jitter_s_ > 0) shake_clock();
       if (!device_) start();
     }
+  }
+
+  void shake_clock() {
+    if (now_s_ >= shaken_s_ + 1) {
+      shaken_s_ = now_s_;
+      clock_late_s_ = draw(0, clock_jitter_s_);
+    }
+    feeder_.set_clock(feed_.arrivals.origin_ns() + to_ns(clock_late_s_), 0);
   }
 
   void start() {
@@ -197,6 +211,9 @@ class LiveHost : hal::Network, hal::OutputSink {
   double wait_s_ = 0;  // of the next buffer
   double lag_s_ = 0;
   double drains_s_s_ = 0;
+  double clock_jitter_s_ = 0;
+  double clock_late_s_ = 0;
+  double shaken_s_ = 0;
   double due_s_ = 0;
   std::int64_t next_frame_ = world_.device(1).oscillator().local_ns(now_s_) / kNsPerMs;
 
@@ -344,6 +361,17 @@ TEST(LiveHostWithGpsAlone, OpenKeepsItsTimeThroughSmallLosses) {
   const int finding_time = host.count(hal::Reason::kFindingTime) - before;
   EXPECT_TRUE(host.recovers());
   testing::expect_failure("finding_time", [&] { EXPECT_LE(finding_time, kLosses) << host.story(); });
+}
+
+TEST(LiveHostBehindADriver, OpenKeepsItsFixesThroughJitterWithinTheStatedDelay) {
+  LiveHost host(1);
+  host.jitter_clock(0.08);
+  ASSERT_TRUE(host.recovers());
+  const int before = host.count(hal::Reason::kNone);
+  host.run(40);
+  const int fixes = host.count(hal::Reason::kNone) - before;
+  EXPECT_GE(fixes, 15);
+  testing::expect_failure("fixes", [&] { EXPECT_GE(fixes, 38) << host.story(); });
 }
 
 }  // namespace

@@ -76,17 +76,21 @@ bool Broadcaster::Lag::is_too_long(bool has_unread, std::int64_t now_ns) {
   return now_ns - since_ns > kMostLagNs;
 }
 
+// Other senders may keep a prompt reader's queue from ever being empty, but only a stalled one's never
+// shrinks.
 bool Broadcaster::keeps_up(Destination& reader) {
-  const bool is_behind = reader.lag.is_too_long(os::has_unread_datagrams(socket_, reader.address), now_ns_());
+  const std::size_t queued = os::unread_datagram_bytes(socket_, reader.address);
+  const bool is_behind = reader.lag.is_too_long(reader.queued > 0 && queued >= reader.queued, now_ns_());
   if (!std::exchange(reader.is_behind, is_behind) && is_behind) send_datagram(reader, reader.last_words);
   return !is_behind;
 }
 
-// After an empty datagram gpsd reads no more.
-void Broadcaster::send_datagram(const Destination& reader, std::string_view text) {
+// Notes the queue, and sends no empty text: gpsd would read no more after it.
+void Broadcaster::send_datagram(Destination& reader, std::string_view text) {
   const os::SocketAddress& to = reader.address;
   if (!text.empty() && ::sendto(socket_.get(), text.data(), text.size(), 0, to.get(), to.size()) < 0)
     ++send_errors_;
+  reader.queued = os::unread_datagram_bytes(socket_, to);
 }
 
 void Broadcaster::send(std::string_view text) {
@@ -104,7 +108,7 @@ bool Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
     if (!keeps_up(*destination_)) return true;
     const ssize_t sent = message.send(socket_, &destination_->address);
     if (sent < 0) ++send_errors_;
-    if (sent == 0) send_datagram(*destination_, late_text);
+    send_datagram(*destination_, sent == 0 ? late_text : "");
     return sent != 0;
   }
   bool any_sent = false;

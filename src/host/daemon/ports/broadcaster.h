@@ -67,12 +67,13 @@ class Broadcaster {
     os::SocketAddress address;
     std::string last_words;
     Lag lag{};
+    std::size_t queued = 0;  // after the last datagram
     bool is_behind = false;
   };
 
   bool admits(const os::Descriptor& socket) const;
   bool keeps_up(Destination& reader);
-  void send_datagram(const Destination& reader, std::string_view text);
+  void send_datagram(Destination& reader, std::string_view text);
   // `send_to` returns false if the client must go.
   void serve(const std::function<bool(Client&)>& send_to);
 

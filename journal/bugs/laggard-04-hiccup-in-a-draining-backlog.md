@@ -1,0 +1,13 @@
+# One hiccup let a draining backlog pass
+
+**Found by:** the tester `laggard`, a model.
+
+**How it showed:** A backlog of 2 s drained by 10 ms a second, but for one step back of 50 ms. Then 29 fixes passed as timely, up to 1.8 s late.
+
+**Cause:** A gap in [the fix of ledger-07](ledger-07-stale-fixes-behind-a-backlog.md): while the origin stood still, a late deadline was held, and later ones were counted on from it.
+
+**Fix:** A drain that has lasted counts for about 8 s after it stops. A gain of more than the stated delay also drops the early end of the held interval, which it refutes.
+
+**Test:** `Keeping.ADelayThatFallsCostsFixesOnlyOnce…` for the refutation. The tester's script is the only check of the 8 s.
+
+**Cost:** Fixes return up to 8 s after a long drain. A drain that stands still for longer before the first fix still passes, until it has gained the stated delay.
