@@ -37,7 +37,7 @@ ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, Lo
   if (is_new_session || static_cast<double>(now - admitted_at_) > kOldestAgeS * kNsPerSecond)
     cited_counter_.reset();
   // So may one that is old by the sender's clock, unless that clock has stepped back. Only a new echo tells.
-  if (!is_recent_by_sender) {
+  if (!keeps_time) {
     echoed_.reset();
     cited_counter_.reset();
   }
