@@ -2,6 +2,7 @@
 #pragma once
 
 #include <Eigen/Eigenvalues>
+#include <bitset>
 #include <random>
 
 #include "correlation/coherent_integration.h"
@@ -48,7 +49,7 @@ class Cluster {
     std::vector<BlockSeries> tracks;
     for (std::size_t s = 0; s < sky.size(); ++s) {
       tracks.push_back(
-          track(sky[s].id.prn, s < hidden ? 0 : level,
+          track(sky[s].id.prn, s < hidden || walls[s] ? 0 : level,
                 sky[s].direction.dot(truth_m + offset_m + wrong_m) + clock_error_m - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
@@ -109,8 +110,9 @@ class Cluster {
   // Of the devices that are added next.
   double clock_error_m = 0;
   bool clock_known = true;
-  bool knows_bits = false;  // and so integrates its steady carriers over the whole window
-  std::size_t hidden = 0;   // the first so many satellites have no signal
+  bool knows_bits = false;            // and so integrates its steady carriers over the whole window
+  std::size_t hidden = 0;             // the first so many satellites have no signal
+  std::bitset<kMaxSatellites> walls;  // nor have these
   std::vector<Bytes> payloads;
 
  private:

@@ -31,6 +31,7 @@ struct JointImage {
   double far_out_m2 = 0;      // the part that is stated because a pilot's peak lies far from the middle
   double echo_margin_m2 = 0;  // the part of the overbound for stronger echoes than the peaks have shown
   double split_m2 = 0;        // covers a path that only some of the devices have
+  integrity::ClockErrors clocks{};
   double doppler_hz = 0;
   double doppler_hz2 = 0;
   double most_information = 0;  // that any one slice counts for

@@ -103,11 +103,12 @@ void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, bo
   for (std::size_t s = 0; s < sky.size(); ++s)
     images.push_back(sum_known(grids, s, joint.scatter_m2.expected));
   const double central_m = central_clock_m(solution);
-  for (const std::size_t s : solution.used) {
+  for (std::size_t i = 0; i < solution.used.size(); ++i) {
+    const std::size_t s = solution.used[i];
     const OwnImage& own = images[s];
     variance += own.variance;
     const JointImage& image = joint.images[s];
-    const double origin_m = image.advance_m - solution.clock_m + central_m;
+    const double origin_m = image.advance_m - solution.clocks_m[i] + central_m;
     for (int k = 0; k < kSteps; ++k)
       logs[k] += image.shape->value_weights(origin_m + clocks_m[k]).dot(own.taps);
     const double moving_hz = sky[s].direction.head<2>().dot(solution.velocity_m_s) / gnss::kWavelengthM;

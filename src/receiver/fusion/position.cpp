@@ -13,6 +13,7 @@ namespace {
 using integrity::best_fit;
 using integrity::BestFit;
 using integrity::kClock;
+using integrity::kClockPatterns;
 using integrity::kExclusionSigmas;
 using integrity::kTime;
 using integrity::kUp;
@@ -127,17 +128,23 @@ void allow_for_barometer(Solution& solution, const BestFit& fused, const Priors&
   solution.unseen_m2(kUp, kUp) += doubt_m2;
 }
 
-// The states are the velocity east, north and up, and the shift that all satellites share.
-using Vec4 = Eigen::Vector4d;
+// The states are the velocity east, north and up, the shift that all satellites share, and the clocks'
+// patterns.
+constexpr int kShifts = 1 + kClockPatterns;
+using Motion = Eigen::Matrix<double, 3 + kShifts, 1>;
 
-Vec4 doppler_gradient(const Satellite& satellite) {
-  return (Vec4() << satellite.direction / gnss::kWavelengthM, 1).finished();
+// Rooms that cannot compare their clocks cannot compare their rates either.
+Motion doppler_gradient(const Satellite& satellite, const JointImage& image) {
+  // About the ratio of a slice's errors in the two, and of its reaches.
+  constexpr double kHzPerM = 0.25;
+  return (Motion() << satellite.direction / gnss::kWavelengthM, 1, kHzPerM * image.clocks.patterns_m)
+      .finished();
 }
 
 struct MotionFit {
-  Vec4 state = Vec4::Zero();
-  Eigen::Matrix4d normal;
-  Vec4 right;
+  Motion state = Motion::Zero();
+  Eigen::Matrix<double, 3 + kShifts, 3 + kShifts> normal;
+  Motion right;
 };
 
 // `climb_m_s` is the deviation of the climb before any Doppler shift.
@@ -148,10 +155,11 @@ MotionFit fit_motion(const Sky& sky, std::span<const JointImage> images, std::sp
   // A satellite far off in Doppler is seen through a sidelobe and reads wrong, so large residuals lose
   // weight.
   for (int pass = 0; pass < 4; ++pass) {
-    fit.normal = Vec4(kRideWeight, kRideWeight, 1 / square(climb_m_s), 0).asDiagonal();
+    fit.normal.setIdentity();
+    fit.normal.diagonal().head<4>() << kRideWeight, kRideWeight, 1 / square(climb_m_s), 0;
     fit.right.setZero();
     for (const std::size_t s : used) {
-      const Vec4 gradient = doppler_gradient(sky[s]);
+      const Motion gradient = doppler_gradient(sky[s], images[s]);
       const double residual = pass == 0 ? 0 : images[s].doppler_hz - gradient.dot(fit.state);
       const double weight = 1 / (images[s].doppler_hz2 + square(residual) / 6);
       fit.normal += weight * gradient * gradient.transpose();
@@ -198,17 +206,20 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
   } else {
     solution.ignored_m_s = velocity.norm();
   }
-  // The shared shift that goes with a given velocity.
+  // The shared shifts that go with a given velocity.
   const auto state_at = [&](double up_m_s) {
-    Vec4 state(solution.velocity_m_s.x(), solution.velocity_m_s.y(), up_m_s, 0);
-    state[kClock] = (fit.right[kClock] - fit.normal.row(kClock).dot(state)) / fit.normal(kClock, kClock);
+    Motion state = Motion::Zero();
+    state.head<3>() << solution.velocity_m_s, up_m_s;
+    const Motion left = fit.right - fit.normal * state;
+    state.tail<kShifts>() =
+        fit.normal.bottomRightCorner<kShifts, kShifts>().llt().solve(left.tail<kShifts>());
     return state;
   };
   solution.clock_rate = -state_at(0)[kClock] / gnss::kCarrierHz;
-  const Vec4 state = state_at(solution.climb_m_s);
+  const Motion state = state_at(solution.climb_m_s);
   solution.climb_rate = solution.clock_rate + state[kClock] / gnss::kCarrierHz;
   for (const std::size_t s : solution.used) {
-    const double residual_hz = images[s].doppler_hz - doppler_gradient(sky[s]).dot(state);
+    const double residual_hz = images[s].doppler_hz - doppler_gradient(sky[s], images[s]).dot(state);
     const double misfit = square(residual_hz) / images[s].doppler_hz2;
     solution.residuals_hz.push_back(residual_hz);
     solution.doppler_misfit += misfit / static_cast<double>(solution.used.size());
@@ -253,7 +264,8 @@ Pseudorange range_of(const Satellite& satellite, const JointImage& image,
       image.split_m2,
       image.far_out_m2,
       image.echo_margin_m2,
-      image.deflection};
+      image.deflection,
+      image.clocks};
 }
 
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
@@ -299,7 +311,11 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   solution.unseen_m2 = fit.ionosphere.topLeftCorner<3, 3>();
   solution.expected_m2 = fit.covariance.topLeftCorner<3, 3>() + solution.unseen_m2;
   if (barometer) allow_for_barometer(solution, fit, priors);
-  for (const Pseudorange& range : rows->ranges) solution.residuals_m.push_back(fit.residual_m(range));
+  for (const Pseudorange& range : rows->ranges) {
+    solution.residuals_m.push_back(fit.residual_m(range));
+    solution.clocks_m.push_back(solution.clock_m + integrity::gradient(range).tail<kClockPatterns>().dot(
+                                                       fit.state.tail<kClockPatterns>()));
+  }
   std::vector<Pseudorange> to_explain = rows->ranges;
   for (std::size_t i = 0; i < all.satellites.size(); ++i) {
     if (std::ranges::binary_search(rows->satellites, all.satellites[i])) continue;

@@ -10,9 +10,8 @@ SeparationInput question_for(const Source& source, const Margin& margin, const E
 
 // The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry. The
 // sets of wrong peers cover the higher rungs, all but their rides.
-ProtectionLevels bound_whole(const Source& source, const Evidence& evidence) {
-  ProtectionLevels levels =
-      separate(source.ranges, question_for(source, source.margins.front(), evidence)).levels;
+ProtectionLevels bound_whole(const Source& source, const Views& views, const Evidence& evidence) {
+  ProtectionLevels levels = separate(views, question_for(source, source.margins.front(), evidence)).levels;
   for (const Margin& margin : source.margins) {
     if (const auto beside_m = level_beside_ride_m(source.ranges, question_for(source, margin, evidence)))
       levels.horizontal.cover({margin.ride_m + *beside_m, Threat::kRide});
@@ -59,8 +58,12 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
 
 Bound bound(const Evidence& evidence) {
   const ProtectionLevels none = ProtectionLevels::unbounded(Threat::kPeers);
-  const ProtectionLevels alone = evidence.own ? bound_whole(*evidence.own, evidence) : none;
-  const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, evidence) : none;
+  const ProtectionLevels alone =
+      evidence.own ? bound_whole(*evidence.own, {evidence.own->ranges}, evidence) : none;
+  const Views pooled = evidence.pool ? views_of(evidence.pool->ranges, evidence.influence.shares_in_sum(),
+                                                evidence.wrong_satellites)
+                                     : Views{};
+  const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, pooled, evidence) : none;
   const OwnDoubt& doubt = evidence.doubt;
 
   const Separation by_peers = doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true})
@@ -76,8 +79,8 @@ Bound bound(const Evidence& evidence) {
   result.if_sound = all;
   result.if_sound.narrow(alone);
   if (evidence.pool && evidence.sound_margin)
-    result.if_sound.narrow(
-        bound_whole({evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier}, evidence));
+    result.if_sound.narrow(bound_whole(
+        {evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier}, pooled, evidence));
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;

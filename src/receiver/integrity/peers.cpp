@@ -22,14 +22,15 @@ constexpr double kPresenceSigmas = 6;
 constexpr double kMostDeflection = 4.5;
 
 // The ranges that the devices with a weight of 1 would give without the others. None if they show no signal.
-std::vector<Pseudorange> ranges_of(std::span<const Pseudorange> ranges, const Influence& influence,
-                                   const Eigen::VectorXd& kept) {
+Views ranges_of(std::span<const Pseudorange> ranges, const Influence& influence, const Eigen::VectorXd& kept,
+                int wrong_in_a_room) {
   const Eigen::ArrayXd power = influence.power.matrix() * kept;
   const Eigen::ArrayXd pull_m = influence.pull_m.matrix() * kept;
   const Eigen::ArrayXd noise = influence.noise.matrix() * kept;
   const Eigen::ArrayXd variance = influence.variance.matrix() * kept;
   std::vector<Pseudorange> rest;
   rest.reserve(ranges.size());
+  std::vector<Eigen::Index> rows;
   double presence = 0;
   for (Eigen::Index s = 0; s < power.size(); ++s) {
     if (!(noise[s] > 0)) continue;
@@ -40,6 +41,7 @@ std::vector<Pseudorange> ranges_of(std::span<const Pseudorange> ranges, const In
     const double least = std::min(kLeastDeflection, 0.6 * influence.deflection[s]);
     if (!(deflection >= least && std::abs(step_m) <= kMostStepM)) continue;
     Pseudorange& range = rest.emplace_back(ranges[static_cast<std::size_t>(s)]);
+    rows.push_back(s);
     const double growth = variance[s] / square(power[s]);
     const double weaker = weak_peak_factor(deflection) / weak_peak_factor(influence.deflection[s]);
     range.advance_m += step_m;
@@ -51,8 +53,11 @@ std::vector<Pseudorange> ranges_of(std::span<const Pseudorange> ranges, const In
     range.own_m2.overbound = range.own_m2.overbound * growth * square(std::max(weaker, 1.0)) +
                              square(step_m * square(step_m / kMostStepM));
   }
-  if (!(presence > kPresenceSigmas * std::sqrt(static_cast<double>(ranges.size())))) rest.clear();
-  return rest;
+  if (!(presence > kPresenceSigmas * std::sqrt(static_cast<double>(ranges.size())))) return {};
+  // Those who are left out may have been all that two rooms had in common.
+  const PeakShares shares = influence.shares(kept, rows);
+  allow_for_clocks(rest, shares);
+  return views_of(rest, shares, wrong_in_a_room);
 }
 
 // What each device does to the position.
@@ -158,6 +163,30 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 
 }  // namespace
 
+PeakShares Influence::shares(const Eigen::VectorXd& kept, const std::vector<Eigen::Index>& rows) const {
+  PeakShares shares;
+  std::vector<Eigen::Index> columns;
+  for (Eigen::Index i = 0; i < kept.size(); ++i) {
+    if (kept[i] == 0) continue;
+    columns.push_back(i);
+    shares.is_tied.push_back(devices[static_cast<std::size_t>(i)].is_tied);
+  }
+  const Eigen::ArrayXd total = power(rows, columns).rowwise().sum();
+  shares.power = power(rows, columns).colwise() / total;
+  shares.variance = noise(rows, columns).colwise() / (deflection(rows) * total).square().eval();
+  shares.pull_m = pull_m(rows, columns).colwise() / total;
+  shares.pull_m -= shares.power.colwise() * shares.pull_m.rowwise().sum().eval();
+  return shares;
+}
+
+PeakShares Influence::shares_in_sum() const {
+  Eigen::VectorXd kept(devices.size());
+  std::ranges::transform(devices, kept.begin(), &Device::is_summed);
+  std::vector<Eigen::Index> rows(static_cast<std::size_t>(power.rows()));
+  std::iota(rows.begin(), rows.end(), 0);
+  return shares(kept, rows);
+}
+
 // The sum of the pulls' squares is the jackknife estimate of the covariance.
 Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s,
                      const VarianceFactors& factors) {
@@ -196,7 +225,7 @@ Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& 
     const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
     if (std::ranges::find(tried, kept) != tried.end()) continue;
     tried.push_back(kept);
-    separator.add(ranges_of(ranges, influence, kept));
+    separator.add(ranges_of(ranges, influence, kept, question.wrong_satellites));
     if (!separator.result().levels.is_bounded()) break;
   }
   Separation worst = separator.result();

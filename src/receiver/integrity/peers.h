@@ -12,7 +12,9 @@ namespace canopy::integrity {
 struct Influence {
   struct Device {
     bool is_self = false;
-    double witness = 0;  // how much of a witness it is, from 0 to 1
+    double witness = 0;   // how much of a witness it is, from 0 to 1
+    bool is_tied = true;  // ranging gives its clock
+    bool is_summed = true;
   };
   std::vector<Device> devices;
   Eigen::ArrayXd deflection;  // of each joint peak: its power over the noise's deviation
@@ -20,6 +22,10 @@ struct Influence {
   Eigen::ArrayXXd pull_m;     // how far it draws the peak
   Eigen::ArrayXXd noise;      // its share of the image's noise variance
   Eigen::ArrayXXd variance;   // its share of the peak's variance
+
+  // Among the devices with a weight of 1, in the peaks of these rows.
+  PeakShares shares(const Eigen::VectorXd& kept, const std::vector<Eigen::Index>& rows) const;
+  PeakShares shares_in_sum() const;
 };
 
 // Which devices may be wrong together.

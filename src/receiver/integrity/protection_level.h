@@ -54,6 +54,10 @@ struct Allowance {
   double up_m2 = 0;
   double up_m = 0;
   Vec3 ionosphere_sigmas = Vec3::Zero();  // a bias in each of Pseudorange::ionosphere_errors_m
+
+  Allowance times(double gain) const {
+    return {square(gain) * plane_m2, gain * plane_m, square(gain) * up_m2, gain * up_m, ionosphere_sigmas};
+  }
 };
 
 inline double major_variance(const Mat2& m2) {

@@ -25,6 +25,8 @@ State gradient(const Pseudorange& range) {
   row[kClock] = 1;
   row[kTime] = -range.rate_m_s * 1e-3;
   if (range.system != gnss::System::kGps) row[kTime + static_cast<int>(gnss::index_of(range.system))] = 1;
+  // In these units a pattern has the prior of a system's offset, and the same margin in a bound.
+  row.tail<kClockPatterns>() = range.clocks.patterns_m / std::sqrt(kSystemOffsetM2.expected);
   return row;
 }
 

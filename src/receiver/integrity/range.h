@@ -18,6 +18,15 @@ struct Variance {
   double overbound = 0;
 };
 
+// What the clocks of a pool's devices add to a range, where ranging does not tie them. The strongest patterns
+// over the satellites each have a state, which is enough for four rooms with no satellite in common.
+inline constexpr int kClockPatterns = 3;
+struct ClockErrors {
+  using Patterns = Eigen::Matrix<double, kClockPatterns, 1>;
+  Patterns patterns_m = Patterns::Zero();  // of one deviation of each
+  double rest_m2 = 0;
+};
+
 struct Pseudorange {
   gnss::System system = gnss::System::kGps;
   Vec3 direction = Vec3::Zero();  // to the satellite: east, north, up
@@ -34,12 +43,15 @@ struct Pseudorange {
   // The part of the own overbound that allows for stronger echoes than the devices' peaks have shown.
   double echo_margin_m2 = 0;
   double deflection = 0;  // of its peak, in deviations of the noise
+  ClockErrors clocks{};
 
-  double expected_m2() const { return own_m2.expected + shared_m2.expected; }
+  double expected_m2() const { return own_m2.expected + shared_m2.expected + clocks.rest_m2; }
   // Strong echoes carry many pilots far out, and their residuals would look small beside the variance that is
   // then stated. A venue's echoes are therefore measured against this one.
   double centred_m2() const { return expected_m2() - far_out_m2; }
-  double overbound_m2() const { return own_m2.overbound + shared_m2.overbound + ambiguity_m2; }
+  double overbound_m2() const {
+    return own_m2.overbound + shared_m2.overbound + ambiguity_m2 + clocks.rest_m2;
+  }
   // By which the bounds' fits weigh the range. For a few devices the echo margin dwarfs the noise, and would
   // give noisy ranges too much weight. The residuals show the echoes instead, and scale this variance.
   double fit_m2() const { return overbound_m2() - echo_margin_m2; }
@@ -55,11 +67,12 @@ inline constexpr double kSidePeakM2 = 2.0 / 3 * square(0.65 * gnss::kChipM);
 // A pilot's peak that lies this far from the middle of its taps may be a side peak, and counts for little.
 inline constexpr double kFarOutM = 0.14 * gnss::kChipM;
 
-// East, north, up and clock in metres, whole milliseconds of time, and each further system's offset from GPS.
+// East, north, up and clock in metres, whole milliseconds of time, each further system's offset from GPS, and
+// the clocks' patterns.
 inline constexpr int kUp = 2;
 inline constexpr int kClock = 3;
 inline constexpr int kTime = 4;
-inline constexpr int kStates = kTime + static_cast<int>(gnss::kSystems.size());
+inline constexpr int kStates = kTime + static_cast<int>(gnss::kSystems.size()) + kClockPatterns;
 using State = Eigen::Matrix<double, kStates, 1>;
 using StateMatrix = Eigen::Matrix<double, kStates, kStates>;
 

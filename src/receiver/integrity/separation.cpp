@@ -34,6 +34,30 @@ constexpr int kTypicalFreedom = 6;
 
 Misfit misfit_of(const Subset& subset) { return {subset.chi2, static_cast<double>(subset.freedom)}; }
 
+// Visits the fit of the first view beside each choice of the further views' wrong satellites.
+void for_each_first_view(const Downdates& fit, std::span<const int> further, int wrong,
+                         const std::function<void(const Downdates&)>& visit) {
+  if (further.empty()) return visit(fit);
+  const Eigen::Index first = fit.time() - further.back();
+  further = further.first(further.size() - 1);
+  for (Eigen::Index i = first; i < fit.time(); ++i) {
+    const Downdates single = fit.fit_without(i, wrong == 1 ? first : i);
+    if (wrong == 1) for_each_first_view(single, further, wrong, visit);
+    for (Eigen::Index j = first; j < single.time(); ++j)
+      for_each_first_view(single.fit_without(j, first), further, wrong, visit);
+  }
+}
+
+Subset best_subset(const Downdates& fit, const SeparationInput& question) {
+  Subset best = fit.all();
+  bool is_first = true;
+  for_each_first_view(fit, question.further_views, question.wrong_satellites, [&](const Downdates& view) {
+    const Subset subset = view.best_without(question.wrong_satellites);
+    if (std::exchange(is_first, false) || subset.chi2 < best.chi2) best = subset;
+  });
+  return best;
+}
+
 // The region about each subset that has the same degrees of freedom and the same risk.
 class Regions {
  public:
@@ -53,8 +77,14 @@ class Regions {
     separation.about_centre.cover(about(separation.centre_m, subset, radii));
   }
 
-  // The same for each subset that lacks `wrong` satellites.
-  void cover_each(const Downdates& fit, int wrong, Separation& separation) const {
+  // The same for each subset that lacks as many satellites as can be wrong.
+  void cover_each(const Downdates& fit, Separation& separation) const {
+    for_each_first_view(fit, question_.further_views, question_.wrong_satellites,
+                        [&](const Downdates& view) { cover_view(view, separation); });
+  }
+
+ private:
+  void cover_view(const Downdates& fit, Separation& separation) const {
     const Quantiles most = quantiles_.at(fit.all().chi2);
     Subset bare = fit.all();
     bare.ionosphere_m.setZero();
@@ -65,11 +95,10 @@ class Regions {
         {quantiles_.known().line * question_.allowance.up_m2, most.line, shifts.line},
         question_.allowance,
         question_.fix_m};
-    for_each_uncovered(fit, wrong, screen, separation,
+    for_each_uncovered(fit, question_.wrong_satellites, screen, separation,
                        [&](const Subset& subset) { cover(subset, separation); });
   }
 
- private:
   struct Radii {
     double horizontal_m;
     double vertical_m;
@@ -176,15 +205,14 @@ void cover_storm(std::span<const Pseudorange> ranges, StormSize size, const Subs
   Downdates fit = storm_fit(ranges, share, question.time_limit_s, size);
   const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, fit.all(), calm, venue);
   if (risk >= 1) return;
-  const Subset best = fit.best_without(question.wrong_satellites);
+  const Subset best = best_subset(fit, question);
   // The misfit holds the storm's own three terms, so no more residuals than that cannot show a harsh venue.
   if (best.freedom > 3 && best.chi2 > share * best.freedom) {
     const VenueQuantiles quantiles(venue, question.earlier, best.freedom, risk);
     share = quantiles.at(best.chi2).plane / quantiles.known().plane;
     fit = storm_fit(ranges, share, question.time_limit_s, size);
   }
-  Regions(question, venue, best.freedom, risk, kStorm, share)
-      .cover_each(fit, question.wrong_satellites, separation);
+  Regions(question, venue, best.freedom, risk, kStorm, share).cover_each(fit, separation);
 }
 
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
@@ -214,9 +242,9 @@ bool is_all_clear(const Earlier& earlier) {
 
 // The allowance is an error of the step from the grids to the device, which moves no peak within its image.
 // So only the rest of a level counts here.
-void grow_beyond_images(ProtectionLevels& levels, const SeparationInput& question, bool are_sure) {
-  const Allowance& allowance = question.allowance;
-  const Quantiles quantiles = Quantiles::of_gaussian(std::min(kLastingRisk * question.risk_factor, 1.0));
+void grow_beyond_images(ProtectionLevels& levels, const Allowance& allowance, double risk_factor,
+                        bool are_sure) {
+  const Quantiles quantiles = Quantiles::of_gaussian(std::min(kLastingRisk * risk_factor, 1.0));
   const auto without = [](const ProtectionLevel& level, double bias_m, double random_m2) {
     return std::sqrt(std::max(square(level.metres - bias_m) - random_m2, 0.0));
   };
@@ -274,13 +302,17 @@ double storm_by_misfit(std::vector<Pseudorange> ranges, double time_limit_s) {
   return beyond > 0 ? std::lerp(kLeastStormEvidence, kPlainStormEvidence, beyond) : kNoStorm;
 }
 
-void Separator::add(std::span<const Pseudorange> ranges) {
-  if (std::ssize(ranges) < kTime + question_.wrong_satellites) {
+void Separator::add(const Views& views) {
+  const std::vector<Pseudorange>& ranges = views.ranges;
+  question_.further_views = views.further;
+  question_.allowance = allowance_.times(views.lever_gain);
+  const int wrong = question_.wrong_satellites * static_cast<int>(1 + views.further.size());
+  if (std::ssize(ranges) < kTime + wrong) {
     widest_.levels = widest_.about_centre = ProtectionLevels::unbounded(Threat::kSatellites);
     return;
   }
   // Any four peaks fit some place, even a strong signal's cross-correlations.
-  are_sure_ &= std::ssize(ranges) > kTime + question_.wrong_satellites;
+  are_sure_ &= std::ssize(ranges) > kTime + wrong;
   are_sure_ &= std::ranges::all_of(
       ranges, [](const Pseudorange& range) { return range.deflection >= kSureDeflection; });
   const std::optional<MeasuredIonosphere>& measured = question_.earlier.ionosphere;
@@ -294,7 +326,7 @@ void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosph
   question_.allowance.ionosphere_sigmas = measured != nullptr ? measured->bias_sigmas() : Vec3::Zero();
   const NormalEquations equations(ranges, question.time_limit_s);
   const Downdates fit(ranges, equations);
-  Subset best = fit.best_without(question.wrong_satellites);
+  Subset best = best_subset(fit, question);
   const Venue venue = venue_of(ranges, misfit_of(best));
   // All sets have one sky, so the first speaks for them.
   if (measured == nullptr && !std::exchange(has_sought_storm_, true))
@@ -304,7 +336,7 @@ void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosph
 
   Regions(question, venue, best.freedom, std::min(kLastingRisk * question.risk_factor, 1.0),
           measured != nullptr && !measured->is_clear ? Threat::kIonosphere : Threat::kSatellites)
-      .cover_each(fit, question.wrong_satellites, separation);
+      .cover_each(fit, separation);
 
   if (measured == nullptr) cover_storms(ranges, fit.all(), question, venue, separation);
 
@@ -328,14 +360,18 @@ void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosph
 
 Separation Separator::result() const {
   Separation separation = widest_;
-  grow_beyond_images(separation.levels, question_, are_sure_);
-  grow_beyond_images(separation.about_centre, question_, are_sure_);
+  grow_beyond_images(separation.levels, allowance_, question_.risk_factor, are_sure_);
+  grow_beyond_images(separation.about_centre, allowance_, question_.risk_factor, are_sure_);
   return separation;
 }
 
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
+  return separate(Views{{ranges.begin(), ranges.end()}}, question);
+}
+
+Separation separate(const Views& views, const SeparationInput& question) {
   Separator separator(question);
-  separator.add(ranges);
+  separator.add(views);
   return separator.result();
 }
 

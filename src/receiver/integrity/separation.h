@@ -8,6 +8,7 @@
 #include "integrity/measured_ionosphere.h"
 #include "integrity/protection_level.h"
 #include "integrity/quantiles.h"
+#include "integrity/rooms.h"
 
 namespace canopy::integrity {
 
@@ -21,12 +22,13 @@ struct Earlier : MisfitHistory {  // under the envelope's variances, for the bou
 struct SeparationInput {
   Vec3 fix_m = Vec3::Zero();  // the place to bound the error of, from the reference
   double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
-  int wrong_satellites = 1;   // 1 or 2
+  int wrong_satellites = 1;   // 1 or 2, in each view
   Allowance allowance;
   Earlier earlier{};
   // Multiplies every threat's risk. Beside a count of wrong peers it is that rung's share over its chance.
   double risk_factor = 1;
-  std::optional<Vec3> centre_m{};  // a second place to give the levels about
+  std::optional<Vec3> centre_m{};    // a second place to give the levels about
+  std::vector<int> further_views{};  // a Separator takes this from each set
 };
 
 struct Separation {
@@ -52,16 +54,17 @@ inline constexpr double kNoStorm = -std::numeric_limits<double>::infinity();
 // ranges that is added. Any one of those sets may be the sound one.
 class Separator {
  public:
-  explicit Separator(const SeparationInput& question) : question_(question) {}
+  explicit Separator(const SeparationInput& question) : question_(question), allowance_(question.allowance) {}
 
-  void add(std::span<const Pseudorange> ranges);
+  void add(const Views& views);
   Separation result() const;
 
  private:
   // `measured` is null unless the ranges have been corrected by it.
   void cover(std::span<const Pseudorange> ranges, const MeasuredIonosphere* measured);
 
-  SeparationInput question_;
+  SeparationInput question_;  // as it stands for the last set
+  Allowance allowance_;       // as it was asked
   Separation widest_;
   bool has_sought_storm_ = false;
   bool are_sure_ = true;  // no peak of any set can be noise
@@ -69,6 +72,7 @@ class Separator {
 
 // The same for one set.
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question);
+Separation separate(const Views& views, const SeparationInput& question);
 
 // The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride. Nothing
 // if a ride is too rare to count.

@@ -36,10 +36,13 @@ NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> witho
   const StateMatrix covariance = inverse(total.normal);
   const Eigen::Matrix<double, kStates, 4> states = covariance * total.right;
   const Eigen::Matrix4d products = total.squares - states.transpose() * total.right;
+  // A pattern of the clocks that the ranges must fit takes a residual from them.
+  const auto fitted = static_cast<int>(
+      (covariance.diagonal().tail<kClockPatterns>().array() < kSystemOffsetM2.overbound / 4).count());
   return {covariance,
           states,
           {states.col(0).head<3>(), covariance.topLeftCorner<2, 2>(), covariance(kUp, kUp),
-           states.topRightCorner<3, 3>(), std::max(products(0, 0), 0.0), total.count - kTime},
+           states.topRightCorner<3, 3>(), std::max(products(0, 0), 0.0), total.count - kTime - fitted},
           products};
 }
 
@@ -65,10 +68,8 @@ Subset NormalEquations::Solved::with_free_ionosphere() const {
 Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations)
     : solved_(equations.solve()) {
   const auto count = std::ssize(ranges) + 1;
-  const auto padded = (count + kPadding - 1) / kPadding * kPadding;
   all_ = solved_.subset;
-  terms_.setZero(padded, Eigen::NoChange);
-  misfit_covariance_.setZero(padded, count);
+  make_room(count);
   Eigen::Matrix<double, Eigen::Dynamic, kStates> rows(count, kStates);
   for (Eigen::Index i = 0; const Pseudorange& range : ranges) {
     rows.row(i) = gradient(range);
@@ -83,6 +84,24 @@ Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations&
     misfit_covariance_.col(i).head(i + 1) = -rows.topRows(i + 1).lazyProduct(gain);
     terms_(i, kTerms) = misfit_covariance_(i, i) += terms_(i, kTerms);
   }
+}
+
+Downdates::Downdates(const Downdates& whole, Eigen::Index out, Eigen::Index count)
+    : all_(whole.without(out)), solved_(whole.solved_) {
+  make_room(count + 1);
+  const auto shared = whole.misfit_covariance_.col(out);
+  for (Eigen::Index i = 0; i < count; ++i) {
+    const double link = shared[i] / std::max(shared[out], kUncheckedM2);
+    terms_.row(i) = whole.terms_.row(i) - link * whole.terms_.row(out);
+    misfit_covariance_.col(i).head(i + 1) = (whole.misfit_covariance_.col(i) - link * shared).head(i + 1);
+    terms_(i, kTerms) = misfit_covariance_(i, i);
+  }
+}
+
+void Downdates::make_room(Eigen::Index count) {
+  const auto padded = (count + kPadding - 1) / kPadding * kPadding;
+  terms_.setZero(padded, Eigen::NoChange);
+  misfit_covariance_.setZero(padded, count);
 }
 
 void Downdates::free_ionosphere() {

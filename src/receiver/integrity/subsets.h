@@ -79,6 +79,10 @@ class Downdates {
                 misfit_covariance_(j, j) - link * misfit_covariance_(j, i));
   }
 
+  // The fit without measurement `i`, from which only the first `count` ranges can still be taken. Those come
+  // before `i`.
+  Downdates fit_without(Eigen::Index i, Eigen::Index count) const { return {*this, i, count}; }
+
   // Of the subsets that lack `wrong` satellites, which is 1 or 2, the first gives the one that fits best and
   // the second visits each.
   Subset best_without(int wrong) const;
@@ -96,6 +100,9 @@ class Downdates {
   double chi2_with_late(int wrong) const;
 
  private:
+  Downdates(const Downdates& whole, Eigen::Index out, Eigen::Index count);
+  void make_room(Eigen::Index count);
+
   Vec3 gains(Eigen::Index i) const { return terms_.block<1, 3>(i, 0); }
   Eigen::RowVector4d misfits(Eigen::Index i) const { return terms_.block<1, 4>(i, 3); }
   double misfit_m(Eigen::Index i) const { return terms_(i, 3); }

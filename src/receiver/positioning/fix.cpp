@@ -74,10 +74,8 @@ double geometry_gain(const Setting& setting, const Sum& pool, const integrity::I
   if (own == pool.grids.end() || doubts_own_signal) return 1;
   const auto index = own - pool.grids.begin();
   const double peers_share = 1 - pool.joint.shares[static_cast<std::size_t>(index)];
-  const bool are_tied =
-      std::ranges::all_of(pool.grids, [](const Contribution* grid) { return grid->alignment.clock_known; });
   const double response = integrity::peers_response(pool.solution.ranges, influence.power.col(index),
-                                                    setting.priors.time_limit_s, are_tied);
+                                                    setting.priors.time_limit_s, are_tied(pool.grids));
   return peers_share > 0 ? std::max(response / peers_share, 1.0) : 1;
 }
 
@@ -110,10 +108,9 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
     evidence.sound_margin =
         margin_of(0, *setting.sound_geometry, geometry_gain(setting, *sums.pool, evidence.influence, false));
   }
-  for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {
-    for (const Contribution* grid : *grids)
-      evidence.influence.devices.push_back({grid->id.device == setting.self, grid->witness});
-  }
+  const std::vector<const Contribution*> grids = sums.grids();
+  for (std::size_t i = 0; i < evidence.influence.devices.size(); ++i)
+    evidence.influence.devices[i].is_self = grids[i]->id.device == setting.self;
   return evidence;
 }
 

@@ -57,9 +57,8 @@ bool confirms_clock_rate(const Sum& pool, const Setting& setting, const integrit
   const double apart_rate =
       std::abs(window.clock_rate - setting.reference.clock_rate) + std::abs(pool.solution.clock_rate);
   const double apart_hz = apart_rate * gnss::kCarrierHz + std::abs(window.carrier_offset_hz);
-  return std::ranges::all_of(pool.grids,
-                             [](const Contribution* grid) { return grid->alignment.clock_known; }) &&
-         apart_hz < integrity::kHiddenHz && older_ride_m_s(pool, setting.sky) <= integrity::kDatingSpeedMS;
+  return are_tied(pool.grids) && apart_hz < integrity::kHiddenHz &&
+         older_ride_m_s(pool, setting.sky) <= integrity::kDatingSpeedMS;
 }
 
 }  // namespace

@@ -9,7 +9,62 @@ namespace {
 // No noise makes a peak this high.
 constexpr double kClearDeflection = 8;
 
+integrity::Influence influence_on(Contributions grids, const Joint& joint,
+                                  std::span<const std::size_t> satellites, Contributions others) {
+  const auto ranges = std::ssize(satellites);
+  const auto summed = std::ssize(grids);
+  const auto devices = summed + std::ssize(others);
+  const Eigen::ArrayXXd zero = Eigen::ArrayXXd::Zero(ranges, devices);
+  integrity::Influence influence{{}, Eigen::ArrayXd(ranges), zero, zero, zero, zero};
+  for (Eigen::Index r = 0; r < ranges; ++r) {
+    const std::size_t s = satellites[static_cast<std::size_t>(r)];
+    const JointImage& image = joint.images[s];
+    const PeakProbe prober(image);
+    influence.deflection[r] = image.deflection;
+    for (Eigen::Index d = 0; d < devices; ++d) {
+      const auto i = static_cast<std::size_t>(d < summed ? d : d - summed);
+      const Contribution& grid = d < summed ? *grids[i] : *others[i];
+      const double weight = d < summed ? joint.weights[i][s] : weight_in(image, grid, s);
+      if (weight == 0) continue;
+      const Probe probe = prober(grid, s);
+      const double scatter_m2 = joint.scatter_m2.overbound + square(grid.alignment.sigma_m);
+      influence.power(r, d) = weight * probe.power;
+      influence.pull_m(r, d) = weight * probe.slope / (2 * image.shape->sharpness());
+      influence.noise(r, d) = square(weight) / grid.slices[s].looks;
+      influence.variance(r, d) = square(weight) * (probe.noise_variance + probe.scatter_gain * scatter_m2);
+    }
+    influence.pull_m.row(r) /= influence.power.row(r).head(summed).sum();
+    for (Eigen::ArrayXXd* shares : {&influence.power, &influence.noise, &influence.variance})
+      shares->row(r) /= shares->row(r).head(summed).sum();
+  }
+  for (const Contributions some : {grids, others}) {
+    for (const Contribution* grid : some) {
+      influence.devices.push_back({.witness = grid->witness,
+                                   .is_tied = grid->alignment.clock_known,
+                                   .is_summed = std::ssize(influence.devices) < summed});
+    }
+  }
+  return influence;
+}
+
+void allow_for_clocks(Contributions grids, const Sky& sky, Joint& joint) {
+  std::vector<std::size_t> readable;
+  std::vector<integrity::Pseudorange> ranges;
+  const integrity::VenueLimits& limits = venue_limits(sky);
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    if (!joint.images[s].readable) continue;
+    readable.push_back(s);
+    ranges.push_back(range_of(sky[s], joint.images[s], limits));
+  }
+  integrity::allow_for_clocks(ranges, influence_on(grids, joint, readable, {}).shares_in_sum());
+  for (std::size_t i = 0; i < readable.size(); ++i) joint.images[readable[i]].clocks = ranges[i].clocks;
+}
+
 }  // namespace
+
+bool are_tied(Contributions grids) {
+  return std::ranges::all_of(grids, [](const Contribution* grid) { return grid->alignment.clock_known; });
+}
 
 bool has_signal(const Joint& joint) {
   constexpr double kLeastSigmas = 7;
@@ -21,8 +76,9 @@ bool has_signal(const Joint& joint) {
 }
 
 std::optional<Sum> solve_sum(Contributions grids, Joint joint, const Sky& sky, const Priors& priors) {
-  std::optional<Solution> solution =
-      has_signal(joint) ? solve_position(sky, joint.images, priors) : std::nullopt;
+  if (!has_signal(joint)) return std::nullopt;
+  if (!are_tied(grids)) allow_for_clocks(grids, sky, joint);
+  std::optional<Solution> solution = solve_position(sky, joint.images, priors);
   if (!solution) return std::nullopt;
   return Sum{{grids.begin(), grids.end()}, std::move(joint), std::move(*solution)};
 }
@@ -78,33 +134,7 @@ int unexplained_peaks(const Sum& sum, const Sky& sky) {
 }
 
 integrity::Influence influence_on(const Sum& sum, Contributions others) {
-  const auto ranges = std::ssize(sum.solution.used);
-  const auto summed = std::ssize(sum.grids);
-  const auto devices = summed + std::ssize(others);
-  const Eigen::ArrayXXd zero = Eigen::ArrayXXd::Zero(ranges, devices);
-  integrity::Influence influence{{}, Eigen::ArrayXd(ranges), zero, zero, zero, zero};
-  for (Eigen::Index r = 0; r < ranges; ++r) {
-    const std::size_t s = sum.solution.used[static_cast<std::size_t>(r)];
-    const JointImage& image = sum.joint.images[s];
-    const PeakProbe prober(image);
-    influence.deflection[r] = image.deflection;
-    for (Eigen::Index d = 0; d < devices; ++d) {
-      const auto i = static_cast<std::size_t>(d < summed ? d : d - summed);
-      const Contribution& grid = d < summed ? *sum.grids[i] : *others[i];
-      const double weight = d < summed ? sum.joint.weights[i][s] : weight_in(image, grid, s);
-      if (weight == 0) continue;
-      const Probe probe = prober(grid, s);
-      const double scatter_m2 = sum.joint.scatter_m2.overbound + square(grid.alignment.sigma_m);
-      influence.power(r, d) = weight * probe.power;
-      influence.pull_m(r, d) = weight * probe.slope / (2 * image.shape->sharpness());
-      influence.noise(r, d) = square(weight) / grid.slices[s].looks;
-      influence.variance(r, d) = square(weight) * (probe.noise_variance + probe.scatter_gain * scatter_m2);
-    }
-    influence.pull_m.row(r) /= influence.power.row(r).head(summed).sum();
-    for (Eigen::ArrayXXd* shares : {&influence.power, &influence.noise, &influence.variance})
-      shares->row(r) /= shares->row(r).head(summed).sum();
-  }
-  return influence;
+  return influence_on(sum.grids, sum.joint, sum.solution.used, others);
 }
 
 std::vector<integrity::Power> powers_of(const Joint& joint) {

@@ -16,6 +16,9 @@ struct Sum {
 std::optional<Sum> solve_sum(Contributions grids, Joint joint, const Sky& sky, const Priors& priors);
 std::optional<Sum> solve_sum(Contributions grids, const Sky& sky, const Priors& priors);
 
+// Whether ranging gives the clocks of all.
+bool are_tied(Contributions grids);
+
 // Whether the joint peaks are more than noise could make, taken together.
 bool has_signal(const Joint& joint);
 
@@ -26,8 +29,8 @@ bool proves_lock(const Sum& sum);
 // than may be wrong, the peaks that it rests on may be side peaks.
 int unexplained_peaks(const Sum& sum, const Sky& sky);
 
-// Each device's part in the sum's peaks, and then the part that each of `others` would have. The devices'
-// standing is left to the caller.
+// Each device's part in the sum's peaks, and then the part that each of `others` would have. The caller
+// says which device is this one.
 integrity::Influence influence_on(const Sum& sum, Contributions others);
 
 std::vector<integrity::Power> powers_of(const Joint& joint);

@@ -84,6 +84,21 @@ TEST(Separation, DowndatesGiveTheFitWithoutTheTwoWrongSatellites) {
   EXPECT_LT((centre_m - fitted_m(ranges)).norm(), 1e-6);
 }
 
+TEST(Separation, EachViewHasItsOwnWrongSatellites) {
+  for (const int wrong : {1, 2}) {
+    Views views{some_ranges(26, 3, 3, 10), {8, 4}};
+    std::vector<Pseudorange> sound = views.ranges;
+    for (const int first : {23, 15, 2}) {
+      for (int i = first; i < first + wrong; ++i) views.ranges[i].advance_m -= 100 + 5 * i;
+      sound.erase(sound.begin() + first, sound.begin() + first + wrong);
+    }
+    const Vec3 fix_m = fitted_m(views.ranges);
+    const Separation separation = separate(views, {fix_m, 0, wrong, {}});
+    EXPECT_LT((separation.centre_m - fitted_m(sound)).norm(), 1e-6);
+    EXPECT_GT(separation.levels.horizontal.metres, fix_m.head<2>().norm());
+  }
+}
+
 TEST(Separation, TheMarginForUnseenEchoesDoesNotGiveNoisyRangesTheWeightOfSharpOnes) {
   const auto level_m = [](bool states_margin) {
     std::vector<Pseudorange> ranges = some_ranges(24, 3, 3, 10);
