@@ -143,7 +143,10 @@ hal::SleepPlan Navigator::sleep_plan() const {
 }
 
 bool Navigator::needs_ranges() const {
-  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleeps());
+  // Without timestamps, a signal that is in doubt may be a distant repeater's, whose window shows no ride.
+  const bool doubts_window = neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances &&
+                             !monitor_.trusts_own_signal();
+  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleeps() || doubts_window);
 }
 
 void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait) {

@@ -11,7 +11,8 @@ namespace canopy::integrity {
 struct Margin {
   WrongPeers::Rung wrong{};
   Allowance allowance{};
-  double ride_m = 0;  // how far a ride can have taken the device unseen
+  double ride_m = 0;           // how far a ride can have taken the device unseen
+  double suspects_ride_m = 0;  // the same without the signals that may be a repeater's
 };
 
 // The ranges of one sum of grids.

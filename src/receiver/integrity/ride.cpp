@@ -75,7 +75,10 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   // A fade that has just ended can make up for any loss, so a window that is not steady shows nothing.
   if (!is_steady(grids, squared_shares)) return change_m_s;
   const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
-  const double before = std::min((share - kKeptShare) / (1 - kKeptShare), kMostBefore);
+  double kept = kKeptShare;
+  for (const Span& grid : grids) kept += grid.may_be_repeated ? (1 - kKeptShare) * grid.share : 0;
+  if (kept >= kMostBefore) return change_m_s;
+  const double before = std::min((share - kept) / (1 - kept), kMostBefore);
   const auto taken_by = [&](double time_s) {
     double taken = 0;
     for (const Span& grid : grids)

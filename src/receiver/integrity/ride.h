@@ -75,6 +75,7 @@ struct Span {
   double to_s = 0;
   std::array<double, 2>
       trend{};  // the change of its power from each third of the span to the next, in deviations
+  bool may_be_repeated = false;  // and so keep its power through any ride
 };
 
 // How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the

@@ -118,12 +118,14 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
     way_m -= sums.pool->joint.shares[i] * relative_to(input, peer)->offset_m;
   }
   const Geometry& geometry = setting.geometry();
-  const double reach_m = ride_reach_m(setting.own_ride, pool_ride_m(*sums.pool, setting), geometry);
-  state("pool_ride", way_m, reach_m + integrity::horizontal_level_m(geometry.allowance),
-        {.own_signal = verdict.bound.parts.by_peers.is_bounded() ? Premise::OwnSignal::kAny
-                                                                 : Premise::OwnSignal::kSound,
-         .ride = Premise::Ride::kSome,
-         .wrong_peers = 0}) = places;
+  const auto state_pools = [&](double reach_m, Premise::OwnSignal own_signal) {
+    state("pool_ride", way_m, reach_m + integrity::horizontal_level_m(geometry.allowance),
+          {.own_signal = own_signal, .ride = Premise::Ride::kSome, .wrong_peers = 0}) = places;
+  };
+  state_pools(ride_reach_m(setting.own_ride, pool_ride_m(*sums.pool, setting), geometry),
+              Premise::OwnSignal::kSound);
+  if (verdict.bound.parts.by_peers.is_bounded())
+    state_pools(suspects_ride_m(*sums.pool, setting, 0), Premise::OwnSignal::kMoved);
 }
 
 // The mean velocities of the two halves of the felt time differ by no more than any two velocities in it.

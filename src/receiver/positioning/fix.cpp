@@ -98,7 +98,8 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
     geometry.allowance.plane_m *= gain;
     geometry.allowance.plane_m2 *= square(gain);
     return integrity::Margin{setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry, up_m_s),
-                             ride_reach_m(setting.own_ride, by_power_m, geometry)};
+                             ride_reach_m(setting.own_ride, by_power_m, geometry),
+                             suspects_ride_m(*sums.pool, setting, rung)};
   };
   const double gain = geometry_gain(setting, *sums.pool, evidence.influence, setting.doubt.is_open);
   evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};

@@ -61,6 +61,20 @@ bool confirms_clock_rate(const Sum& pool, const Setting& setting, const integrit
          older_ride_m_s(pool, setting.sky) <= integrity::kDatingSpeedMS;
 }
 
+// The heaviest suspects whose clocks are their own. Where ranging gives a clock, a distant repeater's delay
+// takes that grid's peaks out of the sum.
+void mark_repeated(const Sum& pool, DeviceId self, const integrity::Suspects& suspects,
+                   std::span<integrity::Span> spans) {
+  if (are_tied(pool.grids)) return;
+  std::vector<integrity::Span*> untied;
+  for (std::size_t i = 0; i < spans.size(); ++i) {
+    if (pool.grids[i]->id.device == self) spans[i].may_be_repeated = suspects.self;
+    if (!pool.grids[i]->alignment.clock_known) untied.push_back(&spans[i]);
+  }
+  std::ranges::sort(untied, std::greater(), &integrity::Span::share);
+  for (std::size_t i = 0; i < std::min(suspects.peers, untied.size()); ++i) untied[i]->may_be_repeated = true;
+}
+
 }  // namespace
 
 integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, std::size_t parts,
@@ -136,7 +150,7 @@ std::optional<double> hosts_reach_m(const Grid& grid, const Alignment& alignment
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
-double pool_ride_m(const Sum& pool, const Setting& setting) {
+double pool_ride_m(const Sum& pool, const Setting& setting, const integrity::Suspects& suspects) {
   double own_share = 0;
   std::vector<integrity::Span> spans;
   spans.reserve(pool.grids.size());
@@ -146,6 +160,7 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
     spans.push_back({pool.joint.shares[i], grid.from_s,
                      std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
+  mark_repeated(pool, setting.self, suspects, spans);
   const double reach_m = any_ride_m(integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans,
                                                            setting.velocity_m_s, kMiddleS),
                                     older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s),
@@ -161,8 +176,17 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
 double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry) {
   const double by_peers_m = std::max(by_power_m, geometry.ride_m);
   if (!own.is_dated) return std::max(by_peers_m, geometry.peers_ride_m);
-  const double by_window_m = std::max(own.reach_m, geometry.repeated_ride_m);
-  return std::max(std::min(by_window_m, by_peers_m), geometry.peers_ride_m + own.apart_m);
+  return std::max(std::min(own.reach_m, by_peers_m), geometry.peers_ride_m + own.apart_m);
+}
+
+double suspects_ride_m(const Sum& pool, const Setting& setting, std::size_t rung) {
+  const integrity::OwnDoubt& doubt = setting.doubt;
+  const integrity::Suspects suspects{
+      std::max(setting.wrong_peers.rungs[rung].count, doubt.is_open ? doubt.wrong_peers : 0), doubt.is_open};
+  const Geometry& geometry = setting.geometries[rung];
+  OwnReach own = setting.own_ride;
+  own.reach_m = std::max(own.reach_m, geometry.repeated_ride_m);
+  return ride_reach_m(own, pool_ride_m(pool, setting, suspects), geometry);
 }
 
 double signal_to_fix_s(const Sum& sum) {

@@ -22,10 +22,12 @@ std::optional<std::uint8_t> stated_reach_m(const integrity::OwnRide& window);
 std::optional<double> hosts_reach_m(const Grid& grid, const Alignment& alignment);
 
 // Of a ride of the whole pool, by its power.
-double pool_ride_m(const Sum& pool, const Setting& setting);
+double pool_ride_m(const Sum& pool, const Setting& setting, const integrity::Suspects& suspects = {});
 
 // The most that a ride adds to the way from the pool's signal to this device at the fix's instant.
 double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry);
+// The same without the signals that this rung of wrong peers, or a doubt of the own, lets be a repeater's.
+double suspects_ride_m(const Sum& pool, const Setting& setting, std::size_t rung);
 
 // From the mean time of a sum's signal to the fix's instant.
 double signal_to_fix_s(const Sum& sum);

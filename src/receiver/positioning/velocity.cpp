@@ -86,7 +86,10 @@ bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
 
 }  // namespace
 
-bool is_tied_to_pool(const Setting& setting) { return setting.geometry().ride_m <= kMostUnseenRideM; }
+bool is_tied_to_pool(const Setting& setting) {
+  const OwnReach& own = setting.own_ride;
+  return setting.geometry().ride_m <= kMostUnseenRideM || (own.is_dated && own.reach_m <= kMostUnseenRideM);
+}
 
 // The own carriers show a fast climb at once, and the barometer a slow one. The pool's carriers may be of
 // other devices, so they can only confirm the barometer.

@@ -55,15 +55,16 @@ TEST(Open, ACrowdWithoutAListHasMostlyGoodFixesOnASlowChannel) {
   testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.8); });
 }
 
-// The three who are cut off lose 15% of the seconds. To the rest, their silence looks like a ride under a
-// repeater.
+// The three who are cut off lose 15% of the seconds. The rest may be riding under a repeater, and their
+// ranges come too late to exclude that.
 TEST(Open, ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff) {
   const check::Tally tally = run(R"(duration_s = 38
       link = {delay_ms = [110, 400]}
       ranging = {timestamps = false}
       venue = [{devices = 20, radius_m = 30, churn_per_min = 0}]
       event = [{kind = "isolate", at_s = 30, for_s = 10, share = 0.15}])");
-  EXPECT_GT(tally.good.value(), 0.6);
+  EXPECT_GT(tally.good.value(), 0.1);
+  EXPECT_GT(tally.available.value(), 0.6);
   testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.83); });
 }
 

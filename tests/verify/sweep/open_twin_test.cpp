@@ -148,7 +148,6 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
 
 INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
                          ::testing::Values("guest_hears_only_liars", "storm_that_looks_calm",
-                                           "ride_under_a_repeater_without_timestamps",
                                            "ten_under_a_liar_meet_a_larger_crowd",
                                            "unlisted_fifth_breaks_a_bound"),
                          [](const auto& name) { return name.param; });

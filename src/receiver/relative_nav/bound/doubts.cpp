@@ -12,9 +12,6 @@ constexpr double kSidePeakM = 146;
 constexpr double kMainPeakM = 98;
 // Noise and echoes delay no sound signal by this much.
 constexpr double kLongDelayM = 100;
-// Ranges since this long before the instant may have come back only in this epoch.
-constexpr double kLatelyS = 1;
-constexpr int kLeastMisfits = 3;
 
 // Every sky tie rests on the own position. The own window must therefore hold the signal, and either the last
 // epoch's reach or the position's whole overbound must exclude the pilots' side peak.
@@ -50,31 +47,11 @@ void read_sky(const Problem& problem, bool is_delayed, Doubts& doubts) {
   if (!is_on_main_peak(problem, doubts.sky_residuals_m[kSelf])) doubts.confirmed.reset(kSelf);
 }
 
-// Whether the newest ranges that this device has measured itself speak of a ride. No fault shortens such a
-// range, and blocked paths seldom lengthen most of them.
-bool own_ranges_stray(const Problem& problem) {
-  std::vector<const Range*> own;
-  for (const int i : problem.graph().at(kSelf)) {
-    const Range& range = problem.graph().ranges()[i];
-    if (range.from == kSelf && range.dt_s > -kLatelyS && problem.layout().holds(range)) own.push_back(&range);
-  }
-  std::ranges::sort(own, std::greater(), &Range::dt_s);
-  for (int count = 0, misfits = 0; const Range* range : own) {
-    const RangeResidual misfit = problem.layout().misfit(*range);
-    ++count;
-    misfits += is_outlier(misfit) ? 1 : 0;
-    if (misfit.is_too_short() || (misfits >= kLeastMisfits && 2 * misfits > count)) return true;
-  }
-  return false;
-}
-
-// Without timestamps, a signal that puts the device at its place is taken to show its ride. The README's
-// known issues have the repeater of which that is false.
-double repeated_ride_m(const Problem& problem, const IfRepeated& if_repeated, bool is_in_place) {
-  const Faults& faults = problem.faults;
+// Without timestamps the repeater may be any distance away, and its signal then shows no ride at all.
+double repeated_ride_m(const Faults& faults, const IfRepeated& if_repeated) {
   if (!faults.own_signal) return 0;
-  if (if_repeated.distance_m) return IfRepeated::ride_m(faults.own_ride_m, *if_repeated.distance_m);
-  return is_in_place && !own_ranges_stray(problem) ? 0 : kUnknownReachM;
+  return if_repeated.distance_m ? IfRepeated::ride_m(faults.own_ride_m, *if_repeated.distance_m)
+                                : kUnknownReachM;
 }
 
 }  // namespace
@@ -85,7 +62,7 @@ Doubts doubts_of(const Problem& problem, const IfRepeated& if_repeated) {
   doubts.excess_m = problem.tracker.residuals().rare_excess_m;
   read_sky(problem, if_repeated.distance_m > kLongDelayM, doubts);
   doubts.from_antenna_m = if_repeated.way_m;
-  doubts.repeated_ride_m = repeated_ride_m(problem, if_repeated, doubts.confirmed[kSelf]);
+  doubts.repeated_ride_m = repeated_ride_m(problem.faults, if_repeated);
   for (int slot = 1; slot < kSlots; ++slot) {
     doubts.unsettled[slot] =
         doubts.too_near[slot] || doubts.elsewhere[slot] || problem.layout().places[slot].suspect() ||

@@ -28,6 +28,7 @@ constexpr int kFineSteps = 3;
 constexpr double kOpenShare = 0.9;
 // The own window mostly limits a ride up to the fix, so the search for that gets only a part of the work.
 constexpr int kByFixDivisor = 3;
+constexpr double kWindowS = 1;
 
 struct Weighted {
   double metres;
@@ -137,10 +138,12 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
                     kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m), allowance);
   };
   const double own_m = std::max(faults.own_ride_m, doubts.repeated_ride_m);
-  if (!faults.older_ride_before_s) return reach_m(std::nullopt, own_m);
-  const double open_m = kOpenShare * faults.ride_m_s * (problem.lever.after_s - *faults.older_ride_before_s);
+  if (!faults.older_ride_before_s && doubts.repeated_ride_m < kUnknownReachM)
+    return reach_m(std::nullopt, own_m);
+  const double window_from_s = faults.older_ride_before_s.value_or(problem.lever.after_s - kWindowS);
+  const double open_m = kOpenShare * faults.ride_m_s * (problem.lever.after_s - window_from_s);
   if (std::min(own_m, faults.felt_m) >= open_m) return reach_m(std::nullopt, kUnknownReachM);
-  const double older_m = reach_m(faults.older_ride_before_s, kUnknownReachM);
+  const double older_m = reach_m(window_from_s, kUnknownReachM);
   if (faults.felt_m < kSmallRideM) return older_m + faults.felt_m;
   const double within_m = reach_m(std::nullopt, own_m < open_m ? own_m : kUnknownReachM);
   return std::min(std::max(within_m, older_m), older_m + faults.felt_m);
@@ -165,8 +168,8 @@ UnseenRide unseen_ride(const Problem& problem, const IfRepeated& if_repeated, do
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
   const Doubts doubts = doubts_of(problem, if_repeated);
-  return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / kByFixDivisor},
-                             by_fix_m),
+  const int divisor = doubts.repeated_ride_m < kUnknownReachM ? kByFixDivisor : 1;
+  return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / divisor}, by_fix_m),
           in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns}, by_signal_m),
           doubts.repeated_ride_m};
 }
