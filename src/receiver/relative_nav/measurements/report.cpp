@@ -105,13 +105,14 @@ std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
     return result.peer != 0 && range_m >= kShortestRangeM && range_m <= kLongestRangeM;
   };
   if (result.distance_m) {
-    if (!is_possible(*result.distance_m)) return std::nullopt;
+    // Many radios give 0 or -1 for an exchange that failed, and the bounds rest on no range being too short.
+    if (*result.distance_m <= 0 || !is_possible(*result.distance_m)) return std::nullopt;
     return Ranging{result.peer, result.sent, std::nullopt, *result.distance_m};
   }
   const LocalNs round_ns = result.received - result.sent;
   const LocalNs flight_ns = round_ns - (result.peer_replied - result.peer_received);
   const double range_m = static_cast<double>(flight_ns) * 1e-9 * kLightSpeed / 2;
-  if (round_ns < 0 || !is_possible(range_m)) return std::nullopt;
+  if (round_ns <= 0 || !is_possible(range_m)) return std::nullopt;
   return Ranging{result.peer, result.sent + round_ns / 2, static_cast<std::uint32_t>(clock_offset_ns(result)),
                  range_m};
 }
