@@ -50,17 +50,20 @@ Mat2 mirror_in(const Vec2& line) {
   return 2 * line.normalized() * line.normalized().transpose() - Mat2::Identity();
 }
 
+double change_m(const Range& range, const Layout& layout, const Fold& fold) {
+  const auto [from_m, to_m] = ends_m(range, layout);
+  return (fold.apply(range.to, to_m) - fold.apply(range.from, from_m)).norm() - (to_m - from_m).norm();
+}
+
 // What the ranges hold against a fold. Nothing if they rule it out. Both sides could bend to suit the fold,
 // so only what each pair can hold against it alone is counted.
 std::optional<std::pair<Fold, double>> with_loss(const Layout& layout, const Fold& fold,
                                                  std::span<const Range* const> crossing) {
   double loss = 0;
   for (const Range* range : crossing) {
-    const auto [from_m, to_m] = ends_m(*range, layout);
-    const double change_m =
-        (fold.apply(range->to, to_m) - fold.apply(range->from, from_m)).norm() - (to_m - from_m).norm();
     const double variance_m2 = kRangeOverbound * (range->noise_m2 / range->repeats + layout.spread_m2);
-    loss += std::min(square(change_m) / variance_m2 / 2, kBlockedPairLoss) / range->repeats;
+    loss +=
+        std::min(square(change_m(*range, layout, fold)) / variance_m2 / 2, kBlockedPairLoss) / range->repeats;
     if (loss > kDecisiveLoss) return std::nullopt;
   }
   return std::pair(fold, loss);
@@ -86,10 +89,8 @@ std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec
 }
 
 // Mirrors a group in the line that lies nearest to the few devices outside it that it ranges with.
-std::optional<std::pair<Fold, double>> fold_over_hinge(const Problem& problem, const SlotSet& group) {
-  const Layout& layout = problem.layout();
+Fold hinged_fold(const Layout& layout, const SlotSet& group, std::span<const Range* const> crossing) {
   Fold fold{group};
-  const std::vector<const Range*> crossing = crossing_ranges(problem, group);
   Mat2 squares_m2 = Mat2::Zero();
   double pairs = 0;
   for (const Range* range : crossing) {
@@ -100,12 +101,41 @@ std::optional<std::pair<Fold, double>> fold_over_hinge(const Problem& problem, c
     squares_m2 += weight * hinge_m * hinge_m.transpose();
     pairs += weight;
   }
-  if (crossing.empty()) return std::nullopt;
   fold.origin_m /= pairs;
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
   axes.computeDirect(squares_m2 / pairs - fold.origin_m * fold.origin_m.transpose());
   fold.mirror = mirror_in(axes.eigenvectors().col(1));
-  return with_loss(layout, fold, crossing);
+  return fold;
+}
+
+std::optional<std::pair<Fold, double>> fold_over_hinge(const Problem& problem, const SlotSet& group) {
+  const std::vector<const Range*> crossing = crossing_ranges(problem, group);
+  if (crossing.empty()) return std::nullopt;
+  return with_loss(problem.layout(), hinged_fold(problem.layout(), group, crossing), crossing);
+}
+
+// The mirror images of this device that only one partner's ranges speak against. That partner may forge its
+// place, or have been misplaced along with this device.
+std::vector<Fold> flips_with_a_partner(const Problem& problem) {
+  const auto degree = static_cast<std::size_t>(problem.graph().degree(kSelf));
+  if (problem.faults.peers == 0 || degree > kMostHinges + 1) return {};
+  const SlotSet self = SlotSet().set(kSelf);
+  const std::vector<const Range*> own = crossing_ranges(problem, self);
+  std::vector<Fold> flips;
+  for (int partner = 1; partner < kSlots; ++partner) {
+    std::vector<const Range*> others = own;
+    if (std::erase_if(others, [&](const Range* range) { return range->other(kSelf) == partner; }) == 0 ||
+        others.empty())
+      continue;
+    const Fold flip = hinged_fold(problem.layout(), SlotSet(self).set(partner), others);
+    // A blocked path may make up the change, and so may a bend of the partner's own place.
+    const auto fits = [&](const Range* range) {
+      return std::abs(change_m(*range, problem.layout(), flip)) <
+             2 * problem.tracker.residuals().rare_excess_m;
+    };
+    if (std::ranges::all_of(others, fits)) flips.push_back(flip);
+  }
+  return flips;
 }
 
 // The groups that hang on a few devices. They are found by growing this device's group, each time by the
@@ -255,6 +285,7 @@ Ambiguity folds(const Problem& problem) {
     include_both_sides(fold_at(problem, along, (along_m[end - 1] + along_m[end]) / 2));
   }
   for (const SlotSet& group : hinged_groups(problem)) include_both_sides(fold_over_hinge(problem, group));
+  for (const Fold& flip : flips_with_a_partner(problem)) include_fold(problem, flip, 0, result);
   return result;
 }
 
