@@ -32,11 +32,16 @@ struct Observed {
   bool may_expose = false;  // it is a neighbour whose link may be a witness's, whether or not it is heard
   std::optional<SignalPlace> signal{};
   // The place by GPS alone, if that gives one. A signal that has just moved is still sought at its old place,
-  // and the pilots' side peaks can seem to confirm that place. GPS has no side peaks.
+  // and the pilots' side peaks can seem to confirm that place. GPS has no side peaks. Without GPS, it is the
+  // pilots' place if that window has told their main peaks from the others.
   std::optional<SignalPlace> by_gps{};
   bool is_late =
       false;  // those places are of an earlier window, so they can show a repeater but clear nobody
   bool is_strong = false;
+  // The sky has no GPS, and the place has no level, so it may be only where the grid was aimed.
+  bool may_echo_aim = false;
+
+  bool can_clear() const { return signal && !is_late && !may_echo_aim; }
 };
 
 using Group = std::vector<const Observed*>;

@@ -21,9 +21,7 @@ bool is_sharp(const Observed& device) {
 
 // Two of the five stand apart and have one signal.
 bool may_both_expose(const Observed& a, const Observed& b) {
-  const auto is_placed = [](const Observed& device) {
-    return device.signal && device.by_gps && !device.is_late;
-  };
+  const auto is_placed = [](const Observed& device) { return device.can_clear() && device.by_gps; };
   const bool are_two_signals = is_placed(a) && is_placed(b) && !agree(*a.by_gps, *b.by_gps) &&
                                (a.signal->position_m - b.signal->position_m).norm() >
                                    Vec2(a.signal->level_m, b.signal->level_m).norm();
@@ -111,8 +109,8 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   RepeaterVerdict verdict{.is_shown = antenna.has_value(),
                           .is_own_shown = antenna && (!self.signal || agree(*antenna, *self.signal))};
 
-  const Group placed = those_of(
-      all, [](const Observed& device) { return device.signal && device.ranged.layout_m && !device.is_late; });
+  const Group placed =
+      those_of(all, [](const Observed& device) { return device.can_clear() && device.ranged.layout_m; });
   const Group compared =
       those_of(placed, [&](const Observed& device) { return !antenna || !may_be_from(*antenna, device); });
   const Group sharp = those_of(compared, is_sharp);

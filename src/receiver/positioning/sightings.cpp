@@ -28,6 +28,12 @@ bool is_locked(const Grid& grid) {
          have_most(grid, [](const Slice& slice) { return slice.taps[hal::kPromptTap]; });
 }
 
+bool holds_main_peaks(const Grid& grid) {
+  double lead = 0;
+  for (const Slice& slice : grid.slices) lead += slice.holds_main_peak ? slice.level : -slice.level;
+  return lead > 0;
+}
+
 // The power that a grid has, over what its levels expect.
 double share_of_levels(const Grid& grid) {
   double power = 0;
@@ -163,6 +169,8 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
     if (!device->signal) continue;
     device->by_gps = has_both_kinds ? place_in(by_gps, id) : device->signal;
+    if (gps.empty() && !holds_main_peaks(named->grid)) device->by_gps.reset();
+    device->may_echo_aim = gps.empty() && !std::isfinite(device->signal->level_m);
     if (!has_both_kinds || !device->by_gps ||
         !integrity::may_be_on_side_peaks(*device->signal, *device->by_gps))
       continue;

@@ -110,6 +110,12 @@ TEST(FiveApart, AHuddleIsNoRepeaterAndNorAreFour) {
   EXPECT_EQ(outcome(Ring{.ranged_m = 35, .signal_m = 35}.devices()), "no_five_apart");
 }
 
+TEST(FiveApart, PlacesThatMayOnlyEchoTheirAimsExcludeNoRepeater) {
+  const Devices ring = Ring{.count = 12}.devices();
+  EXPECT_TRUE(is_excluded(ring));
+  EXPECT_FALSE(is_excluded(with(ring, 6, [](Observed& device) { device.may_echo_aim = true; })));
+}
+
 TEST(FiveApart, ThisDeviceIsNotOneOfThem) {
   EXPECT_TRUE(is_excluded(with(Ring{.count = 5}.devices(), 1, show_nothing)));
   EXPECT_TRUE(trusts_no_peer(with(Ring{.count = 6}.devices(), 1, show_nothing)));
