@@ -65,6 +65,8 @@ class Faults {
   void restart();
   // A second venue, partly in reach, with its own level, echoes and reflections.
   void overlap();
+  // Rooms with different skies, a reflection in each, steps of one room's clocks, or a train's gentle start.
+  void rooms();
   // A near repeater of little gain over a compact crowd with few strong devices, or over a small group. Half
   // of them ride.
   void faint_repeater();

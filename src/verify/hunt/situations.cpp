@@ -4,6 +4,7 @@
 
 #include "hunt/faults.h"
 #include "hunt/setting.h"
+#include "sweep/random_rooms.h"
 #include "world/envelope.h"
 
 namespace canopy::hunt {
@@ -175,6 +176,12 @@ void Faults::restart() {
   if (genome_.chance("restart steps the wall clock", 0.2))
     kill.clock_step_s = genome_.signed_scale("wall clock step", 0.01, 4000);
   add(kill);
+}
+
+void Faults::rooms() {
+  if (sweep::has_rooms(scenario_)) return;
+  sweep::Dice dice(world::Key(genome_.integer("rooms", 0, 999'999)));
+  sweep::divide_into_rooms(dice, scenario_);
 }
 
 // A second venue, with its own echoes, level and sky, of which the link reaches only a part.

@@ -47,6 +47,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"anchors", &Faults::anchors, false},
     {"guests", &Faults::guests, true},
     {"all_clear", &Faults::all_clear, false},
+    {"rooms", &Faults::rooms, false},
 });
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {

@@ -6,6 +6,7 @@
 #include "sweep/daemon_inputs.h"
 #include "sweep/random_anchors.h"
 #include "sweep/random_events.h"
+#include "sweep/random_rooms.h"
 #include "sweep/riders_day.h"
 #include "world/envelope.h"
 
@@ -173,6 +174,7 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   std::vector<std::string> kinds{"shape " + venue.name.substr(0, venue.name.find_first_of("0123456789")),
                                  signal_class(venue), systems_kind(scenario.systems)};
   if (venue.sky_blocked_deg.low != venue.sky_blocked_deg.high) kinds.emplace_back("with a blocked sky");
+  if (has_rooms(scenario)) kinds.emplace_back(kRoomsKind);
   if (venue.walking == 0) kinds.emplace_back("with nobody walking");
   if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
   if (!scenario.ranging.timestamps) kinds.emplace_back("with distances alone");
@@ -235,6 +237,8 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
     for (Venue& venue : scenario.venues)
       venue.guests = guest_dice.integer(1, 1 + static_cast<int>(venue.devices.high) / 2);
   }
+  if (Dice rooms_dice(world::Key(seed).with("rooms")); focus.empty() && rooms_dice.chance(kRoomsShare))
+    divide_into_rooms(rooms_dice, scenario);
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   return scenario;
 }
