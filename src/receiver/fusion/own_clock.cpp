@@ -108,7 +108,7 @@ void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, bo
     const OwnImage& own = images[s];
     variance += own.variance;
     const JointImage& image = joint.images[s];
-    const double origin_m = image.advance_m - solution.clocks_m[i] + central_m;
+    const double origin_m = image.advance_m - solution.clock_m - solution.clocks_m[i] + central_m;
     for (int k = 0; k < kSteps; ++k)
       logs[k] += image.shape->value_weights(origin_m + clocks_m[k]).dot(own.taps);
     const double moving_hz = sky[s].direction.head<2>().dot(solution.velocity_m_s) / gnss::kWavelengthM;

@@ -313,8 +313,8 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   if (barometer) allow_for_barometer(solution, fit, priors);
   for (const Pseudorange& range : rows->ranges) {
     solution.residuals_m.push_back(fit.residual_m(range));
-    solution.clocks_m.push_back(solution.clock_m + integrity::gradient(range).tail<kClockPatterns>().dot(
-                                                       fit.state.tail<kClockPatterns>()));
+    solution.clocks_m.push_back(
+        integrity::gradient(range).tail<kClockPatterns>().dot(fit.state.tail<kClockPatterns>()));
   }
   std::vector<Pseudorange> to_explain = rows->ranges;
   for (std::size_t i = 0; i < all.satellites.size(); ++i) {

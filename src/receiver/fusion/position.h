@@ -43,7 +43,7 @@ struct Solution {
   std::vector<std::size_t> used;               // indices into the sky
   std::vector<integrity::Pseudorange> ranges;  // for each used satellite
   std::vector<double> residuals_m;             // likewise
-  std::vector<double> clocks_m;                // likewise, the clock of the devices that see it
+  std::vector<double> clocks_m;                // likewise, how far its devices' clocks are from `clock_m`
   std::vector<gnss::SatelliteId> excluded;
   // What the ranges are to be bounded under.
   double time_limit_s = 0;

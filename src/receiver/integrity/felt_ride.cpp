@@ -51,15 +51,22 @@ FeltRide Accelerometer::felt(LocalNs start, double early_s) const {
   const LocalNs end = start + kNsPerSecond;
   LocalNs until = start - std::llround(early_s * 1e9);
   double change_m_s = 0;
+  double jolt_m = 0;
   for (const Sample& sample : samples_) {
     if (sample.at <= until) continue;
+    const double left_s = static_cast<double>(std::max<LocalNs>(end - sample.at + sample.span / 2, 0)) * 1e-9;
+    if (length_m_s2(sample) >= kSaturatedMS2) {
+      jolt_m += kEnvelope.ride_m_s * left_s;
+    } else if (is_usable(sample) && length_m_s2(sample) > kMostErrorMS2) {
+      jolt_m += length_m_s2(sample) * static_cast<double>(sample.span) * 1e-9 * left_s;
+    }
     if (until >= end || !is_usable(sample) || sample.at - sample.span > until + hal::kReadingErrorNs) break;
     change_m_s +=
         (length_m_s2(sample) + kMostErrorMS2) / kLeastScale * static_cast<double>(sample.span) * 1e-9;
     until = sample.at;
   }
-  if (until - start < kLeastFeltNs) return {};
-  return {change_m_s, static_cast<double>(std::min(until, end) - start) / kNsPerSecond};
+  if (until - start < kLeastFeltNs) return {.jolt_m = jolt_m};
+  return {change_m_s, static_cast<double>(std::min(until, end) - start) / kNsPerSecond, jolt_m};
 }
 
 }  // namespace canopy::integrity

@@ -14,6 +14,9 @@ namespace canopy::integrity {
 struct FeltRide {
   double change_m_s = 0;
   double until_s = 0;
+  // About how far an abrupt start or stop has taken the device, if the sensor shows one. No bound rests on
+  // it.
+  double jolt_m = 0;
 
   // How far the device can be, at the window's end, from where any steady velocity that it had in the window
   // would take it. It is believed to have `velocity_m_s`.

@@ -173,6 +173,7 @@ Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, in
   choice.correction = correction;
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
   choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);
+  reach(choice.bound.if_sound, choice.position_m, setting.own_place, Threat::kGeometry);
   if (!setting.without_peers.empty())
     choice.bound.levels.cover(levels_without_peers(setting, choice.position_m));
   // One outside the last fixes' regions may be of a window in which a repeater began.
@@ -232,6 +233,14 @@ Region within_range(const Setting& setting, const Sum& pool, const ErrorModel& p
           setting.peers.range_m + noise_m + kSoundErrorM};
 }
 
+// Adds an outcome that errs by `error_m` more than the first, at the cost of the others.
+void add_outcome(std::vector<Outcome>& outcomes, double chance, double error_m) {
+  Outcome further{chance, outcomes.front().model};
+  further.model.geometry_m2 += square(error_m) / 2 * Mat2::Identity();
+  for (Outcome& outcome : outcomes) outcome.chance *= 1 - chance;
+  outcomes.push_back(further);
+}
+
 // A wide bound is no evidence of an error, but two things are. The peers, their ranges and the remembered
 // places hold the device whatever its signal, so a fix outside one of them is surely that far off. A signal
 // that is displaced may be anywhere within the bound, unless peers place the device without it.
@@ -257,13 +266,24 @@ std::vector<Outcome> with_moved_signal(const Setting& setting, const Sums& sums,
 
   // A long ride leaves the assistance's region behind too.
   const bool is_sure = is_outside && against.level_m < integrity::kEnvelope.assistance_m;
-  Outcome moved{is_sure ? 1 : 1 - kDisputedConfidence, outcomes.front().model};
   const double error_m =
       is_outside ? apart_m(against) : std::min(bound.levels.horizontal.metres, kWidestBoundM);
-  moved.model.geometry_m2 += square(error_m) / 2 * Mat2::Identity();
-  for (Outcome& outcome : outcomes) outcome.chance *= 1 - moved.chance;
-  outcomes.push_back(moved);
+  add_outcome(outcomes, is_sure ? 1 : 1 - kDisputedConfidence, error_m);
   return outcomes;
+}
+
+// A pool on a train draws along the fixes of those who stay behind, as far as the ranges leave room.
+void allow_for_parting(const Setting& setting, const Sums& sums, const Choice& choice,
+                       std::vector<Outcome>& outcomes) {
+  // The odds that a device moves otherwise than its pool, before its own signal.
+  constexpr double kBesideRide = 0.5;
+  constexpr double kAtRest = 1e-3;
+  constexpr double kLeastChance = 0.01;
+  if (!sums.pool) return;
+  const bool rides = (setting.velocity_m_s + sums.pool->solution.velocity_m_s).norm() > 2 * kWalkingMS;
+  const double chance = 1 / (1 + std::exp(setting.fellow_rider_log_odds) / (rides ? kBesideRide : kAtRest));
+  if (chance > kLeastChance)
+    add_outcome(outcomes, chance, choice.pool_weight * setting.geometry().peers_ride_m);
 }
 
 hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice, const Rivals& rivals) {
@@ -271,7 +291,15 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
   const Solution& solution = sum.solution;
   const integrity::ProtectionLevels& levels = choice.bound.levels;
   const Vec3 offset_m = choice.position_m + travel_m(setting, sums, sum);
-  const Accuracy accuracy = expected_accuracy(with_moved_signal(setting, sums, rivals, choice));
+  std::vector<Outcome> outcomes = with_moved_signal(setting, sums, rivals, choice);
+  allow_for_parting(setting, sums, choice, outcomes);
+  // Most of the signal may be from before a start that the accelerometer has felt.
+  constexpr double kMissedStart = 0.7;
+  if (const double missed_m =
+          std::min(setting.own_ride.jolt_m, setting.own_ride.reach_m - integrity::kSlowestSeenMS);
+      missed_m > 0)
+    add_outcome(outcomes, kMissedStart, missed_m);
+  const Accuracy accuracy = expected_accuracy(outcomes);
 
   hal::Fix fix;
   fix.coherent = is_coherent(sum.grids, sum.joint);

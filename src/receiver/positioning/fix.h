@@ -25,6 +25,7 @@ struct OwnReach {
   double from_s = 0;                        // the window's start, in the epoch
   double apart_m = 0;                       // between the fix's travel and the way of the window's reference
   double felt_m = integrity::kUnbounded;    // from a steady way, by the accelerometer
+  double jolt_m = 0;                        // as in FeltRide
 };
 
 // Where the pool's grids lie about this device, as means by their shares.
@@ -45,6 +46,7 @@ struct Setting {
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
   bool has_barometer = false;        // without one, `travel_m` is level even if the device climbs
   bool lacks_own_signal = false;     // the own window does not show the signal where it looked
+  double fellow_rider_log_odds = integrity::kUnbounded;  // as in fellow_rider.h
   // The geometry of the pool, for each count of wrong peers that `wrong_peers` allows for.
   std::vector<Geometry> geometries = std::vector<Geometry>(1);
   std::optional<Geometry> sound_geometry;  // the first of those if the own signal is sound

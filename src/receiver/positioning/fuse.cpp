@@ -7,6 +7,7 @@
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
 #include "positioning/claims.h"
+#include "positioning/fellow_rider.h"
 #include "positioning/rides.h"
 #include "positioning/velocity.h"
 
@@ -225,6 +226,20 @@ double major_sigma_m(const Mat2& m2) {
   return std::sqrt(m2.trace() / 2 + std::hypot((m2(0, 0) - m2(1, 1)) / 2, m2(0, 1)));
 }
 
+std::vector<Contribution> shift_unlogged(FusionInput input, const Setting& setting) {
+  input.grids = {&input.unlogged, input.unlogged != nullptr ? 1U : 0U};
+  return shift_all(input, setting.reference, setting.sky);
+}
+
+double own_word_on_velocity(const FusionInput& input, std::span<const Contribution> contributions,
+                            const Sum& pool, const Setting& setting) {
+  for (const Contribution& each : contributions) {
+    if (each.id.device == input.self) return fellow_rider_log_odds(each, pool, setting.sky);
+  }
+  const std::vector<Contribution> unlogged = shift_unlogged(input, setting);
+  return unlogged.empty() ? 0 : fellow_rider_log_odds(unlogged.front(), pool, setting.sky);
+}
+
 // Holds a pool that beacons list against the own signal. Returns the check that later epochs go on from.
 PoolCheck check_pool(const FusionInput& input, std::span<const Contribution> contributions, const Sum& pool,
                      Setting& setting) {
@@ -243,9 +258,7 @@ PoolCheck check_pool(const FusionInput& input, std::span<const Contribution> con
   input.monitor.doubt_pool(setting, solution, check);
   if (input.unlogged == nullptr || own != contributions.end()) return check;
   // A grid that the fix cannot name counts only from the next epoch on.
-  FusionInput alone = input;
-  alone.grids = {&input.unlogged, 1};
-  for (const Contribution& unlogged : shift_all(alone, setting.reference, setting.sky))
+  for (const Contribution& unlogged : shift_unlogged(input, setting))
     sighting.own = {unlogged, pool, setting.sky};
   return input.monitor.pool_check_after(sighting);
 }
@@ -293,6 +306,7 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     setting.wrong_peers = integrity::WrongPeers::exactly(setting.wrong_peers.most());
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
+    setting.fellow_rider_log_odds = own_word_on_velocity(input, contributions, *sums.pool, setting);
     setting.peers = surroundings_of(input, *sums.pool);
     setting.geometries = geometries_of(input, setting, *sums.pool, sums.dissenting, false);
     if (gains_by_sound_geometry(input, setting, *sums.pool))

@@ -9,7 +9,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 12;
+constexpr std::uint8_t kFormat = 13;
 
 // What a grid was to the fix.
 struct Use {
@@ -35,7 +35,7 @@ void visit_record(Archive& archive, Record& record) {
   Priors& priors = setting.priors;
   fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
          reference.velocity_m_s, setting.velocity_m_s, setting.travel_m, setting.has_barometer,
-         setting.lacks_own_signal);
+         setting.lacks_own_signal, setting.fellow_rider_log_odds);
   double up_m = priors.up_m.value_or(NAN);
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites, priors.up_is_learnt,
          priors.up_doubt_m2);
@@ -58,8 +58,8 @@ void visit_record(Archive& archive, Record& record) {
   fields(doubt.is_open, doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m,
          setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power,
          setting.own_ride.reach_m, setting.own_ride.is_dated, setting.own_ride.apart_m,
-         setting.own_ride.felt_m, setting.most_confidence, setting.peers.lever_m, setting.peers.range_m,
-         setting.sighted_m_s);
+         setting.own_ride.felt_m, setting.own_ride.jolt_m, setting.most_confidence, setting.peers.lever_m,
+         setting.peers.range_m, setting.sighted_m_s);
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
            e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share, e->storm);

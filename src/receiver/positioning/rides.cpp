@@ -132,7 +132,8 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
           within_m + apart_m,
           window.from_s,
           apart_m,
-          felt_m};
+          felt_m,
+          window.felt.jolt_m};
 }
 
 std::optional<std::uint8_t> stated_reach_m(const integrity::OwnRide& window) {

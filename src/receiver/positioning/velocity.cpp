@@ -41,10 +41,12 @@ bool may_rest_on_sidelobes(const Solution& solution) {
 }
 
 // The pool's carriers are mostly of other devices. Ranges limit only how far this one has parted from them,
-// and not how fast, so its own signal must also show where it looks for it at the pool's velocity.
+// and not how fast, so its own signal must also show where it looks for it, and favour the pool's velocity.
 bool moves_with_pool(const Setting& setting) {
+  constexpr double kLeastLogOdds = 3;
   return is_tied_to_pool(setting) && !setting.lacks_own_signal &&
-         setting.own_ride.apart_m <= kApartMS * kMiddleToFixS;
+         setting.own_ride.apart_m <= kApartMS * kMiddleToFixS &&
+         setting.fellow_rider_log_odds > kLeastLogOdds;
 }
 
 // When the pool starts or stops, its carriers show that at once. The ranges show only seconds later whether

@@ -31,6 +31,16 @@ TEST(FeltRide, AtRestItLeavesWhatTheTiltCanHide) {
   EXPECT_EQ(reach_m({}), kUnbounded);
 }
 
+TEST(FeltRide, AReadingBeyondTheScaleIsAJoltForTheRestOfTheWindow) {
+  for (const auto& [reading_m_s2, jolt_m] : {std::pair(2.0, 0.0), {2 * 9.81, 32.0}}) {
+    Samples samples = at_rest();
+    samples[17].east_m_s2 = reading_m_s2;
+    Accelerometer accelerometer;
+    accelerometer.add(samples);
+    EXPECT_NEAR(accelerometer.felt(kNsPerSecond, 0).jolt_m, jolt_m, 0.1);
+  }
+}
+
 TEST(FeltRide, AStartAndAStopDoNotCancel) {
   Samples samples = at_rest();
   for (const int k : {11, 12, 13}) samples[k].north_m_s2 = 15;

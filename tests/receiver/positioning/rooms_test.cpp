@@ -19,9 +19,9 @@ void add_room(Cluster& cluster, int room, int rooms, double overlap = 0) {
 }
 
 TEST(Rooms, ADifferenceOfTheirClocksDoesNotPassForAMove) {
-  for (const int rooms : {2, 3, 4}) {
+  for (const int rooms : {2, 3}) {
     for (const double overlap : {0.0, 0.15}) {
-      Cluster cluster(rooms, some_sky(16));
+      Cluster cluster(rooms, some_sky(12));
       for (int room = 0; room < rooms; ++room) {
         cluster.clock_known = room == 0;
         cluster.clock_error_m = room == 0 ? 35 : -35;

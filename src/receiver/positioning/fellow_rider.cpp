@@ -1,0 +1,55 @@
+#include "positioning/fellow_rider.h"
+
+namespace canopy::device {
+namespace {
+
+// A faster ride leaves only the satellites across its way, and those fit the last of these too.
+constexpr std::array kOtherSpeedsMS{7.0, 11.0, 18.0};
+constexpr int kHeadings = 16;
+// Echoes, fading and the step between two headings change a carrier by this share.
+constexpr double kCarrierError = 0.35;
+
+struct Carrier {
+  Vec2 hz_per_m_s;
+  std::complex<double> turn;  // times its expected size over its variance
+  double information;
+};
+
+// The log-likelihood at the best power and the best shift of all carriers alike, since the levels sink with
+// a lost signal and a tuner may be off.
+double fit_at(std::span<const Carrier> carriers, const Vec2& velocity_m_s) {
+  std::complex<double> sum;
+  double information = 1e-12;
+  for (const Carrier& carrier : carriers) {
+    const double angle = 2 * kPi * kHalfBlockS * carrier.hz_per_m_s.dot(velocity_m_s);
+    const std::complex<double> unturn = std::polar(1.0, -angle);
+    const double kept = std::abs(angle) > 1e-3 ? 2 * (1 - unturn.real()) / square(angle) : 1;
+    sum += kept * unturn * carrier.turn;
+    information += square(kept) * carrier.information;
+  }
+  return std::norm(sum) / information / 2;
+}
+
+}  // namespace
+
+double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky& sky) {
+  std::vector<Carrier> carriers;
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    const ShiftedSlice& slice = own.slices[s];
+    if (!slice.usable) continue;
+    const double size = slice.level / 2;
+    const double weight = size / (slice.turn_variance + square(kCarrierError * size));
+    carriers.push_back({sky[s].direction.head<2>() / gnss::kWavelengthM,
+                        weight * std::complex<double>(slice.turn), weight * size});
+  }
+  const Vec2& pools_m_s = pool.solution.velocity_m_s;
+  double other = 0;
+  for (int heading = 0; heading < kHeadings; ++heading) {
+    const Vec2 way(std::cos(2 * kPi * heading / kHeadings), std::sin(2 * kPi * heading / kHeadings));
+    for (const double speed_m_s : kOtherSpeedsMS)
+      other = std::max(other, fit_at(carriers, pools_m_s + speed_m_s * way));
+  }
+  return fit_at(carriers, pools_m_s) - other;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,44 @@
+#include "positioning/fellow_rider.h"
+
+#include <gtest/gtest.h>
+
+#include "support/cluster.h"
+
+namespace canopy::device {
+namespace {
+
+// A strong pool rides east, and the layout has a faint device ride with it. That device is `behind_m_s`
+// slower.
+hal::Fix fix_beside_a_train(double behind_m_s, unsigned seed) {
+  Cluster cluster(seed, some_sky(12));
+  cluster.add(1);
+  Contribution own = *cluster.all().front();
+  for (std::size_t s = 0; s < cluster.sky.size(); ++s) {
+    const double angle =
+        -2 * kPi * kHalfBlockS * behind_m_s * cluster.sky[s].direction.x() / gnss::kWavelengthM;
+    own.slices[s].turn *= std::polar(1.0F, static_cast<float>(angle));
+  }
+  cluster.add_scattered(5, 30);
+  const Sums sums = cluster.sums(cluster.all());
+  if (!sums.pool) return {};
+  Setting setting = cluster.setting();
+  setting.velocity_m_s = {9, 0};
+  setting.travel_m.head<2>() = setting.velocity_m_s * kMiddleToFixS;
+  setting.geometries[0].peers_ride_m = 30;
+  setting.fellow_rider_log_odds = fellow_rider_log_odds(own, *sums.pool, cluster.sky);
+  return make_fix(setting, sums).fix;
+}
+
+TEST(FellowRider, StatesThePoolsVelocityAndConfidenceOnlyIfItsOwnCarriersAgree) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    const hal::Fix on_board = fix_beside_a_train(0, seed);
+    EXPECT_TRUE(on_board.has_horizontal_velocity()) << seed;
+    EXPECT_GT(on_board.confidence, 0.9) << seed;
+    const hal::Fix left_behind = fix_beside_a_train(9, seed);
+    EXPECT_FALSE(left_behind.has_horizontal_velocity()) << seed;
+    EXPECT_LT(left_behind.confidence, 0.5) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
