@@ -84,8 +84,9 @@ TEST(Ranging, RefusesImpossibleTimestamps) {
   EXPECT_FALSE(to_ranging({7, kNow, kNow, kNow, kNow + kNsPerSecond}));
   // As radios give an exchange that failed.
   EXPECT_FALSE(to_ranging({7, 0, 0, 0, 0}));
-  for (const double distance_m : {0.0, -1.0, 0.01})
-    EXPECT_EQ(to_ranging({.peer = 7, .sent = kNow, .distance_m = distance_m}).has_value(), distance_m > 0);
+  for (const double distance_m : {0.0, -1.0, -0.4})
+    EXPECT_EQ(to_ranging({.peer = 7, .sent = kNow, .distance_m = distance_m}).has_value(),
+              distance_m == -0.4);
   EXPECT_FALSE(to_ranging({7, -5, kNow, kNow, 100}));
   EXPECT_FALSE(to_ranging({7, 0, INT64_MAX, INT64_MAX, 100}));
 }

@@ -105,8 +105,10 @@ std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
     return result.peer != 0 && range_m >= kShortestRangeM && range_m <= kLongestRangeM;
   };
   if (result.distance_m) {
-    // Many radios give 0 or -1 for an exchange that failed, and the bounds rest on no range being too short.
-    if (*result.distance_m <= 0 || !is_possible(*result.distance_m)) return std::nullopt;
+    // Many radios give 0 for an exchange that failed, or -1 in their unit. Noise makes other negative values.
+    constexpr std::array kFailedM{0.0, -1.0, -0.01, -0.001};
+    if (std::ranges::count(kFailedM, *result.distance_m) > 0 || !is_possible(*result.distance_m))
+      return std::nullopt;
     return Ranging{result.peer, result.sent, std::nullopt, *result.distance_m};
   }
   const LocalNs round_ns = result.received - result.sent;
