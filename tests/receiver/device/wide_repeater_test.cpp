@@ -57,6 +57,17 @@ TEST(WideRepeater, DevicesWithoutSignalTakeWideFixesFromASoundHuddle) {
   EXPECT_EQ(refused, 0U);
 }
 
+TEST(WideRepeater, TwoHuddlesBeyondEachOthersRangingHoldNoFive) {
+  const world::World world(world::parse_scenario(R"(duration_s = 34
+      ranging = {range_m = 40}
+      venue = [{name = "a", devices = 12, radius_m = 12, floors = 1, cn0_dbhz = [26, 31], churn_per_min = 0},
+               {name = "b", devices = 5, radius_m = 12, floors = 1, cn0_dbhz = [26, 31], east_m = 80}])"));
+  const check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_GT(verdict.tally.good.value(), 0.55);
+}
+
 TEST(WideRepeater, BeginsOverAFaintGroupOnALossyLink) {
   expect_true_claims(R"(seed = 132
       duration_s = 38
