@@ -143,10 +143,7 @@ hal::SleepPlan Navigator::sleep_plan() const {
 }
 
 bool Navigator::needs_ranges() const {
-  // Without timestamps, a signal that is in doubt may be a distant repeater's, whose window shows no ride.
-  const bool doubts_window = neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances &&
-                             !monitor_.trusts_own_signal();
-  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleeps() || doubts_window);
+  return tracker().knows_time() && (usual_reach_m_ > kBurstAboveReachM || sleeps());
 }
 
 void Navigator::advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait) {
@@ -393,7 +390,12 @@ void Navigator::close(const Inbox& inbox) {
   last_parted_m_ = fusion_.parted_m;
   if (duty_cycle_.had_fix() && own_ != nullptr)
     message_.learn(records().navigation(), parts_.window()->tracks(), own_->grid);
-  if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
+  // Without timestamps, a signal that is in doubt may be a distant repeater's, whose window shows no ride.
+  const bool doubts_window = !fusion_.findings.ranges.empty() && !monitor_.trusts_own_signal() &&
+                             neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances &&
+                             neighbourhood_.ranging_reach_m() > 0;
+  const double reach_m = doubts_window ? integrity::kEnvelope.ride_m_s : own_ride_.reach_m;
+  if (fusion_.solution) usual_reach_m_ += (reach_m - usual_reach_m_) / kReachMemoryEpochs;
   if (durable_parts_ == 0 && own_ != nullptr) monitor_.follow_unlogged(*own_for_monitor());
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
   if (steering_.close(input(), inbox, std::move(fusion_), {parts_.window(), own_})) parts_.learn(own_->grid);
