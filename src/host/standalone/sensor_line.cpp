@@ -94,9 +94,29 @@ hal::AccelerationSample parse_acceleration(Object object, LocalNs at) {
   return sample;
 }
 
+// From the highest summit to the deepest mine.
+double pressure_pa(Object object, std::string_view name) try {
+  return number(object, name, 3e4, 2e5);
+} catch (const InputError& error) {
+  throw InputError(fmt::format("{} pascals. A hectopascal is 100 of them", error.what()));
+}
+
 // The height at which the International Standard Atmosphere has this pressure.
 double pressure_height_m(Object object, std::string_view name) {
-  return 44330.8 * (1 - std::pow(number(object, name, 1e3, 2e5) / 101325, 0.190263));
+  return 44330.8 * (1 - std::pow(pressure_pa(object, name) / 101325, 0.190263));
+}
+
+// A difference of pressure spans a height in proportion to the air's absolute temperature. A building's air
+// is warmer than the standard atmosphere, by 6% in a city at 1,600 m.
+double reference_error_m(Object object, double own_m) {
+  constexpr double kRoomC = 22;
+  const double air_k =
+      273.15 + (has(object, "temperature_c") ? number(object, "temperature_c", -60.0, 60.0) : kRoomC);
+  const double reference_m = pressure_height_m(object, "reference_pressure_pa");
+  const double standard_k = 288.15 - 0.0065 * (own_m + reference_m) / 2;
+  const double stretch = has(object, "pressure_pa") ? air_k / standard_k : 1;
+  return own_m - stretch * (own_m - reference_m) -
+         number(object, "reference_height_m", -kMaxHeightM, kMaxHeightM);
 }
 
 hal::BarometerSample parse_barometer(Object object, LocalNs at) {
@@ -105,8 +125,7 @@ hal::BarometerSample parse_barometer(Object object, LocalNs at) {
                                       : number(object, "height_m", -kMaxHeightM, kMaxHeightM)};
   sample.is_pressure_height = has(object, "pressure_pa");
   if (has(object, "reference_pressure_pa") || has(object, "reference_height_m")) {
-    sample.reference_error_m = pressure_height_m(object, "reference_pressure_pa") -
-                               number(object, "reference_height_m", -kMaxHeightM, kMaxHeightM);
+    sample.reference_error_m = reference_error_m(object, sample.height_m);
   } else if (has(object, "reference_error_m")) {
     sample.reference_error_m = number(object, "reference_error_m", -kMaxHeightM, kMaxHeightM);
   }

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
@@ -25,9 +26,25 @@ TEST(SensorLine, TakesADistanceAndAReferencePressure) {
       R"({"at_ns":5,"kind":"barometer","pressure_pa":100000,"reference_pressure_pa":100120,"reference_height_m":20})");
   const auto sample = std::get<hal::BarometerSample>(parse_sensor_line(sensor_json(pressure)).reading);
   EXPECT_TRUE(std::get<hal::BarometerSample>(pressure.reading).is_pressure_height);
-  EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 30.1, 0.1);
+  EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 30.4, 0.1);
   EXPECT_THROW(parse_sensor_line(R"({"at_ns":5,"kind":"barometer","height_m":1,"reference_height_m":20})"),
                InputError);
+}
+
+TEST(SensorLine, GivesTheHeightOverAReferenceInIndoorAir) {
+  for (const auto& [air_c, stated] : {std::pair(22, ""), {-10, R"(,"temperature_c":-10)"}}) {
+    const auto sample = std::get<hal::BarometerSample>(
+        parse_sensor_line(
+            fmt::format(
+                R"({{"at_ns":5,"kind":"barometer","pressure_pa":{},"reference_pressure_pa":83500,"reference_height_m":1600{}}})",
+                83500 * std::exp(-9.80665 * 400 / (287.05 * (273.15 + air_c))), stated))
+            .reading);
+    EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 2000, 0.2);
+  }
+}
+
+TEST(SensorLine, RefusesHectopascals) {
+  EXPECT_THROW(parse_sensor_line(R"({"at_ns":5,"kind":"barometer","pressure_pa":1005.9})"), InputError);
 }
 
 TEST(SensorLine, AnAccelerationKeepsItsSpan) {

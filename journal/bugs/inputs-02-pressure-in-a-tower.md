@@ -1,0 +1,15 @@
+# Exact barometers named the wrong floor in a tower
+
+**Found by:** the tester `inputs`, a model.
+
+**How it showed:** On floors 25 and 45, all 342 fixes named the floor below. Heights were 5.9 and 4.6 m too low.
+
+**Cause:** Heights came from the standard atmosphere, which is 2.4% colder than indoor air by the sea, and 5.9% at 1,600 m.
+
+**Fix:** The height over the reference is that of air at 22 °C, or at the line's `temperature_c`.
+
+**Test:** `SensorLine.GivesTheHeightOverAReferenceInIndoorAir`.
+
+**Cost:** A shaft of cold air now needs `temperature_c`. Each 3 °C is 1% of the height over the reference.
+
+**What failed:** Nothing in two pressures shows the temperature, so no default serves both. The tester's control has the standard atmosphere indoors, and now names the floor above.
