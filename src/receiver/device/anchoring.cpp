@@ -99,9 +99,9 @@ void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
   // On the thinnest links the radio has one turn, and the peers have it in every other second.
   const double share = peers > 0 && radio.turns < 2 ? radio.turns / 2.0 : radio.turns - for_peers;
   const bool must_save = share < least;
-  if (must_save &&
-      !save_turns(least, std::min<double>(std::max(share, least / kLongestSavingS), radio.turns)))
-    return;
+  // The fix may rest on ranges to peers, so they always keep some turns.
+  const double most_saved = had_fix ? radio.turns - 0.5 : share;
+  if (must_save && !save_turns(least, std::max(share, std::min(least / kLongestSavingS, most_saved)))) return;
   const int turns = must_save ? least : static_cast<int>(share);
   const int places = assistance_.ranging_partners;
   round_ = choice_.choose(
@@ -115,6 +115,8 @@ void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
        .spares_turns = is_crowd_});
   if (must_save) {
     saved_turns_ = least;
+    // One request to a peer would leave the hardware too few for this round.
+    if (least == hal::kRangingsPerSecond) turns_ = radio.turns;
   } else {
     turns_ = waiting();
   }

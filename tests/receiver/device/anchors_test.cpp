@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "check/verdict.h"
+#include "device/anchoring.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -189,6 +190,44 @@ TEST(Anchors, HoldASpoofedGroupOnAnyWitnessesLink) {
     const std::vector<check::Second> fixes = run(scenario).fixes(25);
     EXPECT_GT(fixes.size(), 100);
     for (const check::Second& fix : fixes) ASSERT_LT(fix.error_h_m, fix.bound_h_m) << loss << " " << wrong;
+  }
+}
+
+TEST(Anchors, LeaveAFaintDeviceOnAThinLinkTurnsForItsPeers) {
+  const Outcome outcome = run(world::parse_scenario(R"(
+      duration_s = 45
+      bulletin.reach = 1
+      link.kbit_s = 25
+      venue = [{name = "faint", devices = 1, radius_m = 30, churn_per_min = 0, cn0_dbhz = 3, anchors = 9, anchors_wrong = 2},
+               {name = "rest", devices = 3, radius_m = 30, churn_per_min = 0, cn0_dbhz = [25, 30]}])"));
+  EXPECT_GE(outcome.fixes(25).size(), 72);
+}
+
+TEST(Anchors, OutvoteSevenWrongOnesBesidePeers) {
+  world::Scenario scenario =
+      hall(3, 40, "event = [{kind = 'repeater', at_s = 0, for_s = 99, offset_m = 400}]");
+  scenario.venues.front().anchors = 24;
+  scenario.venues.front().anchors_wrong = 7;
+  const std::vector<check::Second> fixes = run(scenario).fixes(20);
+  EXPECT_GT(fixes.size(), 50);
+  for (const check::Second& fix : fixes) ASSERT_LT(fix.error_h_m, fix.bound_h_m);
+}
+
+TEST(Anchoring, SilentAnchorsTakeNoSessionOfACrowd) {
+  hal::Assistance assistance;
+  assistance.ranging_partners = 8;
+  bulletin::Venues venues(1);
+  for (DeviceId id = 100; id < 108; ++id)
+    venues[0].anchors.anchors.push_back({id, gnss::to_ecef(assistance.position)});
+  Anchoring anchors(false);
+  anchors.set_venues(std::make_shared<const bulletin::Venues>(venues));
+  for (Epoch epoch = 1; epoch < 30; ++epoch) {
+    hal::Readings readings;
+    readings.assistance = assistance;
+    anchors.take_from(readings, epoch * kNsPerSecond);
+    EXPECT_EQ(readings.assistance.value_or(assistance).ranging_partners, 8);
+    anchors.begin(epoch, (epoch + 1) * kNsPerSecond, {8, 24});
+    EXPECT_EQ(anchors.take_round(8).size(), 1);
   }
 }
 
