@@ -12,6 +12,7 @@
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "gnss/signal.h"
+#include "hal/network.h"
 #include "os/file.h"
 #include "venue_file/venue_file.h"
 
@@ -51,6 +52,7 @@ void describe(const gnss::NavigationData& orbits, gnss::GpsTime issued) {
     fmt::print(" {} {}", gnss::signal_of(system).letter,
                std::ranges::count(valid, system, &gnss::Ephemeris::system));
   fmt::print(". Half last until {}\n", gnss::utc_text(issued + daemon::ephemeris_left_s(orbits, issued)));
+  if (orbits.ionosphere.alpha == gnss::Klobuchar().alpha) fmt::print("  No ionosphere terms\n");
   if (const std::string left_out = gnss::describe_left_out(orbits, issued); !left_out.empty())
     fmt::print("  {}\n", left_out);
 }
@@ -124,7 +126,17 @@ bulletin::Venues read_venues(const Arguments& arguments) {
   // never changes, so no device can get such an id later.
   const link::MemberList list = daemon::read_signers_list(arguments.key, arguments.members);
   for (const bulletin::Venue& venue : venues) {
+    if (venue.anchors.wrong >= hal::kRangingsPerSecond) {
+      throw InputError(fmt::format(
+          "{}: anchors_wrong of the venue '{}' is over {}, so no round of ranges could outvote them", file,
+          venue.name, hal::kRangingsPerSecond - 1));
+    }
     for (const bulletin::Anchor& anchor : venue.anchors.anchors) {
+      if (std::ranges::binary_search(list.membership().revoked, anchor.id)) {
+        throw InputError(
+            fmt::format("{}: anchor {} of the venue '{}' is revoked. Remove it, or give it a new id", file,
+                        anchor.id, venue.name));
+      }
       const auto role = list.membership().roles.find(anchor.id);
       if (role != list.membership().roles.end() && role->second == link::Role::kAnchor) continue;
       const bool is_taken = std::ranges::binary_search(list.membership().members, anchor.id);
@@ -137,6 +149,17 @@ bulletin::Venues read_venues(const Arguments& arguments) {
   return venues;
 }
 
+void warn_of_missing_keys(const Arguments& arguments, const link::SigningKey& key, std::uint32_t issued) {
+  const link::MemberList list = daemon::read_signers_list(arguments.key, arguments.members);
+  const auto& generations = list.membership().generations;
+  const auto first = std::ranges::find(generations, key.identities.front().first, &link::Generation::number);
+  if (first == generations.begin() || first->from_second <= issued) return;
+  fmt::print(
+      "This key lacks the generation in force. Until {}, devices without the latest member list refuse its "
+      "bulletins. Sign with a spare that has its earlier files\n",
+      utc(first->from_second));
+}
+
 void sign(const Arguments& arguments) {
   const link::SigningKey key = daemon::read_signing_key(arguments.key, arguments.members);
   const std::uint32_t issued = time_of_issue(arguments);
@@ -147,6 +170,9 @@ void sign(const Arguments& arguments) {
   const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));
   for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);
+  if (const std::string left_out = gnss::describe_left_out(navigation, {issued, 0}); !left_out.empty())
+    fmt::print("{}: {}\n", arguments.navigation.string(), left_out);
+  warn_of_missing_keys(arguments, key, issued);
 }
 
 void show(const Arguments& arguments) {

@@ -27,7 +27,7 @@ bool is_busy(const std::future<T>& work) {
 
 BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
                              const std::filesystem::path& data, const std::filesystem::path& heads,
-                             device::Device& device, Note note)
+                             const link::Keyring& signers, device::Device& device, Note note)
     : device_(device),
       note_(std::move(note)),
       kept_{data / bulletin::kKeptFileName},
@@ -35,6 +35,7 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
       looking_(dropped.size()) {
   for (const std::filesystem::path& path : dropped) dropped_.push_back(read({path}));
   if (os::has_content(kept_.path)) kept_ = read(kept_);
+  device_.bulletins().set_keyring(signers);
   device_.bulletins().set_present(gnss::gps_from_unix(static_cast<double>(std::time(nullptr))).seconds,
                                   false);
   offer_again();

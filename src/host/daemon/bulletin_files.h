@@ -17,7 +17,8 @@ class BulletinFiles {
 
   // Hands the device what the files hold now. One that is absent or damaged is reported, and is no error.
   BulletinFiles(const std::vector<std::filesystem::path>& dropped, const std::filesystem::path& data,
-                const std::filesystem::path& heads, device::Device& device, Note note);
+                const std::filesystem::path& heads, const link::Keyring& signers, device::Device& device,
+                Note note);
 
   // Call at every step.
   void poll(std::int64_t now_ns);

@@ -106,7 +106,8 @@ class Host {
   StatusPort status_port_;
   std::optional<StatusPort> metrics_port_;
   device::Device device_;
-  BulletinFiles bulletins_{options_.bulletins, options_.data, keys_.beside_record("bulletin"), device_, note};
+  BulletinFiles bulletins_{options_.bulletins, options_.data, keys_.beside_record("bulletin"),
+                           keys_.signers(),    device_,       note};
   DeadlineRecord deadline_{options_.data, standalone::Boot::present().id};
   std::future<void> recording_address_;
 
@@ -128,7 +129,7 @@ Host::Host(const Options& options)
                      : std::make_unique<NmeaPort>(options.nmea, options.readers, options.nmea_bound)),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       keys_(options.id, options.key, options.members, options.data, note, options.key_record),
-      standalone_(open_front_end(options, keys_.keyring())),
+      standalone_(open_front_end(options, keys_.signers())),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
       inputs_(front_end_, options.systems, options.correlator.empty() && !options.guest,
               standalone_ ? std::nullopt : options.sample_delay_s),
@@ -172,9 +173,9 @@ void Host::run() {
     deadline_.keep(front_end_.held_deadline());
     inputs_.follow(device_.bulletins().held());
     publisher_.set_navigation(inputs_.navigation());
-    if (keys_.obey(device_.take_notices())) device_.set_keyring(keys_.keyring());
+    if (keys_.obey(device_.take_notices())) device_.set_keyring(keys_.keyring(), keys_.signers());
     if (keys_.poll(os::monotonic_ns())) {
-      device_.set_keyring(keys_.keyring());
+      device_.set_keyring(keys_.keyring(), keys_.signers());
       bulletins_.offer_again();
     }
     bulletins_.poll(os::monotonic_ns());

@@ -6,6 +6,7 @@
 #include <bitset>
 
 #include "daemon/note.h"
+#include "gnss/left_out.h"
 
 namespace canopy::daemon {
 namespace {
@@ -63,8 +64,14 @@ void InputMonitor::follow(const bulletin::Held& held) {
   // A peer may pass on a bulletin's ephemerides and withhold its venues.
   if (bulletin_ && held.venues.content)
     bulletin_->issued = std::min(bulletin_->issued, held.venues.label.issued);
-  if (assistance_ && all_systems_.renew(held, signal_time_.value_or(assistance_->time).seconds))
-    navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*all_systems_.in_force()));
+  if (!assistance_) return;
+  const gnss::GpsTime time = signal_time_.value_or(assistance_->time);
+  if (!all_systems_.renew(held, time.seconds)) return;
+  navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*all_systems_.in_force()));
+  const auto orbits = held.orbits_in(time.seconds);
+  const std::string left_out = orbits ? gnss::describe_left_out(systems_.keep_used(*orbits), time) : "";
+  if (std::exchange(left_out_, left_out) != left_out && !left_out.empty())
+    note("by the bulletin, " + left_out);
 }
 
 void InputMonitor::count_frames() {

@@ -60,6 +60,7 @@ class InputMonitor final : public hal::Hardware {
   std::shared_ptr<const gnss::NavigationData> own_navigation_;
   bulletin::OrbitSource all_systems_;
   std::optional<bulletin::Label> bulletin_;
+  std::string left_out_;  // by that bulletin, as last reported
   TimeCheck time_check_;
 };
 

@@ -58,6 +58,29 @@ bool Assembly::fill(Partial& partial, std::size_t index, ByteView piece) {
   return true;
 }
 
+// The venues seldom change, so most editions of them cost only a head. A venue that grows or shrinks shifts
+// all later ones, so a piece is also sought near where the last one was found.
+void Assembly::reuse(Partial& partial, ByteView earlier) {
+  constexpr std::ptrdiff_t kMostShift = 400;
+  const Item& item = partial.item;
+  int tries_left = item.label.kind == Kind::kVenues ? 6000 : 0;  // each is a hash of about 1 µs
+  std::ptrdiff_t shift = 0;
+  for (std::size_t index = 0; index < item.head.pieces(); ++index) {
+    const auto is_at = [&](std::ptrdiff_t tried) {
+      const std::ptrdiff_t start = static_cast<std::ptrdiff_t>(index * kPieceBytes) + tried;
+      const std::ptrdiff_t bytes = std::ssize(item.piece(index));
+      const bool is_so = start >= 0 && start + bytes <= std::ssize(earlier) &&
+                         fill(partial, index, earlier.subspan(start, bytes));
+      if (is_so) shift = tried;
+      return is_so;
+    };
+    if (is_at(shift) || is_at(std::ssize(earlier) - std::ssize(item.content))) continue;
+    for (std::ptrdiff_t step = 1; step <= kMostShift && tries_left > 0; ++step, tries_left -= 2) {
+      if (is_at(shift + step) || is_at(shift - step)) break;
+    }
+  }
+}
+
 // An item that the shelf cannot read stays here whole, so that it is not fetched again.
 Assembly::Result Assembly::finish(const Partial& partial) {
   if (partial.pieces != first_pieces(partial.item.head.pieces())) return Result::kAdded;
@@ -72,10 +95,8 @@ Assembly::Result Assembly::add(const Opening& opening) {
   // A peer with an old list passes on an ended key's item in good faith.
   if (const Shelf::Verdict verdict = shelf_.vouch_for(head); verdict != Shelf::Verdict::kTaken)
     return verdict == Shelf::Verdict::kEnded ? Result::kEnded : Result::kFalse;
-  // The venues seldom change, so most editions of them cost only a head.
   for (const std::shared_ptr<const Item>& held : shelf_.items()) {
-    for (std::size_t index = 0; held->label.kind == head.label().kind && index < head.pieces(); ++index)
-      fill(partial, index, held->piece(index));
+    if (held->label.kind == head.label().kind) reuse(partial, held->content);
   }
   set_epoch(epoch_);
   // The one with the fewest pieces gives way, since a peer can replay any number of heads.

@@ -37,6 +37,7 @@ class Assembly {
   bool is_wanted(const Label& label) const { return label.holds_in(epoch_) && shelf_.wants(label); }
   const Partial* find_partial(const Label& label) const;
   static bool fill(Partial& partial, std::size_t index, ByteView piece);
+  static void reuse(Partial& partial, ByteView earlier);
   Result finish(const Partial& partial);
 
   Shelf& shelf_;

@@ -23,10 +23,12 @@ bool hold(Dated<Content>& held, const Label& label, std::optional<Content> conte
   return true;
 }
 
-// A range to a rider must never pass for one to a surveyed place, whichever list gave out the id.
+// A range to a rider must never pass for one to a surveyed place, whichever list gave out the id. A revoked
+// id may be a rider's too.
 void drop_members(Venues& venues, const link::Keyring& keyring) {
   const auto is_member = [&](const Anchor& anchor) {
     return std::ranges::any_of(keyring, [&](const link::Credentials& keys) {
+      if (keys.revoked && std::ranges::binary_search(*keys.revoked, anchor.id)) return true;
       const bool has_role = keys.roles && keys.roles->contains(anchor.id);
       return has_role ? keys.roles->at(anchor.id) != link::Role::kAnchor
                       : keys.public_key_of(anchor.id).has_value();

@@ -8,7 +8,7 @@
 
 namespace canopy::bulletin {
 
-inline constexpr std::size_t kMostNameBytes = 48;
+inline constexpr std::size_t kMostNameBytes = 255;
 inline constexpr std::size_t kMostFloors = 200;
 inline constexpr double kMostRadiusM = 60'000;
 

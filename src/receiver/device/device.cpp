@@ -140,9 +140,9 @@ class Device::Core {
     return health;
   }
 
-  void set_keyring(const link::Keyring& keyring) {
+  void set_keyring(const link::Keyring& keyring, const link::Keyring& signers) {
     link_.set_keyring(keyring);
-    shelf_.set_keyring(keyring);
+    shelf_.set_keyring(signers);
   }
   bulletin::Shelf& shelf() { return shelf_; }
   std::vector<link::Notice> take_notices() { return link_.take_notices(); }
@@ -545,7 +545,9 @@ Device::Device(const Settings& settings, const Ports& ports)
 Device::~Device() = default;
 LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
-void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
+void Device::set_keyring(const link::Keyring& keyring, const std::optional<link::Keyring>& signers) {
+  core_->set_keyring(keyring, signers.value_or(keyring));
+}
 std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
 void Device::recall_bulletins(ByteView heads) { core_->shelf().recall(heads); }
 bulletin::Shelf& Device::bulletins() { return core_->shelf(); }

@@ -91,7 +91,8 @@ class Device {
 
   Health health() const;
   // After a revocation or a roll of the keys.
-  void set_keyring(const link::Keyring& keyring);
+  // Bulletins are checked against `signers`, if that is given.
+  void set_keyring(const link::Keyring& keyring, const std::optional<link::Keyring>& signers = {});
   // The operator's notices that neighbours have passed on since the last call. The keyring should obey them.
   std::vector<link::Notice> take_notices();
   // Takes those of a file's signed items that are genuine and newer than its own, and passes them on to its

@@ -1,6 +1,8 @@
 // Bulletins as an operator meets them: `canopy bulletin`, and daemons that are started by hand.
 #include <sys/stat.h>
 
+#include "bulletin/shelf.h"
+#include "keys_fixture.h"
 #include "standalone/assistant.h"
 #include "support.h"
 
@@ -88,6 +90,51 @@ TEST_F(Bulletins, TheCommandRefusesVenuesThatWouldMisleadDevices) {
   // Two venues that overlap may share an anchor.
   EXPECT_THAT(sign_venues(venue(47, 70, 47) + venue(47.0005, 70, 47)).out,
               HasSubstr("may be wrong, so devices use none"));
+}
+
+TEST_F(Bulletins, TakeLongNamesAndNameTheTermsThatAreLeftOut) {
+  prepare(1, 0.1);
+  std::string text = testing::read_text(file(1, ".rnx"));
+  text.replace(text.find("E-", text.find("GPSA")), 4, "E-01");
+  dir_.write("1.rnx", text);
+  const std::string name = "Площадь Александра Невского";
+  EXPECT_THAT(sign("2024-03-01T07:50:00Z", name).out, HasSubstr("larger than a satellite can send"));
+  EXPECT_THAT(show().out, ::testing::AllOf(HasSubstr(name), HasSubstr("No ionosphere terms")));
+}
+
+TEST_F(Keys, ADeviceThatStartsBesideADamagedListStillKnowsTheSigners) {
+  keys("certify", {"1"});
+  keys("certify", {"9", "--role", "bulletin"});
+  KeyWatcher first = watcher(1);
+  ASSERT_TRUE(eventually([&] {
+    first.poll(now_ns_ += 3 * kNsPerSecond);
+    return fs::exists(data_of(1) / "members.earlier");
+  }));
+  first.wait();
+  fs::resize_file(members_, 100);
+  const KeyWatcher second = watcher(1);
+  EXPECT_TRUE(second.keyring().empty());
+  EXPECT_TRUE(bulletin::may_sign(second.signers(), 9, bulletin::Kind::kOrbits));
+}
+
+TEST_F(Keys, ASignerGoesOnSigningUnderAKeyThatTheOperatorHasLost) {
+  keys("certify", {"1"});
+  keys("certify", {"9", "--role", "bulletin"});
+  fs::copy(folder_, dir_ / "backup", fs::copy_options::recursive);
+  const auto now = static_cast<std::uint32_t>(gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds);
+  at(now).roll(now + 1, true);
+  const link::Keyring old = watcher(1).keyring();
+  const auto hand_out = [&] {
+    fs::copy_file(key_of(9), dir_ / "signer.key", fs::copy_options::overwrite_existing);
+    return read_signing_key(dir_ / "signer.key", members_);
+  };
+  hand_out();
+  fs::copy_file(members_, dir_ / "list");
+  fs::remove_all(folder_);
+  fs::rename(dir_ / "backup", folder_);
+  at(now + 1000).reconcile(std::array<fs::path, 1>{dir_ / "list"}, now + 90'000);
+  const Bytes item = sign_item(bulletin::Kind::kVenues, now + 2000, now + 3000, {}, hand_out());
+  EXPECT_EQ(why_refused(bulletin::Shelf(old).offer_file(item).at(0)), "");
 }
 
 TEST_F(Bulletins, OneThatCouldNotBeWrittenIsKeptLater) {

@@ -91,6 +91,20 @@ TEST_F(Relays, NewerHeadsWithoutTheirPiecesKeepNothingOut) {
   EXPECT_EQ(shelf_.held().venues.label, item.label);
 }
 
+TEST_F(Relays, VenuesThatGrowCostNoneOfTheOthers) {
+  Venues venues;
+  for (int k = 0; k < 900; ++k) venues.push_back({std::to_string(1000 + k), {47.6, -122.3, 20}, 100});
+  const auto sign = [&](std::uint32_t issued) {
+    return split_items(sign_item(Kind::kVenues, issued, 999, encode_venues(venues), metro_.signer())).front();
+  };
+  shelf_.offer(sign(200));
+  venues[0].name += " North";
+  venues[450].floors.push_back({"Platform", 19});
+  const Item next = sign(201);
+  tell(2, offer(next.label));
+  EXPECT_EQ(std::popcount(only<Request>(tell(2, Opening{next.head})).lot.parts), 2);
+}
+
 TEST_F(Relays, ARenewalCostsOnlyThePiecesThatHaveChanged) {
   shelf_.offer(edition(200));
   const Item next = edition(201);

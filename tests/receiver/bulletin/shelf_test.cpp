@@ -229,11 +229,14 @@ TEST_F(Shelves, AHostCanKeepANewItemOutOfUseUntilItIsDurable) {
 
 TEST_F(Shelves, NoMemberCountsAsAnAnchor) {
   Venue venue{"Central", {47.6, -122.3, 20}, 100};
-  for (const DeviceId id : {2, 30, 31, 32}) venue.anchors.anchors.push_back({id, gnss::to_ecef(venue.place)});
+  for (const DeviceId id : {2, 30, 31, 32, 33})
+    venue.anchors.anchors.push_back({id, gnss::to_ecef(venue.place)});
   offer(sign_item(Kind::kVenues, 200, 300, encode_venues({venue}), metro_.signer()));
   metro_.membership.members.insert(metro_.membership.members.end(), {30, 31, 32});
   metro_.membership.roles.insert({{31, link::Role::kAnchor}, {32, link::Role::kGuest}});
-  shelf_.set_keyring(metro_.keyring());
+  link::Keyring keyring = metro_.keyring();
+  keyring.back().revoked = std::make_shared<const std::vector<DeviceId>>(1, 33);
+  shelf_.set_keyring(keyring);
   EXPECT_THAT(shelf_.held().venues_in(200)->front().anchors.anchors,
               ::testing::ElementsAre(::testing::Field(&Anchor::id, 31)));
 }

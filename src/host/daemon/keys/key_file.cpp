@@ -9,6 +9,7 @@
 #include <map>
 #include <sstream>
 
+#include "daemon/keys/record_keeper.h"
 #include "os/file.h"
 #include "store/reader.h"
 
@@ -254,7 +255,29 @@ link::SigningKey read_signing_key(const std::filesystem::path& key, const std::f
   if (own == nullptr)
     throw InputError(key.string() +
                      " is a whole network's key. Sign with one from `canopy keys certify --role`");
-  return read_signers_list(key, members).signing_key(own->keys);
+  const link::MemberList list = read_signers_list(key, members);
+  std::vector<link::DeviceKey> keys = own->keys;
+  if (!own->locker) return list.signing_key(keys);
+  // An operator who has lost the key in force cannot put its secret in a new key file, so the signer keeps
+  // it.
+  const std::filesystem::path kept_file = key.string() + ".earlier";
+  const std::vector<link::DeviceKey> kept =
+      unlock_keys(content_or_nothing(kept_file, kMaxLockedBytes), *own->locker);
+  const auto lacks = [](const std::vector<link::DeviceKey>& all, const link::DeviceKey& one) {
+    return std::ranges::count(all, one.issuer, &link::DeviceKey::issuer) == 0;
+  };
+  for (const link::DeviceKey& earlier : kept) {
+    if (lacks(keys, earlier) &&
+        std::ranges::count(list.membership().generations, earlier.issuer, &link::Generation::issuer) > 0)
+      keys.push_back(earlier);
+  }
+  link::SigningKey signing = list.signing_key(keys);
+  try {
+    if (lacks(kept, own->keys.back())) os::replace_file(kept_file, lock_keys(keys, *own->locker));
+  } catch (const InputError&) {
+    return signing;  // The key's folder may be read-only.
+  }
+  return signing;
 }
 
 }  // namespace canopy::daemon

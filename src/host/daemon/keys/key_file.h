@@ -57,6 +57,7 @@ KeyFile read_key_file(const std::filesystem::path& file);
 // For the content of that file.
 KeyFile parse_key_file(std::string_view content, const std::filesystem::path& file);
 
+inline constexpr std::size_t kMaxLockedBytes = 4096;
 // A device's keys, hidden from whoever lacks its locker.
 std::string lock_keys(std::span<const link::DeviceKey> keys, const link::Secret& locker);
 // None if the bytes are damaged, or were locked with another.

@@ -15,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t kCheckPeriodNs = 2 * kNsPerSecond;
-constexpr std::size_t kMaxLockedBytes = 4096;
 
 std::array<std::int64_t, 3> stamp_of(const fs::path& file) {
   struct stat status {};
@@ -123,10 +122,23 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
           keeper_.files()[0].string(), keeper_.files()[1].string());
     }
     note_(text);
+    recall_last_good();
   } else if (found.loaded &&
              (found.loaded->needs_saying || keyring_.empty() || starts_early_ || is_list_old())) {
     note_(describe(*found.loaded));
   }
+}
+
+void KeyWatcher::recall_last_good() try {
+  const link::MemberList list = read_member_list(earlier_list_file_);
+  if (record_damage_.empty() && list.membership().revision == revision())
+    last_good_ = list.keyring(device_keys_of(read_own_key(), id_).keys);
+} catch (const InputError&) {
+  last_good_.clear();
+}
+
+link::Keyring KeyWatcher::signers() const {
+  return last_good_.empty() ? keyring_ : keeper_.record().applied_to(last_good_, id_);
 }
 
 KeyFile KeyWatcher::read_own_key() const {
@@ -254,6 +266,7 @@ std::string KeyWatcher::take(const Look& found) {
 
 void KeyWatcher::use(const Loaded& taken) {
   listed_ = taken.keyring;
+  last_good_.clear();
   needs_key_file_ = lacks_next_generation(listed_);
   if (!taken.list) return;
   const std::vector<link::Generation>& generations = taken.offer.membership.generations;

@@ -19,6 +19,8 @@ class KeyWatcher {
              const std::filesystem::path& data, Note note, const std::filesystem::path& second_record = {});
 
   const link::Keyring& keyring() const { return keyring_; }
+  // For checking bulletins. A device that has started beside an unusable list does that by its last good one.
+  link::Keyring signers() const;
   // A name for a file of this device's beside the record's second copy, which several devices may share.
   std::filesystem::path beside_record(std::string_view ending) const;
   // Of the newest member list that has been used. Zero under a shared key.
@@ -73,6 +75,7 @@ class KeyWatcher {
   // Why the files are refused, or nothing.
   std::string take(const Look& found);
   void use(const Loaded& taken);
+  void recall_last_good();
   void lock_earlier_keys(const link::Secret& locker);
   std::string describe(const Loaded& taken) const;
   std::string outdated_text() const;
@@ -93,6 +96,7 @@ class KeyWatcher {
   Earlier earlier_;
   link::Keyring listed_;  // as the list in use gives it
   link::Keyring keyring_;
+  link::Keyring last_good_;    // until a list is taken
   std::string forgotten_;      // what that list lacks of the term before, in words
   bool starts_early_ = false;  // on the keys of its roll, for want of those in force
   bool is_refused_ = false;

@@ -225,6 +225,7 @@ link::Keyring ListRecord::applied_to(link::Keyring keyring, DeviceId self) const
   const auto banned = std::make_shared<const Ids>(revoked);
   for (link::Credentials& keys : keyring) {
     keys.until_second = end_of(keys);
+    keys.revoked = banned;
     keys.public_key_of = [banned, listed = std::move(keys.public_key_of)](DeviceId id) {
       return std::ranges::binary_search(*banned, id) ? std::nullopt : listed(id);
     };

@@ -106,6 +106,7 @@ struct Credentials {
   bool is_group_key_exposed = false;
   std::shared_ptr<const Roles> roles{};  // null if all are receivers
   std::optional<Secret> message_key{};
+  std::shared_ptr<const std::vector<DeviceId>> revoked{};  // sorted, or null
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

@@ -346,6 +346,7 @@ Keyring MemberList::public_keyring() const {
                        .public_key_of = directory(k),
                        .number = membership_.generations[k].number,
                        .roles = std::make_shared<const Roles>(membership_.roles)});
+    if (k + 1 < entries_.size()) keyring.back().until_second = membership_.generations[k + 1].from_second;
   }
   return keyring;
 }
@@ -362,9 +363,9 @@ SigningKey MemberList::signing_key(std::span<const DeviceKey> keys) const {
   for (std::size_t k = 0; k < entries_.size(); ++k) {
     const Generation& generation = membership_.generations[k];
     const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
-    if (key == keys.end() || generation.is_lost) continue;
+    if (key == keys.end()) continue;
     const Signer identity = identity_of(key->secret, generation.number);
-    if (identity.public_key() == (*entries_[k].public_keys)[*own])
+    if (generation.is_lost || identity.public_key() == (*entries_[k].public_keys)[*own])
       signing.identities.emplace_back(generation.number, identity);
   }
   if (signing.identities.empty()) throw InputError("the key is not the one that was certified for " + name);
