@@ -14,5 +14,9 @@
 
 **What failed:** The first rule failed every run with nothing but `missed`. A device that cannot find the time rightly names no epoch, as in `one_word_off` at 43 dB-Hz with six satellites, so the rule now needs eight at 35 dB-Hz.
 A run with only `no_fix`, or with untraced grids, still exits with 0. The contract keeps exit code 1 for a broken promise, and it asks for refusals, for logs of only ten minutes and for small summaries.
+Holding each claimed limit to every instant of its window was tried on the 24 smallest regressions in which a fault begins within a window. Three failed, with 26, 22 and 12 false claims of `no_repeater` or `wrong_peers` and no broken bound.
+Their repeaters began 0.87, 0.90 and 0.66 s into the window. Peers' grids can end before that, so a fair rule needs each grid's own span, which the judge of claims lacks. It was not kept.
+
+**Skips:** Tests that lack data or a privilege looked like passes in the summary of `./test`, which now lists them. Two regressions passed on `silent` alone, as a hang would. Each such device must now have traffic on its link at the end, which shows a hang of all but not of one.
 
 **Still kind:** A limit that a device claims need hold at only one instant of its window, and a velocity may be 8 m/s off. Errors of confidence, Doppler and code phase are figures and fail no single run. "Never worse than alone" takes a second run, so only `sweep` and `plan` judge it.
