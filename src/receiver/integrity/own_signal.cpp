@@ -252,8 +252,11 @@ bool OwnSignal::is_astray() const {
 // (b) covers it there after a jump, and clause (a) after witnesses that beacons missed. While it is still
 // finding out, it owes no bound of its own.
 bool OwnSignal::may_be_edge_of_crowd(bool may_show_jump) const {
-  return input_.list_may_lag && !input_.witnesses.is_crowd &&
-         (input_.is_finding_out || may_have_jumped() || may_show_jump || input_.witnesses.may_hide_crowd);
+  const Witnesses& witnesses = input_.witnesses;
+  // Six that beacons list may be a crowd, but only ten are one.
+  return input_.list_may_lag && witnesses.neighbours < kEnvelope.sound_neighbours &&
+         (witnesses.is_discovered || !witnesses.is_crowd) &&
+         (input_.is_finding_out || may_have_jumped() || may_show_jump || witnesses.may_hide_crowd);
 }
 
 // A device that has left a crowd may be back in it before its list shows that. If clause (a) has left it
