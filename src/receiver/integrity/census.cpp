@@ -10,14 +10,16 @@ namespace {
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
 constexpr std::size_t kMostNeighbours = 4096;
+// The five who expose a repeater do not lose all their datagrams for so long.
+constexpr double kAllLateS = static_cast<double>(kMostLostInARow) / kEnvelope.repeater_devices;
 
 double real(std::size_t count) { return static_cast<double>(count); }
 
 // Adds a neighbour that is heard. Unless it is late it may be a whole witness, whatever its grids show. It
 // takes `least_timely` messages to show that its link is quick.
-void add_heard(const NeighbourRecord& record, int least_timely, Witnesses& witnesses) {
+void add_heard(const NeighbourRecord& record, int least_timely, bool is_link_late, Witnesses& witnesses) {
   const NeighbourRecord::Link link = record.link();
-  if (link == NeighbourRecord::Link::kLate) {
+  if (is_link_late && link == NeighbourRecord::Link::kLate) {
     ++witnesses.late;
     return;
   }
@@ -118,15 +120,17 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   witnesses.undecided += real(unlisted);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   std::size_t heard = 0;
+  late_link_.hear(sample);
+  const bool is_link_late = late_link_.is_shown(sample.age_s - kAllLateS, sample.age_s);
   const std::size_t proven_late = count_proven_late(sample, knows_time);
   const int least_timely = least_timely_messages();
   for (auto& [id, neighbour] : neighbours_) {
     if (!knows_time) neighbour.record.doubt_clock();
-    if (!neighbour.late.excludes_for_window()) witnesses.present.push_back(id);
+    if (!is_link_late || !neighbour.late.excludes_for_window()) witnesses.present.push_back(id);
     if (neighbour.record.is_heard()) {
       ++heard;
-      add_heard(neighbour.record, least_timely, witnesses);
-    } else if (!neighbour.late.excludes_now()) {
+      add_heard(neighbour.record, least_timely, is_link_late, witnesses);
+    } else if (!is_link_late || !neighbour.late.excludes_now()) {
       // All of a witness's datagrams may be lost, so silence excludes no one.
       ++witnesses.undecided;
     }
@@ -144,7 +148,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
   // The hardware's list has every witness, so the count needs no room for more than it leaves.
-  if (!sample.is_discovered && proven_late > 0 &&
+  if (!sample.is_discovered && is_link_late && proven_late > 0 &&
       witnesses.neighbours < proven_late + kEnvelope.sound_neighbours)
     witnesses.undecided = 0;
   // A budget that has just fallen may have held for the whole of this epoch's window.
@@ -170,14 +174,14 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
   PastWitnesses::Verdict past = PastWitnesses::Verdict::kPossible;
   if (!had_ten_) {
-    past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours());
+    past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours(), late_link_);
     // Neighbours that have been forgotten can no longer exclude themselves.
     had_ten_ = past == PastWitnesses::Verdict::kPossible ||
                (past == PastWitnesses::Verdict::kUndecided && sample.is_discovered && was_crowd_ &&
                 !witnesses.is_crowd);
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
-  witnesses.latecomers = latecomers_.count(sample);
+  witnesses.latecomers = latecomers_.count(sample, is_link_late);
   witnesses.may_hide_crowd = sample.is_discovered && !was_crowd_ && past != PastWitnesses::Verdict::kExcluded;
   witnesses.may_have_had_ten = had_ten_;
   witnesses.is_discovered = sample.is_discovered;

@@ -81,6 +81,7 @@ class Census {
   FlatMap<DeviceId, Neighbour> neighbours_;
   Draws draws_;
   FormerCrowds former_crowds_;
+  LateLink late_link_;
   Latecomers latecomers_;
   PastWitnesses past_;
   bool had_ten_ = false;

@@ -3,21 +3,22 @@
 #include <algorithm>
 #include <cmath>
 
+#include "integrity/late_link.h"
 #include "integrity/past_witnesses.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
 namespace {
 
-// Each witness sends a datagram a second. The envelope's loss takes this many with a rare threat's risk.
-const int kMostLost = static_cast<int>(std::ceil(std::log(kRareRisk) / std::log(kEnvelope.witness_loss)));
+// Each witness sends a datagram a second.
+constexpr int kMostLost = kMostLostInARow;
 // At no one rate of loss are some of five heard in each of so many epochs, and the rest in none, with more
-// than that risk. The likeliest case is that one is lost, at a rate of a fifth.
+// than a rare threat's risk. The likeliest case is that one is lost, at a rate of a fifth.
 const int kSteadyEpochs = static_cast<int>(std::ceil(std::log(kRareRisk) / std::log(0.2 * std::pow(0.8, 4))));
 
 }  // namespace
 
-std::size_t Latecomers::count(const link::Sample& sample) {
+std::size_t Latecomers::count(const link::Sample& sample, bool is_link_late) {
   since_arrival_ = std::min(since_arrival_, kMostLost) + 1;
   for (auto& [id, heard] : heard_) ++heard.quiet_epochs;
   for (const link::Voice& voice : sample.voices) {
@@ -30,7 +31,7 @@ std::size_t Latecomers::count(const link::Sample& sample) {
   }
   for (auto& [id, heard] : heard_) {
     heard.late.advance_to(sample.age_s);
-    const bool is_excluded = heard.late.excludes_for_window();
+    const bool is_excluded = is_link_late && heard.late.excludes_for_window();
     if (heard.was_away && !is_excluded) since_arrival_ = 0;
     heard.was_away = is_excluded;
   }

@@ -12,8 +12,9 @@ namespace canopy::integrity {
 
 class Latecomers {
  public:
-  // Ends an epoch. Returns how many neighbours may be there besides those on the list.
-  std::size_t count(const link::Sample& sample);
+  // Ends an epoch. Returns how many neighbours may be there besides those on the list. A late datagram
+  // excludes its sender only if LateLink has shown that the link is late.
+  std::size_t count(const link::Sample& sample, bool is_link_late = false);
 
  private:
   struct Heard {

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "integrity/threats.h"
-#include "link/pulse.h"
 
 namespace canopy::integrity {
 namespace {
@@ -65,7 +64,7 @@ bool is_late_within(std::span<const Voice> voices, double from_s, double to_s) {
 }
 
 // How many witnesses one sender may stand for in a window, where the list may lack some.
-double weight(std::span<const Voice> voices, double from_s) {
+double weight(std::span<const Voice> voices, double from_s, bool is_link_late) {
   const double to_s = from_s + kWindowS;
   double first_s = to_s;
   double last_s = from_s;
@@ -74,8 +73,9 @@ double weight(std::span<const Voice> voices, double from_s) {
   for (const Voice& voice : voices) {
     const double time_s = sent_s(voice);
     const double outside_s = std::max(from_s - time_s, time_s - to_s);
-    if (is_late(voice) && outside_s <= 0) return 0;
-    is_late_nearby = is_late_nearby || (is_late(voice) && outside_s < kEnvelope.witness_s);
+    const bool excludes = is_link_late && is_late(voice);
+    if (excludes && outside_s <= 0) return 0;
+    is_late_nearby = is_late_nearby || (excludes && outside_s < kEnvelope.witness_s);
     if (outside_s > 0) continue;
     is_heard = true;
     first_s = std::min(first_s, time_s);
@@ -87,8 +87,6 @@ double weight(std::span<const Voice> voices, double from_s) {
 }
 
 }  // namespace
-
-static_assert(link::kWitnessDelayS == kEnvelope.witness_delay_s);
 
 bool is_late(const Voice& voice) {
   return voice.is_dated && voice.least_transit_s > kEnvelope.witness_delay_s;
@@ -110,7 +108,7 @@ void PastWitnesses::hear(const Voice& voice) {
   std::erase_if(voices, [](const Voice& each) { return is_late(each) && !each.is_fresh; });
 }
 
-bool PastWitnesses::may_have_held_ten(double from_s) const {
+bool PastWitnesses::may_have_held_ten(double from_s, const LateLink& late_link) const {
   const double to_s = from_s + kWindowS;
   bool is_crowd = false;
   bool was_ever_wide = false;
@@ -127,21 +125,22 @@ bool PastWitnesses::may_have_held_ten(double from_s) const {
     if (epoch.to_s <= to_s) left_out = std::min(left_out.value_or(epoch.left_out), epoch.left_out);
   }
   if ((!is_crowd && !is_discovered) || !was_ever_wide) return false;
+  // Any 4 s that have ended by now began this early, and the newest late datagrams are still on their way.
+  const double began_s = std::min(from_s, epochs_.back().to_s - kEnvelope.witness_s);
+  const bool is_link_late = late_link.is_shown(began_s, to_s);
   // Beacons take longer to list ten than those need stay. All that shows of them may be a sender that soon
   // goes.
   if (is_discovered && static_cast<double>(listed.size()) < kNeededWitnesses) {
     return std::ranges::any_of(voices_, [&](const auto& sender) {
       return std::ranges::any_of(sender.second, &Voice::is_fresh) &&
-             weight(sender.second, from_s) >= kBriefWeight;
+             weight(sender.second, from_s, is_link_late) >= kBriefWeight;
     });
   }
-  // Any 4 s that have ended by now began this early, and the newest late datagrams are still on their way.
-  const double began_s = std::min(from_s, epochs_.back().to_s - kEnvelope.witness_s);
   std::size_t late = 0;
   auto count = static_cast<double>(left_out.value_or(0));
   for (const auto& [id, voices] : voices_) {
-    late += is_late_within(voices, began_s, to_s) ? listed.erase(id) : 0;
-    count += weight(voices, from_s);
+    late += is_link_late && is_late_within(voices, began_s, to_s) ? listed.erase(id) : 0;
+    count += weight(voices, from_s, is_link_late);
   }
   // All of a witness's datagrams may be lost, so only a late one takes it off the list.
   if (listed.size() >= kEnvelope.sound_neighbours) return true;
@@ -157,18 +156,18 @@ void PastWitnesses::forget_before(double time_s) {
 }
 
 PastWitnesses::Verdict PastWitnesses::add(const link::Sample& sample, bool is_crowd, bool is_link_wide,
-                                          std::vector<DeviceId> listed) {
+                                          std::vector<DeviceId> listed, const LateLink& late_link) {
   if (is_possible_) return Verdict::kPossible;
   for (const Voice& voice : sample.voices) hear(voice);
   const double now_s = sample.age_s;
   epochs_.push_back({epochs_.empty() ? 0 : epochs_.back().to_s, now_s, is_crowd, is_link_wide,
                      sample.left_out, sample.is_discovered, std::move(listed)});
   // A step of the oscillator can make any interval.
-  if (!may_have_held_ten(excluded_s_))
+  if (!may_have_held_ten(excluded_s_, late_link))
     excluded_s_ = std::min(std::max(excluded_s_, now_s - kLongestPauseS), std::max(now_s, 0.0));
   for (int step = 0; excluded_s_ + step * kStepS + kWindowS <= now_s;) {
     const double from_s = excluded_s_ + step * kStepS;
-    if (may_have_held_ten(from_s)) {
+    if (may_have_held_ten(from_s, late_link)) {
       is_possible_ = now_s - from_s > kPatienceS;
       return is_possible_ ? Verdict::kPossible : Verdict::kUndecided;
     }

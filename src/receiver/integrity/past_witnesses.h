@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/flat_map.h"
+#include "integrity/late_link.h"
 #include "link/sample.h"
 
 namespace canopy::integrity {
@@ -27,7 +28,8 @@ class PastWitnesses {
   };
   // Ends an epoch, in which the device may have been in a crowd, and its own budget was that of a witness.
   // Unless beacons made it, `listed` has all who have been in reach for 3 s.
-  Verdict add(const link::Sample& sample, bool is_crowd, bool is_link_wide, std::vector<DeviceId> listed);
+  Verdict add(const link::Sample& sample, bool is_crowd, bool is_link_wide, std::vector<DeviceId> listed,
+              const LateLink& late_link);
 
  private:
   struct Span {
@@ -41,7 +43,7 @@ class PastWitnesses {
   };
 
   void hear(const link::Voice& voice);
-  bool may_have_held_ten(double from_s) const;
+  bool may_have_held_ten(double from_s, const LateLink& late_link) const;
   void forget_before(double time_s);
 
   FlatMap<DeviceId, std::vector<link::Voice>> voices_;

@@ -262,9 +262,8 @@ void Multicast::join_groups() {
   end_.network.set_groups(groups_);
 }
 
-void Multicast::publish(std::span<const Bytes> bodies, bool pulses, const LinkTime& now) {
-  offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()) +
-                                (pulses ? end_.wire_bytes(Cast::kMulticast, 0) : 0));
+void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
+  offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()));
   started_at_ = started_at_.value_or(now.local);
   published_at_ = now.local;
   demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
@@ -276,10 +275,6 @@ void Multicast::publish(std::span<const Bytes> bodies, bool pulses, const LinkTi
   }
   // At least the new rate must get out.
   send_within_rate({}, now);
-}
-
-void Multicast::send_pulse(const LinkTime& now) {
-  if (notified_demand(now.local) + kGrowthBytes >= demand_) send_terms(now);
 }
 
 void Multicast::introduce(const LinkTime& now) {

@@ -31,10 +31,8 @@ class Multicast {
   // The groups that fit if their messages are like this device's.
   std::size_t places() const { return places_; }
 
-  // Sends the first of `bodies` that the stated rate covers. If it `pulses`, that rate includes a pulse.
-  void publish(std::span<const Bytes> bodies, bool pulses, const LinkTime& now);
-  // Sends nothing until the receivers have had time to allow for that rate.
-  void send_pulse(const LinkTime& now);
+  // Sends the first of `bodies` that the stated rate covers.
+  void publish(std::span<const Bytes> bodies, const LinkTime& now);
   // Tells the group of a change at once.
   void send_terms(const LinkTime& now);
   // Call at every step. A new process that lacks the time gives its neighbours a multicast to cite.

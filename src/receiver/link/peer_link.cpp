@@ -9,7 +9,6 @@
 #include "link/identity/herald.h"
 #include "link/nearness.h"
 #include "link/parcels.h"
-#include "link/pulse.h"
 
 namespace canopy::link {
 namespace {
@@ -62,7 +61,6 @@ struct PeerLink::State {
   Bulk bulk{end};
   Herald herald;
   Parcels parcels{end, bulk, unicast.channel()};
-  Pulse pulse;
 
   std::vector<DeviceId> listed_by_hardware;
   std::vector<DeviceId> neighbours;
@@ -268,10 +266,6 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
   }
   herald.tell(now);
   parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load() + desk.load());
-  if (!end.is_guest && pulse.take_due(now.local)) {
-    multicast.send_pulse(now);
-    unicast.send_pulses(now);
-  }
   if (end.counters.sent != sent_before) end.network.flush();
 }
 
@@ -403,14 +397,13 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
   const std::vector<Bytes> bodies = state.bodies_of(message, now);
-  state.pulse.note_message(now.local);
-  state.multicast.publish(bodies, state.pulse.is_wanted(), now);
+  state.multicast.publish(bodies, now);
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
   if (message.grid) state.grid_bytes = message.grid->payload.size();
   const Bytes& stand_in = message.provisional_grid ? message.provisional_grid->payload : message.shortlist;
   const std::size_t lacking =
       message.grid ? 0 : state.grid_bytes - std::min(stand_in.size(), state.grid_bytes);
-  state.unicast.offer(bodies.front().size() + lacking, state.pulse.is_wanted(), now.local);
+  state.unicast.offer(bodies.front().size() + lacking, now.local);
   state.plan(now);
   if (!state.greeter.replaces_message(now.local))
     state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
@@ -503,7 +496,6 @@ Sample PeerLink::sample(LocalNs now) {
                 .age_s = state.end.age_s(now),
                 .voices = state.admission.take_voices()};
   state.draw(sample, now);
-  state.pulse.note(sample, state.end.roster.listed().size());
   return sample;
 }
 

@@ -58,9 +58,8 @@ bool Unicast::plan(LocalNs now) {
   return true;
 }
 
-void Unicast::offer(std::size_t body_bytes, bool pulses, LocalNs now) {
-  offered_.offer(
-      now, end_.wire_bytes(Cast::kUnicast, body_bytes) + (pulses ? end_.wire_bytes(Cast::kUnicast, 0) : 0));
+void Unicast::offer(std::size_t body_bytes, LocalNs now) {
+  offered_.offer(now, end_.wire_bytes(Cast::kUnicast, body_bytes));
   const int demand = std::max(offered_.bytes_s(now), kLeastUnicastDemand);
   if (demand != demand_) plan_is_old_ = true;
   demand_ = demand;
@@ -159,13 +158,6 @@ void Unicast::serve(Contact& contact, std::span<const Bytes> bodies, const LinkT
   for (const Bytes& body : bodies) {
     const bool leaves_room = end_.wire_bytes(Cast::kUnicast, body.size()) <= spare || &body == &bodies.back();
     if (leaves_room && send(contact, true, body, now)) return;
-  }
-}
-
-void Unicast::send_pulses(const LinkTime& now) {
-  begin_sends(now);
-  for (Contact* contact : end_.roster.chosen()) {
-    if (contact->willing(now.local) && contact->terms.grant >= demand_) send(*contact, true, {}, now);
   }
 }
 

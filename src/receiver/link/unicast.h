@@ -35,9 +35,7 @@ class Unicast {
     return send(contact, wanted, {}, now);
   }
   // Followed by plan(), and then by publish().
-  void offer(std::size_t body_bytes, bool pulses, LocalNs now);
-  // To the peers whose grants cover the rate that was offered.
-  void send_pulses(const LinkTime& now);
+  void offer(std::size_t body_bytes, LocalNs now);
   // Each peer gets the first of `bodies` that its grant covers. `epoch` is that of their grid, if they have
   // one.
   void publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now);

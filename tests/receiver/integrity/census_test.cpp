@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <numeric>
 #include <random>
 
@@ -176,39 +177,72 @@ TEST(Census, OpenDeafNeighboursThatAreNoPeersAreFoundOut) {
   expect_failure_to_exclude(run_full_link(census, 30));
 }
 
-TEST(Census, NeighboursOnLateLinksAreNoWitnesses) {
-  Census census;
-  EXPECT_TRUE(run_census(census, 30, {.cn0_hz = 30, .transit_s = 0.7}).are_heard());
-  EXPECT_FALSE(run_census(census, 1, {.cn0_hz = 30, .transit_s = 0.8}).can_object());
-  EXPECT_FALSE(run_census(census, 30, {.cn0_hz = 30, .transit_s = 5}).can_object());
-  EXPECT_TRUE(run_census(census, kEnvelope.later_inquiry_s, {.cn0_hz = 30}).are_heard());
-}
-
-TEST(Census, TheLateLeaveRoomForTenWitnessesOnlyIfTheListHasTenMore) {
-  for (const DeviceId timely : {9, 10}) {
-    std::vector<DeviceId> ids(timely + 8);
+// Listed neighbours with a signal, who each send a message a second.
+struct TimedCrowd {
+  explicit TimedCrowd(DeviceId count) : ids(count) {
     std::iota(ids.begin(), ids.end(), 1);
-    Census census;
     census.list(ids);
+  }
+  // `transit_s` is that of a sender's next datagram, unless it is lost.
+  Witnesses run(int epochs, const std::function<std::optional<double>(DeviceId)>& transit_s) {
     Witnesses witnesses;
-    for (std::uint32_t second = 1; second < 80; ++second) {
-      link::Sample sample{.places = 60, .drawn = ids, .age_s = second + 0.2};
+    for (int epoch = 0; epoch < epochs; ++epoch) {
+      link::Sample sample{.places = 60, .drawn = ids, .age_s = ++second + 0.2};
       for (const DeviceId id : ids) {
-        const double transit_s = id <= timely ? 0.1 : 1.0;
-        census.hear({id, {}, transit_s});
-        census.measure(id, 0, 2, true);
-        sample.voices.push_back({id, 1, second, second - 0.1, transit_s, transit_s, true});
+        const std::optional<double> taken_s = transit_s(id);
+        if (!taken_s) continue;
+        census.hear({id, {}, *taken_s});
+        census.measure(id, 30, 2, true);
+        sample.voices.push_back({id, 1, second, second - 0.1, *taken_s, *taken_s, true});
       }
       witnesses = census.count(300, sample, kKnowsTime);
     }
-    EXPECT_EQ(witnesses.can_object(), timely == 10);
-    EXPECT_EQ(witnesses.may_have_had_ten, timely == 10);
+    return witnesses;
+  }
+
+  std::vector<DeviceId> ids;
+  Census census;
+  std::uint32_t second = 0;
+};
+
+TEST(Census, NeighboursAreNoWitnessesWhileAllDatagramsComeLate) {
+  TimedCrowd crowd(12);
+  EXPECT_TRUE(crowd.run(30, [](DeviceId) { return 0.7; }).are_heard());
+  EXPECT_FALSE(crowd.run(1, [](DeviceId) { return 0.8; }).are_heard());
+  EXPECT_FALSE(crowd.run(7, [](DeviceId) { return 0.8; }).can_object());
+  EXPECT_FALSE(crowd.run(30, [](DeviceId) { return 5.0; }).can_object());
+  EXPECT_TRUE(crowd.run(1, [](DeviceId id) { return id == 1 ? 0.1 : 1.5; }).can_object());
+  EXPECT_TRUE(crowd.run(kEnvelope.later_inquiry_s, [](DeviceId) { return 0.1; }).are_heard());
+}
+
+TEST(Census, LateCopiesOfLostDatagramsExcludeNoWitness) {
+  for (const unsigned lost_of_100 : {2, 40, 60}) {
+    std::mt19937 random(lost_of_100);
+    TimedCrowd crowd(10);
+    Witnesses witnesses;
+    for (int epoch = 0; epoch < 1000; ++epoch) {
+      witnesses = crowd.run(1, [&](DeviceId) { return random() % 100 < lost_of_100 ? 1.5 : 0.02; });
+      ASSERT_TRUE(witnesses.can_object()) << lost_of_100 << " " << epoch;
+      ASSERT_TRUE(witnesses.is_link_wide);
+      ASSERT_EQ(witnesses.present, crowd.ids);
+    }
+    EXPECT_TRUE(witnesses.may_have_had_ten);
+  }
+}
+
+TEST(Census, TheLateLeaveRoomForTenWitnessesOnlyIfTheListHasTenMore) {
+  for (const DeviceId silent : {9, 10}) {
+    const Witnesses witnesses = TimedCrowd(silent + 8).run(80, [&](DeviceId id) {
+      return id <= silent ? std::nullopt : std::optional(1.0);
+    });
+    EXPECT_EQ(witnesses.can_object(), silent == 10);
+    EXPECT_EQ(witnesses.may_have_had_ten, silent == 10);
   }
 }
 
 // It is sent at 0.1 s, after the first window has begun, and is over 4 s old at the fourth census.
 TEST(Census, ALateDatagramOfAnyKindExcludesItsSenderFromAWideRepeaterInTheWindowsWithinFourSeconds) {
-  std::vector<DeviceId> ids(12);
+  std::vector<DeviceId> ids(kMostLostInARow);
   std::iota(ids.begin(), ids.end(), 1);
   for (const bool knows_time : {true, false}) {
     Census census;
@@ -261,12 +295,14 @@ TEST(Census, LatePeersExcludeNoNeighbourThatTheLinkHasNoRoomFor) {
     Census census;
     census.list(ids);
     Witnesses witnesses;
-    for (int epoch = 0; epoch < 30; ++epoch) {
+    for (std::uint32_t second = 1; second <= 30; ++second) {
+      link::Sample sample{.places = 8, .drawn = {}, .left_out = left_out, .age_s = second + 0.2};
       for (DeviceId id = 1; id <= 8; ++id) {
+        sample.voices.push_back({id, 1, second, second - 0.1, 2, 2, true});
         census.hear({id, {}, 2});
         census.measure(id, 30, 2, true);
       }
-      witnesses = census.count(40, {.places = 8, .drawn = {}, .left_out = left_out}, kKnowsTime);
+      witnesses = census.count(40, sample, kKnowsTime);
     }
     EXPECT_EQ(witnesses.can_object(), left_out >= kEnvelope.sound_neighbours);
   }

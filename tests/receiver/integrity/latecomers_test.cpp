@@ -85,9 +85,8 @@ TEST(Latecomers, ALateVoiceBringsNone) {
   link::Sample sample = hearing({});
   sample.voices.push_back({.from = 2, .least_transit_s = 2, .is_dated = true});
   Latecomers latecomers;
-  EXPECT_EQ(latecomers.count(sample), 0);
-  sample.voices.front().least_transit_s = 0;
-  EXPECT_EQ(latecomers.count(sample), 0) << "nor does one that then comes in time by chance";
+  EXPECT_EQ(latecomers.count(sample, true), 0);
+  EXPECT_EQ(Latecomers().count(sample, false), 4) << "unless it may be the copy of a lost one";
 }
 
 // How many may have come in each of `epochs`, after one datagram that took `transit_s`.
@@ -99,7 +98,7 @@ std::vector<std::size_t> after_a_late_voice(double transit_s, int epochs) {
   Latecomers latecomers;
   std::vector<std::size_t> counts;
   for (int epoch = 0; epoch < epochs; ++epoch, ++sample.age_s) {
-    counts.push_back(latecomers.count(sample));
+    counts.push_back(latecomers.count(sample, true));
     sample.voices.clear();
   }
   return counts;

@@ -46,13 +46,15 @@ struct Past {
     std::vector<DeviceId> listed(neighbours + silent);
     std::iota(listed.begin(), listed.end(), 1);
     PastWitnesses past;
+    LateLink late_link;
     std::vector<Verdict> verdicts;
     for (int second = 1; second <= kRunS; ++second) {
       link::Sample& sample = samples[second - 1];
       sample.age_s = second;
       sample.left_out = left_out;
       sample.is_discovered = is_discovered;
-      verdicts.push_back(past.add(sample, true, second <= wide_until_s, listed));
+      late_link.hear(sample);
+      verdicts.push_back(past.add(sample, true, second <= wide_until_s, listed, late_link));
     }
     return verdicts;
   }
@@ -118,13 +120,15 @@ TEST(PastWitnesses, OnlyItsOwnLateDatagramExcludesAListedNeighbour) {
 }
 
 TEST(PastWitnesses, ALateDatagramExcludesItsSenderForItsWholeFourSeconds) {
-  std::vector<DeviceId> listed(10);
+  std::vector<DeviceId> listed(40);
   std::iota(listed.begin(), listed.end(), 1);
   PastWitnesses past;
   link::Sample sample{.drawn = {}, .age_s = 4.2};
   for (const DeviceId id : listed) sample.voices.push_back({id, 1, 0, 1.9, kLateS, kLateS, true});
-  EXPECT_EQ(past.add(sample, true, true, listed), Verdict::kExcluded);
-  EXPECT_EQ(past.add({.drawn = {}, .age_s = 5.2}, true, true, listed), Verdict::kUndecided);
+  LateLink late_link;
+  late_link.hear(sample);
+  EXPECT_EQ(past.add(sample, true, true, listed, late_link), Verdict::kExcluded);
+  EXPECT_EQ(past.add({.drawn = {}, .age_s = 5.2}, true, true, listed, late_link), Verdict::kUndecided);
 }
 
 TEST(PastWitnesses, AThinLinkMakesNone) {
@@ -132,10 +136,11 @@ TEST(PastWitnesses, AThinLinkMakesNone) {
   EXPECT_EQ(Past{.wide_until_s = 4}.verdict(), Verdict::kPossible);
 }
 
-TEST(PastWitnesses, ALateLinkMakesNoneThoughSomeDatagramsComeInTime) {
+// So it is on a quick link whose lost datagrams an outsider repeats.
+TEST(PastWitnesses, LateDatagramsAmongTimelyOnesExcludeNoOne) {
   std::mt19937 random(1);
   const auto late = [&](double) { return std::uniform_real_distribution(0.05, 2.5)(random); };
-  EXPECT_EQ((Past{.neighbours = 20, .delay_s = late}.verdict()), Verdict::kExcluded);
+  EXPECT_EQ((Past{.neighbours = 20, .delay_s = late}.verdict()), Verdict::kPossible);
 }
 
 TEST(PastWitnesses, EarlyStampsShowALateLinkOnlyOnceTheyHaveTurnedOutRight) {

@@ -13,6 +13,7 @@
 // - "# most early lines: 70": lines still come before their window in each run, and at most this many.
 // - "# open: other_seed": this run still fails, and is kept in open/ as NAME_other_seed.toml.
 // - "# compare with: solo": also run it without links, and check that it is never worse than alone.
+// - "# compare with: solo, by sound bounds": the same, but every fix is judged by those.
 // - "# breaks: bounds, claim lever": what an open scenario breaks. Anything else fails the test. With
 //   "compare with: solo", the default is never_worse_than_alone.
 // - "# most breaches: 3": the ceiling on an open scenario's broken promises and false claims. It is required.
@@ -156,11 +157,11 @@ void expect_fixes_or_reasons(const SecondsByDevice& pooled, const std::vector<st
 // The breaches of "never worse than alone" that remain if each fix that rests on the assistance's 10 km is
 // judged by its sound bounds. A twin excuses only those wide bounds.
 std::uint64_t breaches_by_sound_bounds(const world::World& world, const SecondsByDevice& stated,
-                                       const SecondsByDevice& solo) {
+                                       const SecondsByDevice& solo, double wide_m = world::kMaxBadAssistM) {
   SecondsByDevice pooled = stated;
   for (auto& [device, seconds] : pooled) {
     for (auto& [epoch, second] : seconds) {
-      if (second.bound_h_m < world::kMaxBadAssistM) continue;
+      if (second.bound_h_m < wide_m) continue;
       second.bound_h_m = second.sound_bound_h_m;
       second.bound_v_m = second.sound_bound_v_m;
     }
@@ -188,11 +189,16 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
   const std::optional<std::string> refused = recorded(file, "may refuse under");
   if (refused && scenario.seed == world::load_scenario(file).seed)
     expect_fault_was_met(world, pooled, *refused);
-  if (recorded(file, "compare with") == "solo") {
+  const bool by_sound_bounds = recorded(file, "compare with") == "solo, by sound bounds";
+  if (by_sound_bounds || recorded(file, "compare with") == "solo") {
     options.solo = true;
     SecondsByDevice solo;
     simulate_and_check(world, options, keep_in(solo));
-    check_never_worse(world, pooled, solo, tally);
+    if (by_sound_bounds) {
+      EXPECT_EQ(breaches_by_sound_bounds(world, pooled, solo, 0), 0);
+    } else {
+      check_never_worse(world, pooled, solo, tally);
+    }
     // No ceiling of an open bug covers these.
     check::Tally sound;
     check_sound_bounds_never_worse(world, pooled, solo, sound);
