@@ -118,6 +118,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   const std::size_t unlisted = sample.likely_crowd - std::min(witnesses.neighbours, sample.likely_crowd);
   witnesses.neighbours += unlisted;
   witnesses.undecided += real(unlisted);
+  witnesses.listed_fifth = std::max(fifth_of(witnesses.neighbours), former_crowds_.most_wrong());
+  witnesses.allowed_fifth = draws_.most_wrong();
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   std::size_t heard = 0;
   late_link_.hear(sample);
@@ -136,6 +138,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     }
     neighbour.record.end_epoch();
   }
+  witnesses.has_room = 2 * heard <= sample.places;
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
 
   // Beacons get lost as messages do, so a list that is made from them needs the same room.

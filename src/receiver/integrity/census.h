@@ -37,6 +37,12 @@ struct Witnesses {
   std::vector<DeviceId> present{};
   std::size_t latecomers = 0;  // unlisted, though they may have come with a neighbour that is newly heard
 
+  // How many of all the neighbours may be wrong: by the crowds that have been listed, and with the margin for
+  // hidden ones that `wrong_peers` has.
+  std::size_t listed_fifth = 0;
+  std::size_t allowed_fifth = 0;
+  bool has_room = false;  // for as many peers again, so those that are heard are no sample
+
   double heard() const { return known + deaf + late + maybe_late; }
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
   double spare() const { return known + undecided - needed; }

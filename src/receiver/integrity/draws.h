@@ -18,6 +18,8 @@ class Draws {
   Draws(const link::Sample& sample, std::size_t listed, std::size_t formerly_wrong);
 
   WrongPeers wrong_among(std::span<const DeviceId> pool) const;
+  // Of all the neighbours, as wrong_among() takes it.
+  std::size_t most_wrong() const { return wrong_; }
   // States the counts that beacons gave.
   void claim(hal::Claims& claims) const;
 

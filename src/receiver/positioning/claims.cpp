@@ -37,6 +37,8 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
                 region.vertical_m, {.own_signal = Premise::OwnSignal::kSound})
         .places = {{.at_s = kMiddleS}};
   }
+  // It takes the place of the count of wrong peers, so it must hold whoever is wrong.
+  if (setting.vouched) state("vouched_pool", verdict.bound.levels, {});
   if (!setting.doubt.is_open) claims.limit("own_signal_sound", Quantity::kOwnSignalOffsetM, 0);
 }
 
@@ -173,7 +175,7 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   state_venue(setting, claims);
   state_rides(input, setting, sums, verdict, claims);
   state_felt_ride(input.own_ride.felt, claims);
-  const bool trusts_count = counts_peers && !setting.doubts_all_peers;
+  const bool trusts_count = counts_peers && !setting.doubts_all_peers && !setting.vouched;
   if (sums.pool && trusts_count) state_wrong_peers(input, setting, claims);
   if (sums.pool) state_lever(input, setting, sums, claims);
   input.monitor.claim(claims, trusts_count);

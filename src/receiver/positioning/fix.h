@@ -69,6 +69,9 @@ struct Setting {
   // the fix's risk, and a second is what the own signal has confirmed of the pool.
   std::vector<Region> without_peers;
   bool doubts_all_peers = false;  // so an audit gets no claim of how many are wrong
+  // A crowd that is no longer heard has bounded the pool so, and `wrong_peers` leaves out part of its fifth.
+  // The regions of `without_peers` are no narrower.
+  std::optional<Region> vouched;
 
   // Of the pool, with the fewest wrong peers that are allowed for.
   const Geometry& geometry() const { return geometries.front(); }

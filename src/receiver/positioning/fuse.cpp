@@ -315,8 +315,11 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
     fusion.findings.is_loose = !is_tied_to_pool(setting);
     // A guest has no samples to check by.
-    if (input.monitor.witnesses().is_discovered && input.lag_s == 0)
+    if (input.monitor.witnesses().is_discovered && input.lag_s == 0) {
       fusion.findings.pool_check = check_pool(input, contributions, *sums.pool, setting);
+      fusion.findings.pool = input.monitor.sighting_of(setting, sums.pool->solution);
+      fusion.findings.is_vouched = setting.vouched.has_value();
+    }
   }
 
   fusion.findings.time_limit_s = time_limit_s;

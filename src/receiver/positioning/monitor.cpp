@@ -169,6 +169,7 @@ void Monitor::follow_unlogged(const Own& own) {
 
 void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) const {
   setting.wrong_peers = trusts_no_peer ? witnesses_.wrong_peers : wrong_peers();
+  if (sums.pool && !trusts_no_peer) rest_on_former_crowd(setting, sums.pool->solution);
   setting.usual_power = power_.usual();
   const double storm = sums.storm();
   if (sums.pool) setting.earlier = storm_.added_to(venue_noise_.earlier(sums.pool->solution.ranges), storm);
@@ -209,6 +210,39 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
     setting.lately.push_back(region_of(place));
 }
 
+integrity::VouchedPool::Sighting Monitor::sighting_of(const Setting& setting, const Solution& pool) const {
+  return {age_s_, setting.reference.moved(pool.position_m).ecef, setting.velocity_m_s + pool.velocity_m_s,
+          std::sqrt(pool.expected_m2.topLeftCorner<2, 2>().trace())};
+}
+
+// Some peers can turn wrong without moving the pool, so a quarter of them still count. A small group gets no
+// such credit, since none of its members can check another.
+void Monitor::rest_on_former_crowd(Setting& setting, const Solution& pool) const {
+  const auto heard = static_cast<std::size_t>(std::lround(witnesses_.heard()));
+  const std::size_t wrong = std::max(heard / 4, integrity::fifth_of(heard) + repeater_.near_antenna);
+  const bool has_crowd_gone = witnesses_.has_room && 3 * witnesses_.listed_fifth > heard;
+  if (!has_crowd_gone || heard < integrity::kEnvelope.sound_neighbours || repeater_.is_shown ||
+      setting.wrong_peers.most() <= wrong)
+    return;
+  const auto levels = vouched_.levels(sighting_of(setting, pool), witnesses_.listed_fifth);
+  if (!levels) return;
+  setting.wrong_peers = integrity::WrongPeers::exactly(wrong);
+  setting.vouched = {pool.position_m, levels->level_m, levels->vertical_m};
+}
+
+void Monitor::follow_pool(const Findings& findings) {
+  const integrity::VouchedPool::Sighting& pool = *findings.pool;
+  vouched_.follow(pool);
+  if (!findings.by_peers || findings.is_vouched) return;
+  // A list can grow while its crowd leaves. Witnesses who outnumber the wrong by far would show a few more.
+  std::size_t wrong = witnesses_.allowed_fifth;
+  if (witnesses_.known > 2.5 * static_cast<double>(witnesses_.wrong_peers.likely())) wrong += wrong / 4;
+  const integrity::Place& place = *findings.by_peers;
+  vouched_.vouch(pool, wrong,
+                 {integrity::horizontal_m(pool.ecef, place.ecef) + place.level_m,
+                  integrity::vertical_m(pool.ecef, place.ecef) + place.vertical_m});
+}
+
 PoolCheck Monitor::pool_check_after(const PoolCheck::Sighting& sighting) const {
   constexpr double kPoolSigmas = 5;
   PoolCheck check = pool_check_;
@@ -227,6 +261,11 @@ void Monitor::doubt_pool(Setting& setting, const Solution& pool, const PoolCheck
   // The check is of the horizontal position. A pool that has that right is taken to have the height right.
   if (std::isfinite(check.reach_m())) setting.without_peers.push_back({pool.position_m, check.reach_m(), 0});
   setting.doubts_all_peers = !check.is_settled();
+  if (!setting.vouched) return;
+  for (Region& region : setting.without_peers) {
+    region.level_m = std::max(region.level_m, setting.vouched->level_m);
+    region.vertical_m = std::max(region.vertical_m, setting.vouched->vertical_m);
+  }
 }
 
 // The pool then only gives the place, and the levels of a sound signal.
@@ -365,6 +404,7 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
 void Monitor::learn(const Findings& findings) {
   if (findings.is_loose) recent_.forget_velocity();
   if (findings.by_peers) own_signal_.compare(*findings.by_peers);
+  if (findings.pool) follow_pool(findings);
   if (findings.pool_check) pool_check_ = *findings.pool_check;
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);

@@ -6,6 +6,7 @@
 #include "integrity/own_signal.h"
 #include "integrity/repeater.h"
 #include "integrity/venue_noise.h"
+#include "integrity/vouched_pool.h"
 #include "positioning/anchored_fix.h"
 #include "positioning/bound_cause.h"
 #include "positioning/fix.h"
@@ -65,6 +66,7 @@ class Monitor {
   }
   // The check of a pool that beacons list, as this epoch would leave it.
   PoolCheck pool_check_after(const PoolCheck::Sighting& sighting) const;
+  integrity::VouchedPool::Sighting sighting_of(const Setting& setting, const Solution& pool) const;
   bool is_pool_unchecked() const {
     return witnesses_.is_discovered && pool_check_.has_begun() && !pool_check_.is_settled();
   }
@@ -108,6 +110,8 @@ class Monitor {
     double storm = integrity::kNoStorm;  // by the misfit
     bool is_loose = false;               // ranges do not tie the device to its pool
     std::optional<PoolCheck> pool_check{};
+    std::optional<integrity::VouchedPool::Sighting> pool{};  // if beacons list it
+    bool is_vouched = false;                                 // `by_peers` rests on a crowd that has gone
   };
   // After the fix, if no own part was durable: keeps the signal's track going for later epochs.
   void follow_unlogged(const Own& own);
@@ -125,6 +129,8 @@ class Monitor {
   void count_witnesses(const Observation& observation);
   void test_for_repeater(const Observation& observation);
   void follow_shown_repeater();
+  void rest_on_former_crowd(Setting& setting, const Solution& pool) const;
+  void follow_pool(const Findings& findings);
   bool may_be_repeated() const { return repeater_.is_possible() || repeated_epochs_ > 0; }
   std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
@@ -143,6 +149,7 @@ class Monitor {
   integrity::Census census_;
   integrity::OwnSignal own_signal_;
   PoolCheck pool_check_;
+  integrity::VouchedPool vouched_;
   integrity::PowerMonitor power_;
   integrity::VenueNoise venue_noise_;
   integrity::VenueNoise own_harshness_;

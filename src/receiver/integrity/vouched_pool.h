@@ -1,0 +1,44 @@
+// A crowd that has left looks like one that is cut off, so by beacons its whole fifth may be among the peers
+// that remain. But while the crowd was there, it bounded the pool whichever fifth was wrong. That bound
+// outlasts the crowd for as long as the pool goes on as its Doppler shifts say, since a later move is a step.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "integrity/place.h"
+
+namespace canopy::integrity {
+
+class VouchedPool {
+ public:
+  // One epoch's solution of the pool.
+  struct Sighting {
+    double at_s = 0;
+    Vec3 ecef = Vec3::Zero();
+    Vec2 velocity_m_s = Vec2::Zero();
+    double sigma_m = 0;  // horizontal
+  };
+  struct Levels {
+    double level_m = kUnbounded;
+    double vertical_m = kUnbounded;
+  };
+
+  // The narrowest levels that this pool has had beside so many wrong neighbours, unless it has stepped since.
+  std::optional<Levels> levels(const Sighting& sighting, std::size_t wrong) const;
+
+  // Ends an epoch.
+  void follow(const Sighting& sighting);
+  // After that: the sighting had these levels if `wrong` neighbours and the own signal were wrong.
+  void vouch(const Sighting& sighting, std::size_t wrong, const Levels& levels);
+
+ private:
+  bool has_lapsed(double at_s) const;
+  // From where the track expects it. Nothing if that is a step.
+  std::optional<Vec3> stray_m(const Sighting& sighting) const;
+
+  std::optional<Sighting> track_;
+  std::map<std::size_t, Levels> by_wrong_;
+};
+
+}  // namespace canopy::integrity

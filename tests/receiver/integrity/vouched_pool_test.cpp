@@ -1,0 +1,51 @@
+#include "integrity/vouched_pool.h"
+
+#include <gtest/gtest.h>
+
+namespace canopy::integrity {
+namespace {
+
+VouchedPool::Sighting at(double time_s, double east_m, double east_m_s = 0) {
+  const Vec3 origin = gnss::to_ecef({47.6, -122.3, 20});
+  return {time_s, origin + from_east_north(origin, {east_m, 0}), {east_m_s, 0}, 3};
+}
+
+// At 0 s, to 40 m beside 15 wrong neighbours and to 150 m beside 20.
+VouchedPool vouched(double east_m_s = 0) {
+  VouchedPool pool;
+  pool.follow(at(0, 0, east_m_s));
+  pool.vouch(at(0, 0, east_m_s), 15, {40, 50});
+  pool.vouch(at(0, 0, east_m_s), 20, {150, 200});
+  return pool;
+}
+
+TEST(VouchedPool, HasOnlyTheLevelsOfACrowdThatWasLargeEnough) {
+  EXPECT_EQ(vouched().levels(at(1, 5), 15).value().level_m, 40);
+  EXPECT_EQ(vouched().levels(at(1, 5), 16).value().level_m, 150);
+  EXPECT_FALSE(vouched().levels(at(1, 5), 21));
+}
+
+TEST(VouchedPool, LastsThroughARideThatItsDopplerShiftsShow) {
+  VouchedPool pool = vouched(40);
+  for (int second = 1; second < 1000; ++second) pool.follow(at(second, 40 * second, 40));
+  EXPECT_TRUE(pool.levels(at(1000, 40'000, 40), 15));
+}
+
+TEST(VouchedPool, EndsForGoodWithAStepButNotWithOneStrayPlace) {
+  VouchedPool pool = vouched();
+  EXPECT_FALSE(pool.levels(at(1, 35), 15));
+  pool.follow(at(1, 35));
+  EXPECT_TRUE(pool.levels(at(2, 0), 15));
+  for (int second = 2; second < 100; ++second) {
+    ASSERT_FALSE(pool.levels(at(second, 35), 15)) << second;
+    pool.follow(at(second, 35));
+  }
+}
+
+TEST(VouchedPool, EndsWithAGapThatCanHideAJump) {
+  EXPECT_TRUE(vouched().levels(at(4, 0), 15));
+  EXPECT_FALSE(vouched().levels(at(5, 0), 15));
+}
+
+}  // namespace
+}  // namespace canopy::integrity

@@ -1,0 +1,57 @@
+// By beacons, a train that has left a platform looks like one whose datagrams are all lost.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "twins.h"
+
+#ifndef __SANITIZE_ADDRESS__  // they would take too long
+namespace canopy::sweep {
+namespace {
+
+struct Counts {
+  int covered = 0;
+  int narrow = 0;
+  int wrong = 0;
+};
+
+// Of the platform's 120 seconds from 24 s on. The train is last heard at 14 s.
+Counts after_the_train(std::string_view event) {
+  const world::World world(world::parse_scenario(fmt::format(R"(
+      duration_s = 34
+      link = {{multicast = true, listed = false}}
+      venue = [{{name = "platform", devices = 12, radius_m = 90, churn_per_min = 0, cn0_dbhz = [19, 23]}},
+               {{name = "train", devices = 45, radius_m = 90, churn_per_min = 0}}]
+      event = [{{kind = "kill", venue = "train", at_s = 0, for_s = 6}},
+               {{kind = "link", venue = "train", at_s = 14, for_s = 99, loss = 0.9999}}, {}])",
+                                                             event)));
+  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
+  Counts counts;
+  for (DeviceId id = 1; id <= 12; ++id) {
+    for (const auto& [epoch, second] : seconds.at(id)) {
+      if (epoch < world.first_epoch() + 24 || !second.covered) continue;
+      ++counts.covered;
+      counts.narrow += second.fix && second.bound_h_m <= 75 ? 1 : 0;
+      counts.wrong += is_wrong(second) ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
+TEST(PassingTrain, LeavesASoundPlatformItsNarrowBounds) {
+  const Counts counts = after_the_train("");
+  EXPECT_GE(counts.narrow, 100);
+  EXPECT_EQ(counts.wrong, 0);
+}
+
+TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
+  for (const double at_s : {0.0, 13.9}) {
+    const Counts counts = after_the_train(
+        fmt::format("{{kind = 'liar', venue = 'platform', at_s = {}, for_s = 99, offset_m = 80}}", at_s));
+    EXPECT_GE(counts.covered, 100) << at_s;
+    EXPECT_EQ(counts.wrong, 0) << at_s;
+  }
+}
+
+}  // namespace
+}  // namespace canopy::sweep
+#endif
