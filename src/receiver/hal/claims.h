@@ -79,8 +79,9 @@ struct Limit : Claim {
   Quantity quantity = Quantity::kOwnSignalOffsetM;
   double most = kNoLimit;
   double least = -kNoLimit;
-  // Zero for a claim that shares the fix's risk, so that one miss fails a run. Otherwise the bound allows for
-  // a miss with this probability, and the checker holds the misses to that rate.
+  // Zero for a claim that shares the fix's risk, so that one miss fails a run. Otherwise it is a lower rung,
+  // which is passed with this probability. The checker allows that only beside a higher limit that shares the
+  // risk.
   double risk = 0;
   double for_s = 0;  // or since the process started, if that is less
   // Only neighbours within this distance on the link's ring count.

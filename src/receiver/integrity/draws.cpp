@@ -34,7 +34,6 @@ void Draws::claim(hal::Claims& claims) const {
     hal::Limit& limit = claims.limit(kind, hal::Quantity::kHiddenNeighbours, static_cast<double>(most));
     limit.peers = std::move(besides);
     limit.for_s = *counted_for_s_;
-    limit.risk = link::kCountRisk;
     return limit;
   };
   state("crowd", crowd_, {});
@@ -43,9 +42,10 @@ void Draws::claim(hal::Claims& claims) const {
 
 WrongPeers Draws::wrong_among(std::span<const DeviceId> pool) const {
   const std::size_t limit = std::min(pool.size(), wrong_);
+  const double left_by_counts = counted_for_s_ ? 1 - link::kCountRisk / kSampleRisk : 1;
   const auto by_draw = [&](std::size_t size, std::size_t beyond, double risk_share) {
     if (size > kLargestDraw) return WrongPeers::exactly(limit);
-    return most_wrong_peers(crowd_, size, wrong_of_crowd_, risk_share).plus(beyond, limit);
+    return most_wrong_peers(crowd_, size, wrong_of_crowd_, left_by_counts * risk_share).plus(beyond, limit);
   };
   WrongPeers least = by_draw(
       drawn_.size() + hidden_,

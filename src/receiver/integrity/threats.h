@@ -88,7 +88,8 @@ struct ThreatRow {
 };
 inline constexpr double kLastingRisk = 3.2e-8;
 inline constexpr double kRareRisk = 4e-9;
-// That a sample of the neighbours holds more wrong peers than the last rung of WrongPeers.
+// That a sample of the neighbours holds more wrong peers than the last rung of WrongPeers, or that
+// beacons have hidden more neighbours than it allows for.
 inline constexpr double kSampleRisk = 4e-9;
 // That the anchors' region misses the device.
 inline constexpr double kAnchorRisk = 1e-9;

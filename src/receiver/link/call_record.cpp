@@ -8,7 +8,9 @@ namespace {
 
 // Two beacons of each neighbour, and their transit.
 constexpr LocalNs kShortestWindowNs = 2 * kNsPerSecond + kTransitNs;
-constexpr LocalNs kMemoryNs = 64 * kNsPerSecond;
+constexpr LocalNs kMemoryNs = CallRecord::kMostWindows * kNsPerSecond;
+// Of a count that is no claim.
+constexpr double kRoughTail = 2.5e-4;
 
 // The chance that so many beacons are all lost. A part of a beacon is the chance that one more was sent.
 double all_lost(double beacons) {
@@ -40,7 +42,10 @@ std::size_t most_failures(std::size_t successes, double odds, double tail) {
   double chance = 1;
   for (std::size_t count = mode; count > 0 && chance > negligible; --count) sum += chance /= step(count - 1);
   std::size_t count = mode;
-  for (chance = 1; chance * step(count) > negligible; ++count) sum += chance *= step(count);
+  for (chance = 1; chance * step(count) > negligible; ++count) {
+    if (count > 2 * CallRecord::kAnyNumber) return CallRecord::kAnyNumber;
+    sum += chance *= step(count);
+  }
   for (double beyond = 0; count > 0 && beyond + chance <= tail * sum; chance /= step(--count))
     beyond += chance;
   return std::min(count, CallRecord::kAnyNumber);
@@ -49,10 +54,11 @@ std::size_t most_failures(std::size_t successes, double odds, double tail) {
 // What a time that ends at the present says of the neighbours that were unknown at its start.
 struct CallRecord::Window {
   LocalNs length = 0;
-  std::size_t news = 0;     // those of them that have been heard
-  double odds = 0;          // that one of them has not
-  bool is_whole = false;    // each cell of the arc was listened to for a beacon's time
-  double missed_young = 0;  // the expected number that began within the window, in cells that were not
+  std::size_t news = 0;       // those of them that have been heard
+  double odds = 0;            // that one of them has not
+  bool is_whole = false;      // each cell of the arc was listened to for a beacon's time
+  double missed_young = 0;    // the expected number that began within the window, in cells that were not
+  std::size_t forgotten = 0;  // within it. These were known at its start, and are hidden too
 };
 
 void CallRecord::add(const Call& call) {
@@ -64,6 +70,11 @@ void CallRecord::add(const Call& call) {
 void CallRecord::add_news(std::size_t cell, bool is_called, LocalNs began_at, LocalNs now) {
   news_.push_back({cell, is_called, began_at, now});
   while (now - news_.front().at > kMemoryNs) news_.pop_front();
+}
+
+void CallRecord::add_forgotten(std::size_t cell, LocalNs now) {
+  forgotten_.push_back({cell, now});
+  while (now - forgotten_.front().at > kMemoryNs) forgotten_.pop_front();
 }
 
 // Each is a second longer than the one before.
@@ -84,6 +95,8 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
   std::vector<const News*> counted;
   auto call = calls_.rbegin();
   auto news = news_.rbegin();
+  auto gone = forgotten_.rbegin();
+  std::size_t forgotten = 0;
   LocalNs to = now - kTransitNs;
   for (LocalNs from = now - kShortestWindowNs; now - from <= kMemoryNs; to = from, from -= kNsPerSecond) {
     listen(open, from, to);
@@ -94,6 +107,7 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
     for (; news != news_.rend() && news->at > from; ++news) {
       if (news->cell < arc) counted.push_back(&*news);
     }
+    for (; gone != forgotten_.rend() && gone->at > from; ++gone) forgotten += gone->cell < arc ? 1 : 0;
     // Those that started with this device may have sent their first beacons a second later.
     const bool is_start = from <= first_call_at + kNsPerSecond;
     const std::size_t old =
@@ -108,7 +122,8 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
     }
     const auto cells = static_cast<double>(arc);
     all.push_back({now - from, old, odds_of(lost, cells), unlistened == 0,
-                   is_start || young == 0 ? 0 : static_cast<double>(young) * odds_of(unlistened, cells)});
+                   is_start || young == 0 ? 0 : static_cast<double>(young) * odds_of(unlistened, cells),
+                   forgotten});
     if (from <= first_call_at) break;
   }
   return all;
@@ -116,24 +131,34 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
 
 // Every whole window bounds those that were in reach before it, so the least of those bounds holds for the
 // longest. Later arrivals show only as news in the shorter windows. A whole margin on those would allow for a
-// crowd at all times, so each new sender halves the tail until it is kTail.
-CallRecord::Hidden CallRecord::hidden(std::size_t arc, const Call& open) const {
-  const std::vector<Window> all = windows(arc, open);
+// crowd at all times, so each new sender halves the tail until it is kRoughTail.
+CallRecord::Hidden CallRecord::least_of(std::span<const Window> all, double tail) {
   const auto whole = std::ranges::find_if(all.begin(), all.end() - 1, &Window::is_whole);
   std::size_t arrivals = 0;
   for (const Window& window : std::span(all.begin(), whole + 1)) {
-    const double tail = std::max(std::exp2(-static_cast<double>(window.news)), kTail);
+    const double by_news = std::max(std::exp2(-static_cast<double>(window.news)), kRoughTail);
     const auto young = static_cast<std::size_t>(std::min<double>(window.missed_young, kAnyNumber));
-    arrivals = std::max(arrivals, most_failures(window.news, window.odds, tail) + young);
+    arrivals = std::max(arrivals, most_failures(window.news, window.odds, by_news) + young);
   }
   Hidden least;
   for (const Window& window : std::span(whole, all.end())) {
-    const std::size_t most = std::max(most_failures(window.news + 1, window.odds, kTail), arrivals);
+    const std::size_t most =
+        std::max(most_failures(window.news + 1, window.odds, tail) + window.forgotten, arrivals);
     // A neighbour's first beacon leaves within a second of its start.
     if (most < least.most) least = {most, to_s(window.length) + 1};
     if (most == arrivals) break;
   }
   return least;
+}
+
+CallRecord::Hidden CallRecord::hidden(std::size_t arc, const Call& open) const {
+  return least_of(windows(arc, open), kTail);
+}
+
+std::size_t CallRecord::worth_seeking(std::size_t arc, const Call& open) const {
+  std::vector<Window> all = windows(arc, open);
+  for (Window& window : all) window.forgotten = 0;
+  return least_of(all, kRoughTail).most;
 }
 
 }  // namespace canopy::link

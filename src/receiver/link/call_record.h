@@ -10,6 +10,7 @@
 #include <bitset>
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "hal/network.h"
@@ -31,8 +32,11 @@ std::size_t most_failures(std::size_t successes, double odds, double tail);
 class CallRecord {
  public:
   using Cells = std::bitset<hal::kCells>;
-  // The chance that one bound is too small. A count is the least of several, which mostly fail together.
-  static constexpr double kTail = kCountRisk / 4;
+  static constexpr int kMostWindows = 64;
+  // The chance that one bound is too small. A sample's counts are the least of so many: one for each length
+  // of window in two arcs, and one for each count that goes beyond either arc.
+  static constexpr int kMostBounds = 2 * (kMostWindows + 10);
+  static constexpr double kTail = kCountRisk / kMostBounds;
   // Stands for a count that nothing limits.
   static constexpr std::size_t kAnyNumber = 10'000;
 
@@ -57,8 +61,13 @@ class CallRecord {
   void add(const Call& call);
   // A new sender, whose first beacon left at `began_at` or later. `is_called` is said of its cell.
   void add_news(std::size_t cell, bool is_called, LocalNs began_at, LocalNs now);
+  // A silent neighbour has been taken off the list, though its beacons may only have been lost.
+  void add_forgotten(std::size_t cell, LocalNs now);
   // `open` is the call that is going on, and ends at the present.
+  // No neighbour is taken to have sent more than its rates.
   Hidden hidden(std::size_t arc, const Call& open) const;
+  // Those that more listening may find, with a small margin. It paces the calls, and no bound rests on it.
+  std::size_t worth_seeking(std::size_t arc, const Call& open) const;
 
  private:
   struct News {
@@ -67,12 +76,18 @@ class CallRecord {
     LocalNs began_at = 0;
     LocalNs at = 0;
   };
+  struct Forgotten {
+    std::size_t cell = 0;
+    LocalNs at = 0;
+  };
   struct Window;
 
   std::vector<Window> windows(std::size_t arc, const Call& open) const;
+  static Hidden least_of(std::span<const Window> all, double tail);
 
   std::deque<Call> calls_;
   std::deque<News> news_;
+  std::deque<Forgotten> forgotten_;
   std::optional<LocalNs> first_call_at_;
 };
 

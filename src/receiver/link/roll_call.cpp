@@ -16,6 +16,8 @@ using hal::kCells;
 // A dozen beacons a second go to all, so a small group needs no call. They take at most a tenth of a budget.
 constexpr int kToAllBytesS = 1250;
 constexpr int kToAllDivisor = 10;
+// At least this many bytes a second are left of a witness's 30 kbit/s.
+constexpr int kWitnessCapacity = 2900;
 // A device leaves the group of all while that brings more than this many times its share, after a burst of so
 // many seconds. The budget's margin pays for the difference.
 constexpr double kToAllSlack = 1.3;
@@ -116,12 +118,14 @@ int RollCall::idle_load(int capacity) {
 int RollCall::load_of_all() const { return to_all_of(link_.capacity); }
 double RollCall::crowd_to_all() const { return std::max(load_of_all(), 1) / real(link_.beacon_bytes); }
 
-CallRecord::Rates RollCall::rates() const {
-  const double devices = std::max(remembered_, real(found_.size())) + 1;
+CallRecord::Rates RollCall::rates() const { return rates_among(real(found_.size()), crowd_to_all()); }
+
+CallRecord::Rates RollCall::rates_among(double neighbours, double crowds_to_all) const {
+  const double devices = std::max(remembered_, neighbours) + 1;
   const double air_s = devices * link_.beacon_air_s;
   const double in_all =
       air_s > 0 ? std::clamp(kAirShare * (1 - devices * link_.message_air_s) / air_s, kLeastRate, 1.0) : 1;
-  return {in_all, std::min(crowd_to_all() / devices, in_all)};
+  return {in_all, std::min(crowds_to_all / devices, in_all)};
 }
 
 int RollCall::reserve() const {
@@ -323,6 +327,7 @@ void RollCall::forget(LocalNs now) {
                       const bool is_gone =
                           now - found.heard_at > kept_ns && chances_ - found.chances > kChancesRemembered;
                       cells_[place_of(id)].listed -= is_gone ? 1 : 0;
+                      if (is_gone) record_.add_forgotten(place_of(id), now);
                       return is_gone;
                     });
 }
@@ -380,7 +385,7 @@ void RollCall::size_up(LocalNs now) {
 // The margin alone hides about ten devices for some seconds after any news, which no haste would change.
 void RollCall::choose_pace(LocalNs now) {
   call_.rates = rates();
-  const double hidden = real(record_.hidden(drawn_, call_).most);
+  const double hidden = real(record_.worth_seeking(drawn_, call_));
   const double listed = real(listed_in(drawn_));
   knows_few_ = !found_.empty() && hidden > listed;
   const int news = growth_.since(now - kGrowthNs);
@@ -484,10 +489,15 @@ bool RollCall::is_finding(LocalNs now) const {
 
 // An arc's own count also bounds any arc within it. Beyond it, points on the ring fall at random, so its
 // density bounds the rest.
-RollCall::Count RollCall::count_hidden(std::uint32_t draw, std::span<const std::uint32_t> others) const {
+RollCall::Count RollCall::count_among(double neighbours, std::uint32_t draw,
+                                      std::span<const std::uint32_t> others) const {
+  CallRecord::Call open = call_;
+  const CallRecord::Rates fewest = rates_among(
+      neighbours, std::min(crowd_to_all(), to_all_of(kWitnessCapacity) / real(link_.beacon_bytes)));
+  open.rates = {std::min(open.rates.in_all, fewest.in_all), std::min(open.rates.to_all, fewest.to_all)};
   const std::array arcs{std::min(arc_within(draw), tracked_), tracked_};
-  const CallRecord::Hidden in_draw = record_.hidden(arcs[0], call_);
-  const std::array counted{in_draw, arcs[1] == arcs[0] ? in_draw : record_.hidden(arcs[1], call_)};
+  const CallRecord::Hidden in_draw = record_.hidden(arcs[0], open);
+  const std::array counted{in_draw, arcs[1] == arcs[0] ? in_draw : record_.hidden(arcs[1], open)};
   const auto hidden_in = [&](std::size_t arc) {
     std::size_t least = CallRecord::kAnyNumber;
     for (std::size_t i = 0; i < arcs.size(); ++i) {
@@ -505,6 +515,17 @@ RollCall::Count RollCall::count_hidden(std::uint32_t draw, std::span<const std::
       hidden_in(arc_within(draw)), {}, hidden_in(kCells), std::max(counted[0].for_s, counted[1].for_s)};
   for (const std::uint32_t distance : others) count.in_others.push_back(hidden_in(arc_within(distance)));
   return count;
+}
+
+// The larger a crowd, the fewer beacons each member sends to all. So a crowd is excluded only at its own
+// rates. Each count bounds the crowd, and so the rates of the next.
+RollCall::Count RollCall::count_hidden(std::uint32_t draw, std::span<const std::uint32_t> others) const {
+  constexpr double kSettledShare = 0.9;
+  for (double most = real(found_.size() + CallRecord::kAnyNumber);;) {
+    Count count = count_among(most, draw, others);
+    const double before = std::exchange(most, real(found_.size() + count.in_all));
+    if (most >= kSettledShare * before) return count;
+  }
 }
 
 }  // namespace canopy::link

@@ -92,6 +92,8 @@ class RollCall {
   int load_of_all() const;
   double crowd_to_all() const;
   CallRecord::Rates rates() const;
+  CallRecord::Rates rates_among(double neighbours, double crowds_to_all) const;
+  Count count_among(double neighbours, std::uint32_t draw, std::span<const std::uint32_t> others) const;
   int reserve() const;
   double affordable_beacons() const;
 

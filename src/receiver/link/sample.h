@@ -24,8 +24,8 @@ struct Voice {
   bool is_fresh = true;  // otherwise it is a replay, or its sender's clock is far off
 };
 
-// The chance that a count of hidden neighbours is too small.
-inline constexpr double kCountRisk = 1e-3;
+// The chance that any of a sample's counts of hidden neighbours is too small. It is part of a fix's risk.
+inline constexpr double kCountRisk = 1e-9;
 
 // The neighbours within a distance on the ring.
 struct Draw {

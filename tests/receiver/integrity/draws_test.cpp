@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "hal/ring.h"
@@ -58,6 +59,35 @@ TEST_F(DrawsOf300, AMarginOnTheCrowdDoesNotThinOutTheWrongOfAFormerOne) {
   sample.yet_to_find = 300;
   sample.hidden_in_draw = 0;
   EXPECT_GE(wrong_among_first(100, 120), without_margin);
+}
+
+// The chance that a draw has more than `count` of the wrong fifth.
+double chance_of_more(std::size_t count, std::size_t drawn, std::size_t crowd) {
+  const auto log_ways = [](std::size_t of, std::size_t taken) {
+    const auto log_factorial = [](std::size_t n) { return std::lgamma(static_cast<double>(n + 1)); };
+    return log_factorial(of) - log_factorial(taken) - log_factorial(of - taken);
+  };
+  const std::size_t wrong = fifth_of(crowd);
+  double chance = 0;
+  for (std::size_t k = count + 1; k <= std::min(wrong, drawn); ++k)
+    chance += std::exp(log_ways(wrong, k) + log_ways(crowd - wrong, drawn - k) - log_ways(crowd, drawn));
+  return chance;
+}
+
+TEST_F(DrawsOf300, TheCountsTheDrawAndTheThreatsAddUpToTheRiskOfAFix) {
+  double on_each_bound = kLastingRisk;
+  for (const ThreatRow& row : kThreats) on_each_bound += row.prior < 1 ? row.risk : 0;
+  sample.other_draws.clear();
+  sample.counted_for_s = 5;
+  sample.yet_to_find = 200;
+  for (std::size_t hidden = 0; hidden < 100; ++hidden) {
+    sample.hidden_in_draw = hidden;
+    const double by_draw = chance_of_more(wrong_among_first(100), 100 + hidden, kCrowd + 200);
+    EXPECT_LE(2 * on_each_bound + by_draw + link::kCountRisk, 1e-7) << hidden;
+  }
+  hal::Claims claims;
+  Draws(sample, kCrowd, 0).claim(claims);
+  for (const hal::Limit& limit : claims.limits) EXPECT_EQ(limit.risk, 0) << "so that a miss fails a run";
 }
 
 }  // namespace

@@ -36,9 +36,9 @@ std::optional<Beacon> BeaconCrowd::step(Device& device) {
     // As in Multicast::plan, a new process fills its places no faster than its list.
     const double filled = std::clamp(static_cast<double>(device.ticks) / ticks_per_second_ - 0.3, 0.0, 1.0);
     return std::min(static_cast<int>(device.found + 1) * kMessageBytes,
-                    static_cast<int>(filled * (kCapacity - roll.load())));
+                    static_cast<int>(filled * (capacity - roll.load())));
   };
-  roll.tick(now, {.capacity = kCapacity,
+  roll.tick(now, {.capacity = capacity,
                   .peers_load = peers_load(),
                   .beacon_bytes = kBeaconBytes,
                   .message_bytes = kMessageBytes,
@@ -111,7 +111,7 @@ double BeaconCrowd::peak_load() const {
       most = std::max(most, sum);
     }
   }
-  return most / 5.0 / (kCapacity + kMargin);
+  return most / 5.0 / (capacity + kMargin);
 }
 
 }  // namespace canopy::link::testing

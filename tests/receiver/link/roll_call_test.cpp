@@ -52,7 +52,8 @@ TEST(RollCall, ACrowdOfAnySizeThatStartsAtOnceHasItsDrawInSixSeconds) {
     crowd.run(6);
     const Tally sum = tally(crowd, 40);
     EXPECT_LT(sum.hidden_in_draw, 0.5) << devices;
-    EXPECT_LT(sum.most_in_draw, std::min<double>(devices, BeaconCrowd::kDrawn) / 3) << devices;
+    const double drawn = std::min<double>(devices, BeaconCrowd::kDrawn);
+    EXPECT_LT(sum.most_in_draw, drawn / 2) << devices;
     EXPECT_EQ(sum.too_small, 0) << devices;
     EXPECT_LE(crowd.peak_load(), 1) << devices;
     for (const Device& device : crowd.devices) ASSERT_LT(device.found, 700);
@@ -75,6 +76,40 @@ TEST(RollCall, TheCountsKeepTheirRiskOnAWitnesssWorstLink) {
   }
   RecordProperty("too_small", sum.too_small);
   EXPECT_LE(sum.too_small, kCountRisk * sum.counts);
+}
+
+// A newcomer has found few, while the others know of all and so send few beacons to all.
+TEST(RollCall, NewcomersOnTheThinnestLinkCountTheCrowdAtItsOwnRates) {
+  BeaconCrowd crowd(1);
+  crowd.capacity = 2950;
+  crowd.loss = kMostLoss;
+  crowd.add(40);
+  crowd.run(40);
+  crowd.add(5);
+  crowd.run(2);
+  for (int second = 0; second < 20; ++second) {
+    crowd.run(1);
+    for (int i = 40; i < 45; ++i) {
+      const BeaconCrowd::Counts counts = crowd.counts(crowd.devices[i]);
+      EXPECT_LE(counts.hidden_in_all, counts.most.in_all) << second;
+    }
+  }
+}
+
+TEST(RollCall, NeighboursThatALossTakesOffTheListCountAsHidden) {
+  BeaconCrowd crowd(1);
+  crowd.add(12);
+  crowd.run(70);
+  crowd.loss = kMostLoss;
+  Tally sum;
+  double hidden = 0;
+  for (int second = 0; second < 30; ++second) {
+    crowd.run(1);
+    sum.add(crowd, 12);
+    hidden += sum.hidden_in_draw;
+  }
+  EXPECT_GT(hidden, 0);
+  EXPECT_EQ(sum.too_small, 0);
 }
 
 // The first calls cannot know how many beacons are being lost, or are still on their way.

@@ -234,11 +234,15 @@ TEST(Claims, AreJudgedOnlyUnderATruePremise) {
   EXPECT_FALSE(holds(jump, kInRoom, 99, {.no_clock_step = true}));
 }
 
-TEST(Claims, AMissOfOneThatStatesItsRiskIsCountedAndBreaksNothing) {
+TEST(Claims, AMissOfOneThatStatesItsRiskFailsTheRunUnlessAHigherRungHolds) {
   const world::World world = world_with(kLiar);
   claims::Record record{world.first_epoch() + kDuring, 0, {}};
   record.claims.peers = {13, 14};
   record.claims.limit("rung", Quantity::kWrongPeers, 1).risk = 5e-4;
+  Tally alone;
+  judge_claims(world, kInHall, record, std::nullopt, {}, alone);
+  EXPECT_EQ(alone.breaches(), 1);
+  record.claims.limit("top", Quantity::kWrongPeers, 2);
   Tally tally;
   judge_claims(world, kInHall, record, std::nullopt, {}, tally);
   EXPECT_EQ(tally.breaches(), 0);

@@ -29,6 +29,16 @@ bool places_device(const hal::Region& region) {
   return place.device == 0 && place.weight == 1 && !place.of_signal && place.at_s >= 0 && place.at_s <= 1;
 }
 
+// A device cannot excuse a claim by stating a risk. Only a rung may be passed, if its ladder has a top that
+// may not.
+bool is_lower_rung(const hal::Limit& limit, std::span<const hal::Limit> all) {
+  return limit.risk > 0 && limit.quantity == hal::Quantity::kWrongPeers &&
+         std::ranges::any_of(all, [&](const hal::Limit& top) {
+           return top.risk == 0 && top.quantity == limit.quantity && top.peers == limit.peers &&
+                  top.most > limit.most;
+         });
+}
+
 class Judge {
  public:
   Judge(const world::World& world, DeviceId device, const claims::Record& record, Tally& tally)
@@ -54,7 +64,7 @@ class Judge {
                        horizontal_m, vertical_m, region.horizontal_m, region.vertical_m));
   }
 
-  void judge(const hal::Limit& limit) {
+  void judge(const hal::Limit& limit, bool is_rung) {
     if (!facts_.premise_holds(limit)) return;
     const world::Interval value = facts_.value(limit);
     const bool is_under = value.high < limit.least;
@@ -66,12 +76,12 @@ class Judge {
     // Each tenfold step of risk is counted apart, so that the misses of a common one cannot hide a rare
     // one's.
     const std::string name =
-        limit.risk > 0 ? fmt::format("{} 1e{:.0f}", limit.kind, std::ceil(std::log10(limit.risk)) + 0.0)
-                       : limit.kind;
+        is_rung ? fmt::format("{} 1e{:.0f}", limit.kind, std::ceil(std::log10(limit.risk)) + 0.0)
+                : limit.kind;
     ClaimTally& kind = count(name, ratio);
-    kind.allowed += limit.risk;
+    kind.allowed += is_rung ? limit.risk : 0;
     if (!is_false) return;
-    if (limit.risk > 0) {
+    if (is_rung) {
       ++kind.rare;
       return;
     }
@@ -138,7 +148,8 @@ void judge_claims(const world::World& world, DeviceId device, const claims::Reco
   Judge judge(world, device, record, tally);
   for (const hal::Region& region : record.claims.regions) judge.judge(region);
   for (const hal::Limit& limit : record.claims.limits) {
-    if (!run.solo || limit.quantity != hal::Quantity::kWitnesses) judge.judge(limit);
+    if (!run.solo || limit.quantity != hal::Quantity::kWitnesses)
+      judge.judge(limit, is_lower_rung(limit, record.claims.limits));
   }
   if (clock_zero_ns) judge.judge_deadline(record.deadline_ns - *clock_zero_ns);
 }
