@@ -66,6 +66,7 @@ void OwnSignal::update(const Input& input) {
   input_ = input;
   track_.advance(stride);
   witnessed_.advance(stride);
+  unassisted_.advance(stride);
   before_shared_move_.advance(stride);
   running_s_ += stride.elapsed_s;
   if (!std::exchange(has_started_, true)) read_state();
@@ -144,6 +145,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
   }
   if (strikes_ > 0) return;
   since_step_.observe(sighting.place);
+  unassisted_.follow(sighting.place);
   witnessed_.follow_signal(sighting, input_.witnesses.can_object());
 }
 
@@ -231,6 +233,7 @@ void OwnSignal::compare(const Place& by_peers) {
   acquittals_ = 0;
 
   if (!has_quorum()) return;
+  unassisted_.follow(by_peers);
   if (own) note_shared_move(*own);
   placed_among_ = input_.witnesses;
   placed_s_ = running_s_;
@@ -309,6 +312,9 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   const bool may_have_ridden = has_both && track_.is_cold() && track_.could_ride({*own});
   if (!hypothesis.left && (has_leapt_ || (step != Step::kStayed && !may_have_ridden)))
     hypothesis.left = track_.expected();
+  UnassistedRide unassisted = unassisted_;
+  if (own) unassisted.follow(*own);
+  if (!hypothesis.left) hypothesis.left = unassisted.left();
   WitnessedPlace witnessed = witnessed_;
   if (is_unwatched || step != Step::kStayed) witnessed.forget_signal();
   using Carrier = WitnessedPlace::Carrier;

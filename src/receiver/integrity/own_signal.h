@@ -9,6 +9,7 @@
 #include "integrity/assisted_track.h"
 #include "integrity/census.h"
 #include "integrity/signal_track.h"
+#include "integrity/unassisted_ride.h"
 #include "integrity/witnessed_place.h"
 
 namespace canopy::integrity {
@@ -111,6 +112,7 @@ class OwnSignal {
   WitnessedPlace witnessed_;
   // The witnessed place that the own signal and the peers' left together. It is kept while they stay away.
   WitnessedPlace before_shared_move_;
+  UnassistedRide unassisted_;
   Input input_;  // of the open epoch
   Bytes restored_;
   bool has_started_ = false;

@@ -165,19 +165,37 @@ TEST(SoloTwin, IsSoundAndGivesTheWrongDeviceTheSameInputs) {
               ::testing::IsEmpty());
 }
 
+TEST(JumpInATunnel, BreaksNoBoundIfTheAssistanceFollowsTheDevice) {
+  for (const bool solo : {false, true}) {
+    world::Scenario scenario =
+        load(solo ? "twins/solo_under_a_liar" : "open/ten_under_a_liar_meet_a_larger_crowd");
+    scenario.assist.follows = true;
+    int moved = 0;
+    for (const auto& [id, seconds] :
+         seconds_of(World(scenario), {.signal = run::Signal::kCorrelator, .solo = solo})) {
+      for (const auto& [epoch, second] : seconds) {
+        if (!second.covered || !second.fix) continue;
+        moved += second.error_h_m > 300 ? 1 : 0;
+        EXPECT_FALSE(is_wrong(second)) << solo << " " << id << " " << epoch;
+      }
+    }
+    EXPECT_GT(moved, 0) << solo;
+  }
+}
 #endif
 
-TEST(SoloTwin, IsSeenThroughIfItsRideOrItsAssistanceIsLeftOut) {
+TEST(SoloTwin, IsSeenThroughWithoutItsRideOrIfItsAssistanceFollows) {
   const World faulty(load("twins/solo_under_a_liar"));
   EXPECT_THAT(objections(faulty, faulty, true), Contains(HasSubstr("has a fault")));
-  for (const auto& [kind, what] : {std::pair(world::EventKind::kCarry, "another signal"),
-                                   {world::EventKind::kBadAssist, "another assistance"}}) {
-    world::Scenario twin = load("twins/solo_rider");
-    std::erase_if(twin.events,
-                  [left_out = kind](const world::Event& event) { return event.kind == left_out; });
-    EXPECT_THAT(differences(faulty, World(twin), faulty.device_count(), 45, true, false),
-                Contains(HasSubstr(what)));
-  }
+  const auto differences_from = [&](const world::Scenario& twin) {
+    return differences(faulty, World(twin), faulty.device_count(), 45, true, false);
+  };
+  world::Scenario twin = load("twins/solo_rider");
+  twin.assist.follows = true;
+  EXPECT_THAT(differences_from(twin), Contains(HasSubstr("another assistance")));
+  std::erase_if(twin.events,
+                [](const world::Event& event) { return event.kind == world::EventKind::kCarry; });
+  EXPECT_THAT(differences_from(twin), Contains(HasSubstr("another signal")));
 }
 
 }  // namespace
