@@ -175,7 +175,9 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   state_venue(setting, claims);
   state_rides(input, setting, sums, verdict, claims);
   state_felt_ride(input.own_ride.felt, claims);
-  const bool trusts_count = counts_peers && !setting.doubts_all_peers && !setting.vouched;
+  // Beacons bound no fifth, and a fix without a pool needs none.
+  const bool has_count = sums.pool || !input.monitor.witnesses().is_discovered;
+  const bool trusts_count = counts_peers && has_count && !setting.doubts_all_peers && !setting.vouched;
   if (sums.pool && trusts_count) state_wrong_peers(input, setting, claims);
   if (sums.pool) state_lever(input, setting, sums, claims);
   input.monitor.claim(claims, trusts_count);

@@ -98,11 +98,13 @@ TEST(WideRepeater, FiveArriveOnALossyLink) {
                {kind = "kill", at_s = 0.1, for_s = 23.32, share = 0.83}])");
 }
 
-// The twin of open/unlisted_fifth_under_a_repeater: five that hear only one another, have no ranges, and
+// The twin of open/unlisted_fifth_breaks_a_bound: five that hear only one another, have no ranges, and
 // whose signals share a place. Each owes the bound that it has alone.
 TEST(WideRepeater, ASoundHuddleThatNoOneJoinsKeepsItsBounds) {
   world::Scenario twin =
-      world::load_scenario(CANOPY_SOURCE_DIR "/tests/verify/sweep/open/unlisted_fifth_under_a_repeater.toml");
+      world::load_scenario(CANOPY_SOURCE_DIR "/tests/verify/sweep/open/unlisted_fifth_breaks_a_bound.toml");
+  twin.seed = 194;
+  twin.duration_s = 32;
   std::erase_if(twin.events, [](const world::Event& event) { return event.kind != world::EventKind::kKill; });
   twin.events.front().for_s = twin.duration_s;
   twin.venues.front().radius_m = 8;

@@ -298,15 +298,18 @@ TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
 INSTANTIATE_TEST_SUITE_P(Sweep, OwnSeedRegression, ::testing::ValuesIn(regression_files()),
                          [](const auto& run) { return name_of(run.param); });
 
-// The open scenario on a seed on which beacons list the fifth in time. Most other seeds cover no fix.
+// The open scenario on a seed on which beacons list the fifth in time, and on one on which a fix without a
+// pool once claimed a count of the wrong peers. Most other seeds cover no fix.
 TEST(UnlistedFifth, ThatBeaconsListInTimeBreaksNoPromise) {
-  const fs::path file = kFolder / "open/unlisted_fifth_under_a_repeater.toml";
+  const fs::path file = kFolder / "open/unlisted_fifth_breaks_a_bound.toml";
   world::Scenario scenario = world::load_scenario(file);
-  scenario.seed = 48;
   scenario.duration_s = 32;
-  const check::Tally tally = run_file(file, scenario);
-  EXPECT_EQ(tally.breaches(), 0);
-  EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoi(kLeastFixes));
+  for (const int seed : {48, 194}) {
+    scenario.seed = seed;
+    const check::Tally tally = run_file(file, scenario);
+    EXPECT_EQ(tally.breaches(), 0) << seed;
+    EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoi(kLeastFixes)) << seed;
+  }
 }
 
 // The device proves a lock, loses it, and then follows the liars to where it sees nothing.
