@@ -175,6 +175,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     return voice.least_transit_s > kEnvelope.witness_delay_s;
   };
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
+  // On a thinner link, ten can come and go while this device calls other cells.
+  had_ten_ = had_ten_ || (sample.is_discovered && is_budget_wide && kbit_s < link::kWatchfulKbitS);
   PastWitnesses::Verdict past = PastWitnesses::Verdict::kPossible;
   if (!had_ten_) {
     past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours(), late_link_);

@@ -27,6 +27,9 @@ struct Voice {
 // The chance that any of a sample's counts of hidden neighbours is too small. It is part of a fix's risk.
 inline constexpr double kCountRisk = 1e-9;
 
+// With this budget, a small group calls enough of the ring to hear one of ten witnesses that stay for 4 s.
+inline constexpr double kWatchfulKbitS = 250;
+
 // The neighbours within a distance on the ring.
 struct Draw {
   std::uint32_t distance = 0;

@@ -356,6 +356,17 @@ TEST(Census, ByBeaconsOneThatIsHeardBrieflyMayBeAllThatShowsOfTen) {
   }
 }
 
+TEST(Census, ByBeaconsSilenceExcludesTenOnlyOnALinkThatCanCallTheRing) {
+  for (const double kbit_s : {20, 30, 100, 300}) {
+    Census census;
+    Witnesses witnesses;
+    for (int second = 1; second < 30; ++second)
+      witnesses =
+          census.count(kbit_s, {.drawn = {}, .is_discovered = true, .age_s = second + 0.2}, kKnowsTime);
+    EXPECT_EQ(witnesses.may_hide_crowd, kbit_s == 30 || kbit_s == 100) << kbit_s;
+  }
+}
+
 TEST(Census, AListThatIsMadeFromBeaconsMayLackSomeOfTen) {
   for (const auto& [count, is_crowd] : {std::pair<DeviceId, bool>(5, false), {6, true}}) {
     Census census;

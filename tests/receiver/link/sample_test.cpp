@@ -168,11 +168,12 @@ TEST(BriefWitnesses, ByBeaconsAreMissedWithLessThanTheRiskOfAFix) {
   EXPECT_LE(chance_to_miss_ten(30, true), 1e-7);
 }
 
-// It can afford to call only a few cells, to which most of their beacons go.
-TEST(BriefWitnesses, OpenByBeaconsAreMissedAsRarelyByADeviceOnAThinLink) {
+// It can afford to call only a few cells, to which most of their beacons go. The census allows for that.
+TEST(BriefWitnesses, ByBeaconsAreMissedMoreOftenOnlyByADeviceOnAThinLink) {
+  EXPECT_LE(chance_to_miss_ten(30, true, kWatchfulKbitS), 1e-7);
   const double chance = chance_to_miss_ten(30, true, 30);
+  EXPECT_GT(chance, 1e-7);
   EXPECT_LE(chance, 1e-2);
-  canopy::testing::expect_failure("chance", [&] { EXPECT_LE(chance, 1e-7); });
 }
 
 // What a device on a thin link has had after such a stay, or after the same time alone.
