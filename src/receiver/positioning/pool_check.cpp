@@ -14,6 +14,8 @@ constexpr double kMostGapS = 1.5;
 // denial doubles the epochs that the next confirmation takes, and agreement slowly forgives it.
 constexpr double kMostNeededEpochs = 16;
 constexpr double kForgiven = 0.95;
+// Such flanks give only a vague place, so it also takes one as sharp as this.
+constexpr double kAfterDenialM = 2 * kSettledM;
 
 }  // namespace
 
@@ -52,6 +54,7 @@ void PoolCheck::judge() {
     if (offset ? offset->least_m > sound_m_
                : confirmed_ && memory.lacks(confirmed_->level_hz, confirmed_->likeliest_m)) {
       needed_epochs_ = std::min(2 * needed_epochs_ + 0.5, kMostNeededEpochs);
+      is_denied_ = true;
       return contradict();
     }
     if (!offset) continue;
@@ -59,6 +62,8 @@ void PoolCheck::judge() {
     if (sharpest->most_m <= kSettledM / 2) break;
   }
   if (++agreed_epochs_ <= needed_epochs_) return;
+  if (is_denied_ && !(sharpest && sharpest->most_m <= kAfterDenialM)) return;
+  is_denied_ = false;
   if (confirmed_) needed_epochs_ *= kForgiven;
   if (!sharpest || !confirmed_ || sharpest->most_m < confirmed_->most_m ||
       sharpest->likeliest_m > confirmed_->most_m)

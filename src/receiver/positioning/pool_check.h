@@ -40,6 +40,7 @@ class PoolCheck {
   double sound_m_ = 0;  // the offset that a sound pool may have in this epoch
   // It lasts while the own signal goes on showing, and the pool moves only as its Doppler shifts say.
   std::optional<OwnOffset> confirmed_;
+  bool is_denied_ = false;    // by the own signal, since it last confirmed the pool
   double agreed_epochs_ = 0;  // in the memories
   double needed_epochs_ = 0;  // that must be passed before they confirm
 };
