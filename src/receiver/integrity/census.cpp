@@ -103,6 +103,11 @@ std::size_t Census::count_proven_late(const link::Sample& sample, bool knows_tim
   return late;
 }
 
+bool Census::may_have_missed_ten(const link::Sample& sample, bool is_budget_wide) {
+  return was_unwatchful_ ||
+         passers_by_.add(sample, false, is_budget_wide, {}, late_link_) != PastWitnesses::Verdict::kExcluded;
+}
+
 Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool knows_time) {
   erase_if(neighbours_,
            [](const auto& entry) { return !entry.second.is_listed && !entry.second.record.is_heard(); });
@@ -175,8 +180,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     return voice.least_transit_s > kEnvelope.witness_delay_s;
   };
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
-  // On a thinner link, ten can come and go while this device calls other cells.
-  had_ten_ = had_ten_ || (sample.is_discovered && is_budget_wide && kbit_s < link::kWatchfulKbitS);
+  was_unwatchful_ |= sample.is_discovered && is_budget_wide && kbit_s < link::kWatchfulKbitS;
+  had_ten_ = had_ten_ || was_unwatchful_;
   PastWitnesses::Verdict past = PastWitnesses::Verdict::kPossible;
   if (!had_ten_) {
     past = past_.add(sample, witnesses.is_crowd, is_budget_wide, neighbours(), late_link_);
@@ -187,7 +192,11 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   witnesses.latecomers = latecomers_.count(sample, is_link_late);
-  witnesses.may_hide_crowd = sample.is_discovered && !was_crowd_ && past != PastWitnesses::Verdict::kExcluded;
+  if (sample.is_discovered && !was_crowd_) {
+    // Six or more who stay may be most of ten witnesses, but are then sound themselves.
+    witnesses.may_hide_crowd = may_have_missed_ten(sample, is_budget_wide) ||
+                               (!witnesses.is_crowd && past != PastWitnesses::Verdict::kExcluded);
+  }
   witnesses.may_have_had_ten = had_ten_;
   witnesses.is_discovered = sample.is_discovered;
   was_crowd_ = was_crowd_ || witnesses.neighbours >= kEnvelope.sound_neighbours;

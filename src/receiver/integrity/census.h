@@ -82,6 +82,7 @@ class Census {
 
   std::vector<DeviceId> heard_peers() const;
   int least_timely_messages() const;
+  bool may_have_missed_ten(const link::Sample& sample, bool is_budget_wide);
   std::size_t count_proven_late(const link::Sample& sample, bool knows_time);
 
   FlatMap<DeviceId, Neighbour> neighbours_;
@@ -90,6 +91,8 @@ class Census {
   LateLink late_link_;
   Latecomers latecomers_;
   PastWitnesses past_;
+  PastWitnesses passers_by_;     // the same without the neighbours that stay
+  bool was_unwatchful_ = false;  // ten may have come and gone while this device called other cells
   bool had_ten_ = false;
   bool was_crowd_ = false;  // ten have been listed
   int epochs_ = 0;

@@ -323,9 +323,12 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
   if (moved.before_jump) places.push_back({"signal_track", *moved.before_jump});
   if (in_reach_) places.push_back({"link_reach", *in_reach_});
   // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
-  // fail.
+  // fail. A small group that beacons list can give none.
+  const bool may_be_placed = witnesses_.is_discovered
+                                 ? witnesses_.neighbours >= integrity::kEnvelope.sound_neighbours
+                                 : witnesses_.is_crowd;
   const bool is_waiting =
-      (witnesses_.is_crowd && witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
+      (may_be_placed && witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
       witnesses_.withholding >= witnesses_.needed;
   if (!is_waiting || may_be_repeated()) places.push_back({"assistance", assisted_place()});
   return places;

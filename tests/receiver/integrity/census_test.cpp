@@ -356,6 +356,21 @@ TEST(Census, ByBeaconsOneThatIsHeardBrieflyMayBeAllThatShowsOfTen) {
   }
 }
 
+TEST(Census, SevenThatStayAreNoSignOfAnotherCrowdButAPasserByIs) {
+  const std::vector<DeviceId> ids{1, 2, 3, 4, 5, 6, 7};
+  Census census;
+  census.list(ids);
+  for (std::uint32_t second = 1; second < 200; ++second) {
+    link::Sample sample{.places = 60, .drawn = ids, .is_discovered = true, .age_s = second + 0.2};
+    for (DeviceId id = 1; id <= (second == 100 ? 8 : 7); ++id)
+      sample.voices.push_back({.from = id, .counter = second, .read_s = second - 0.1});
+    const bool may_hide_crowd = census.count(300, sample, kKnowsTime).may_hide_crowd;
+    if (second > 10 && second != 100) {
+      ASSERT_EQ(may_hide_crowd, second > 100) << second;
+    }
+  }
+}
+
 TEST(Census, ByBeaconsSilenceExcludesTenOnlyOnALinkThatCanCallTheRing) {
   for (const double kbit_s : {20, 30, 100, 300}) {
     Census census;

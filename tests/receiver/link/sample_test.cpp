@@ -202,7 +202,7 @@ Stay stay_on_thin_links(int seed, bool is_alone) {
   return stay;
 }
 
-// The twin of the open test above.
+// So a device that is alone on a thin link must allow for them too.
 TEST(BriefWitnesses, ThatGoUnheardLeaveTheInputsOfADeviceThatIsAlone) {
   int unheard = 0;
   for (int seed = 0; seed < 60; ++seed) {
