@@ -106,6 +106,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
 - [Confirming a pool that beacons list](position/confirming-a-pool.md)
+- [What beacons can bound](position/what-beacons-can-bound.md)
 - [The likely floor](position/likely-floor.md)
 - [What limits the good fixes of weak places](position/what-limits-weak-places.md)
 
