@@ -7,7 +7,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 
 [bugs/](bugs/) has a file for each bug: who found it, how it showed, its cause, its fix and its test. A file's name mostly starts with the tester that found it. The testers are models.
 A file tells how its bug stood when it was last worked on, whatever its name. [Known issues](../README.md#known-issues) lists those that are open.
-[Verdicts on suspected bugs](suspected-bugs.md) says which suspicions have been tried, and [another table](manual-caveats.md) judges the manual's caveats.
+[Verdicts on suspected bugs](suspected-bugs.md) says which suspicions have been tried, and [another table](manual-caveats.md) judges the manual's caveats. [A third](leads-on-keys-and-files.md) has the leads about keys and files.
 
 ## Correlating, acquiring and finding the time
 

@@ -139,10 +139,11 @@ bulletin::Venues read_venues(const Arguments& arguments) {
       }
       const auto role = list.membership().roles.find(anchor.id);
       if (role != list.membership().roles.end() && role->second == link::Role::kAnchor) continue;
-      const bool is_taken = std::ranges::binary_search(list.membership().members, anchor.id);
+      const bool is_taken = std::ranges::binary_search(list.membership().members, anchor.id) ||
+                            std::ranges::binary_search(list.membership().revoked, anchor.id);
       throw InputError(fmt::format(
           "{}: anchor {} of the venue '{}' {}", file, anchor.id, venue.name,
-          is_taken ? "has the id of a member. Give it another"
+          is_taken ? "has the id of a member, or a revoked one. Give it another"
                    : "is not in the member list. Reserve its id with `canopy keys certify --role anchor`"));
     }
   }

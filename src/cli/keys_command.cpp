@@ -105,7 +105,7 @@ void revoke(const Arguments& arguments) {
 }
 
 void roll(const Arguments& arguments) {
-  const std::uint32_t from = typed_second(arguments).value_or(now_second() + daemon::kRollLeadS);
+  const std::optional<std::uint32_t> from = typed_second(arguments);
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   const bool was_pending = folder.has_pending_operator_key();
   folder.roll(from, arguments.operator_key);
@@ -217,7 +217,8 @@ void add_keys_commands(CLI::App& app) {
   reconciling->add_option("FILES", arguments->files, "Devices' member lists, or their records")->required();
   reconciling->add_option("--at", arguments->at,
                           "UTC of the roll, if one is needed. Default: within 24 hours");
-  reconciling->add_flag("--trust", arguments->trust, "Take files that name none of the folder's keys");
+  reconciling->add_flag("--trust", arguments->trust,
+                        "Take files that name none of the folder's keys, or rival ones");
   add("migrate", "Write the list and the key files of an earlier release anew", migrate);
   add("show", "Describe a member list, or the one in a folder", show_file);
 

@@ -27,8 +27,9 @@ constexpr int kPeakLags = 3;
 // C/A codes leak into each other at least 21 dB down, in lines 1 kHz apart. Two such leaks may add up.
 constexpr double kMostLeakDb = -17;
 constexpr double kLeakReachHz = 80;
-// A leak has power at every code phase, and at most about 8 times the mean at one. Noise adds to that.
-constexpr double kMostLeakOverMean = 16;
+// A leak has power at every code phase. Its peak has been seen at 21 times the mean, and a satellite's
+// from 74.
+constexpr double kMostLeakOverMean = 32;
 constexpr int kLeakPhases = 127;
 // No satellite is strong enough to leak more.
 constexpr double kStrongestLeakDbHz = 40;

@@ -256,5 +256,21 @@ TEST_F(KeyUpgrade, AMigratedKeyFileLeavesARecordTheLostKeyThatItHasReplaced) {
   EXPECT_EQ(restored.last, record.last);
 }
 
+TEST_F(KeyUpgrade, FilesWithCountedTermsGoOnAndMigrationGivesThemMessageKeys) {
+  put("format-2/device", device_);
+  put("format-2/folder", folder_);
+  const link::Keyring before = start().keyring();
+  EXPECT_EQ(noted_, "");
+  ASSERT_EQ(keys("migrate").status, 0);
+  give(members_);
+  EXPECT_EQ(heard(), Ids({1, 2, 3, 5}));
+  const link::Keyring after = start().keyring();
+  EXPECT_EQ(noted_, "");
+  for (std::size_t k = 0; k < 2; ++k) {
+    EXPECT_EQ(after.at(k).group_key, before.at(k).group_key);
+    EXPECT_TRUE(after.at(k).message_key);
+  }
+}
+
 }  // namespace
 }  // namespace canopy::daemon

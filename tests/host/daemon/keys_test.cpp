@@ -249,6 +249,81 @@ TEST_F(Keys, ARollStartsAtTheTimeThatIsTyped) {
             43'884U * 86400 + 3 * 3600 + 18);
 }
 
+TEST_F(Keys, ARollThatIsRunAgainAfterItsTimeKeepsTheKeysThatDevicesHave) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-2"});
+  for (const bool operator_key : {false, true}) {
+    const std::uint32_t second = operator_key ? kNow + 1000 : kNow;
+    at(second).roll(second + 2, operator_key);
+    const link::Membership ordered = read_member_list(members_).membership();
+    at(second + 3).roll(second + 2, operator_key);
+    EXPECT_EQ(read_member_list(members_).membership().generations, ordered.generations);
+    at(second + 4).roll(second + 2, operator_key);
+    EXPECT_EQ(read_member_list(members_).membership().generations, ordered.generations);
+  }
+}
+
+TEST_F(Keys, APlainRollKeepsTheTimeOfAPendingOperatorsKeyAndWritesItsFiles) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-2"});
+  at(kNow).roll(kNow + 3600, true);
+  fs::remove_all(folder_ / "devices");
+  at(kNow).roll(std::nullopt, false);
+  EXPECT_EQ(watcher(1).keyring().back().from_second, kNow + 3600);
+}
+
+// ADeviceThatMissedARollsPostponementUsesTheKeysOfTheRest is the twin: there the clock is right.
+TEST_F(Keys, OpenARollUnderASlowClockTakesBackNoneThatHasStarted) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-2"});
+  at(kNow).roll(kNow + 10, false);
+  watcher(1);
+  at(kNow + 5).roll(kNow + 90'000, false);  // in truth an hour later
+  const link::Keyring keyring = watcher(1).keyring();
+  testing::expect_failure("ended keys are back",
+                          [&] { EXPECT_NE(keyring.at(0).number, 0) << "ended keys are back"; });
+}
+
+TEST_F(Keys, ARangeOfDevicesMayNotHoldASignersId) {
+  keys("certify", {"5", "--role", "bulletin"});
+  EXPECT_THAT(keys("certify", {"1-9"}).err, HasSubstr("id 5 has the role bulletin"));
+  EXPECT_EQ(keys("certify", {"5"}).status, 0);
+}
+
+TEST_F(Keys, ADamagedKeyThatHasEndedIsNamed) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1"});
+  at(kNow).roll(kNow, true);
+  std::string text = testing::read_text(folder_ / "operator.key");
+  text[0] = text[0] == '0' ? '1' : '0';
+  dir_.write(folder_ / "operator.key", text);
+  EXPECT_THAT(keys("certify", {"2"}).err, HasSubstr("is damaged"));
+}
+
+TEST_F(Keys, AThiefsRevisionDoesNotHideTheEndOfItsKey) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  for (const char* id : {"1", "2", "3"}) keys("certify", {id});
+  KeyWatcher device = watcher(1);
+  EXPECT_TRUE(device.obey(std::array{link::Notice{device.keyring().at(0).issuer, 2, kNow}}));
+  keys("certify", {"4"});
+  next_note(device);
+  EXPECT_EQ(device.keyring().at(0).until_second, kNow);
+}
+
+TEST_F(Keys, ASpareListThatCouldNotBeWrittenIsTriedAgain) {
+  keys("certify", {"1"});
+  const fs::path spare = data_of(1) / "members.earlier";
+  fs::create_directory(spare);
+  KeyWatcher device = watcher(1);
+  device.wait();
+  fs::remove(spare);
+  for (int k = 0; k < 100; ++k) {
+    device.poll(now_ns_ += 3 * kNsPerSecond);
+    device.wait();
+  }
+  EXPECT_EQ(testing::read_text(spare), testing::read_text(members_));
+}
+
 TEST_F(Keys, TheCommandsWriteThroughLinks) {
   keys("certify", {"1-2"});
   for (const char* name : {"members", "operator.key"}) {

@@ -161,5 +161,57 @@ TEST_F(Reconcile, ANewFolderHasItsNameBeforeTheListThatNeedsIt) {
   EXPECT_TRUE(fs::exists(dir_ / "devices/1.key"));
 }
 
+TEST_F(Reconcile, BelievesNoReplacedKeyThoughTheListIsLost) {
+  start_afresh();
+  back_up();
+  thief(kNow).certify(Ids{99}, link::Role::kBulletin);
+  thief(kNow).roll(kNow, false);
+  mislead();
+  keys("roll", {"--operator-key"});
+  fs::remove(members_);
+  keys("reconcile", {record()});
+  EXPECT_EQ(list().revoked, Ids{99});
+  EXPECT_EQ(watcher(2).keyring().size(), 1);
+  EXPECT_EQ(watcher(1).keyring().at(0).from_second, kNow);
+}
+
+TEST_F(Reconcile, TakesTheKeyOfAKilledRunForUnusedThoughTheListIsLost) {
+  start_afresh();
+  back_up();
+  keys("certify", {"3", "--role", "bulletin"});
+  keys("roll", {"--operator-key"});
+  watcher(1);
+  restore();
+  keys("reconcile", {record()});
+  fs::rename(members_, folder_ / "members.canopy-draft");
+  keys("reconcile", {record()});
+  EXPECT_EQ(list().members, Ids({1, 2, 3}));
+}
+
+TEST_F(Reconcile, AsksForRecordsWhereListsHaveRivalKeys) {
+  start_afresh();
+  back_up();
+  const auto backup = folder_content();
+  thief(kNow + 60).roll(kNow + 60, true);
+  at(kNow).roll(kNow, true);
+  watcher(1);
+  const fs::path true_list = dir_.write("list", testing::read_text(members_));
+  at(kNow + 100).roll(kNow + 100, true);
+  const fs::path next_list = dir_.write("next", testing::read_text(members_));
+  for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+  for (const fs::path& account : {true_list, record()})
+    EXPECT_THAT(keys("reconcile", {account, copy_ / "members"}).err, HasSubstr("may be a thief's"));
+  EXPECT_EQ(keys("reconcile", {true_list, next_list}).status, 0);
+}
+
+TEST_F(Reconcile, DoesNotGoOnFromAListsTermInTheFuture) {
+  start_afresh();
+  back_up();
+  thief(2 * kNow).roll(2 * kNow, true);
+  at(kNow).roll(kNow + 10, true);
+  at(kNow).reconcile(std::array{copy_ / "members"}, std::nullopt);
+  EXPECT_EQ(std::ranges::max(list().terms, {}, &link::Term::number).number, kNow);
+}
+
 }  // namespace
 }  // namespace canopy::daemon

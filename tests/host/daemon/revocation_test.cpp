@@ -189,6 +189,11 @@ class Simulation {
     const link::Generation& own = before.generations.back();
     const link::Generation& current = in_force(after, now_);
     bool is_vouched_for = current.number == in_force(before, now_).number;
+    link::PublicKey own_key = own.issuer;
+    if (before.revision == 0) {
+      own_key = before.terms.back().key;
+      is_vouched_for = current.is_lost && !holders_.contains(current.number);
+    }
     bool has_gone_on = false;
     for (const Device& device : devices_) {
       const link::Membership& list = device.list;
@@ -196,7 +201,7 @@ class Simulation {
       for (const DeviceId id : common(list.members, before.members))
         reached_["an id has had two roles"] += role_of(list.roles, id) != role_of(before.roles, id) ? 1 : 0;
       // No thief of an earlier key knows the folder's.
-      if (term_in(list.terms, own.issuer) == 0) continue;
+      if (term_in(list.terms, own_key) == 0) continue;
       is_vouched_for = is_vouched_for || in_force(list, now_).number == current.number;
       has_gone_on = has_gone_on || !before.knows_generation(list.generations.back().number);
       const auto is_known = [&](const Device& other) {

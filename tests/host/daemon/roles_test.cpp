@@ -28,6 +28,14 @@ TEST_F(Roles, AreCertifiedOnceAndOutlastEveryOtherCommand) {
   EXPECT_THAT(noted_, HasSubstr("device 4 has the role guest"));
 }
 
+TEST_F(Roles, TakeOneEntryOfARecordForEachRunOfIds) {
+  Offer offer{{{{1}, 1}}, {1, {{0, 0, {1}}}, ids_in({{1, 160'000}}), {}}, "digest"};
+  for (const DeviceId id : offer.membership.members) offer.membership.roles[id] = link::Role::kGuest;
+  ListRecord record;
+  ASSERT_EQ(record.consider(offer), "");
+  EXPECT_EQ(record.last.value_or(Summary{}).roles, (RoleRuns{{link::Role::kGuest, {{1, 160'000}}}}));
+}
+
 TEST_F(Roles, ThatARestoredBackupHasForgottenAreRefusedAndTheIdIsRevoked) {
   keys("certify", {"1-3"});
   const std::string backup = testing::read_text(members_);

@@ -107,23 +107,23 @@ TEST_F(SnapshotCommands, AStrongSatelliteThatIsNotSearchedForMakesNoGhosts) {
   constexpr double kSigma = 20;
   std::mt19937 random(1);
   std::normal_distribution<double> noise(0, kSigma);
-  for (int prn = 1; prn <= 6; ++prn) {
+  for (int trial = 0; trial < 8; ++trial) {
     const auto code = [](int number) {
       return gnss::CodeBook().primary({gnss::System::kGps, number}, gnss::Component::kData);
     };
-    const std::array codes{code(prn), code(prn + 7), code(prn + 20)};
-    const double amplitude = kSigma * std::sqrt(2 * std::pow(10, 4.8) / kRateHz);
+    const std::array codes{code(6), code(13), code(26)};
+    const double amplitude = kSigma * std::sqrt(2 * 1e5 / kRateHz);
     std::string bytes;
     for (int k = 0; k < 2048 * 64; ++k) {
       const int chip = k * gnss::kCodeChips / 2048 % gnss::kCodeChips;
-      const std::complex<double> signal = std::polar(amplitude, 2 * M_PI * 110 * prn * k / kRateHz) *
+      const std::complex<double> signal = std::polar(amplitude, 2 * M_PI * 470 * k / kRateHz) *
                                           (1.0 * codes[0][chip] * codes[1][chip] * codes[2][chip]);
       for (const double part : {signal.real(), signal.imag()})
         bytes += static_cast<char>(std::lround(part + noise(random)));
     }
     const Outcome outcome = run_canopy({"acquire", scratch.write("raw", bytes), "--format", "ci8", "--rate",
-                                        "2.048e6", "--ppm", "2", "--systems", "G", "--json"});
-    EXPECT_EQ(outcome.out, "") << prn;
+                                        "2.048e6", "--ppm", "0", "--systems", "G", "--json"});
+    EXPECT_EQ(outcome.out, "") << trial;
     EXPECT_THAT(outcome.err, HasSubstr("no satellite"));
   }
 }

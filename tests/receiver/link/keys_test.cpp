@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "mock_cluster.h"
+#include "support/expected_failure.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -95,6 +96,16 @@ TEST(MemberList, EachRevocationGivesAMessageKeyThatNoOtherListHas) {
   EXPECT_FALSE(reads(sealer_of(4, {}), {4}));
   EXPECT_FALSE(reads(sealer_of(4, {3}), {4}));
   EXPECT_FALSE(reads(sealer_of(4, {3}), {3, 4}));
+}
+
+TEST(MemberList, OpenARevokedDeviceCannotTellWhoIsNear) {
+  Membership membership = membership_of(3);
+  membership.revoked = {4};
+  const Bytes beacon = Sealer(1, MemberList(sign(membership)).keyring(std::array{device_key(1)}))
+                           .seal(0, {1, 7, 1, kStartSecond, {}, Cast::kMulticast}, {});
+  canopy::testing::expect_failure("it reads the sender", [&] {
+    EXPECT_FALSE(Sealer(4, certified(4)).unveil(beacon)) << "it reads the sender";
+  });
 }
 
 class LinkKeys : public ::testing::TestWithParam<bool> {

@@ -4,6 +4,7 @@
 #include "link/group_aliases.h"
 #include "load_test.h"
 #include "lone_link.h"
+#include "support/expected_failure.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -212,6 +213,21 @@ TEST_F(Replayed, AGuestsRequestDrawsTheSameFromItsHostAsFromAnyOther) {
   keyring.at(0).roles = std::make_shared<const Roles>(Roles{{kGuest, Role::kGuest}});
   const Bytes request = encode_request({});
   EXPECT_EQ(answers_to({old(kGuest, kOther, {}, request)}), answers_to({old(kGuest, kSelf, {}, request)}));
+}
+
+TEST_F(Replayed, OpenAFloodDrawsTheSameFromTheReceiverAsFromAnyOther) {
+  const auto answers_in_a_flood = [&](DeviceId receiver) {
+    answers_to({old(kPeer, receiver)});
+    std::vector<Bytes> flood;
+    for (DeviceId id = 10; id < 110; ++id) flood.push_back(old(id, kOther));
+    flood.push_back(old(kPeer, receiver));
+    sent.clear();
+    deliver(flood);
+    return sent.size();
+  };
+  canopy::testing::expect_failure("the decoys have run out", [&] {
+    EXPECT_EQ(answers_in_a_flood(kSelf), answers_in_a_flood(kOther)) << "the decoys have run out";
+  });
 }
 
 }  // namespace

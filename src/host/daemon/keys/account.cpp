@@ -11,7 +11,7 @@ namespace {
 link::Membership membership_of(const Summary& list, const Ids& revoked) {
   link::Membership membership{list.revision, list.generations, without(ids_in(list.ids), list.revoked),
                               revoked, list.past};
-  membership.roles = list.roles;
+  membership.roles = roles_in(list.roles);
   if (list.signer.term == 0) return membership;
   membership.terms = {{list.signer.key, list.signer.term}};
   // The record has no term for the key that the signer replaces, but it is a lower one.
@@ -60,7 +60,7 @@ std::vector<Account> read_accounts(const std::filesystem::path& file, std::span<
   const std::string content = os::read_file(file, link::kMaxMemberListBytes);
   if (content.starts_with("CNPYMEM")) {
     const link::MemberList list = parse_member_list(content, file);
-    const auto names = [&](const link::PublicKey& key) { return list.is_issued_by(key) || list.end_of(key); };
+    const auto names = [&](const link::PublicKey& key) { return is_signed_by(list, key); };
     require_link(names);
     Account account{list.membership(), {list.membership().generations.back().issuer}};
     const bool is_on_trust = std::ranges::none_of(keys, names, &link::Term::key);
@@ -70,6 +70,7 @@ std::vector<Account> read_accounts(const std::filesystem::path& file, std::span<
     }
     // Release 0.2.0 left revoked devices the keys of its rolls, as if they were members.
     if (list.lacks_notices()) account.list.members = united(account.list.members, account.list.revoked);
+    account.signed_list = std::make_shared<const link::MemberList>(list);
     return {account};
   }
   ListRecord record;

@@ -12,8 +12,14 @@ struct Account {
   link::Membership list;
   // From a list, its earlier keys are those of the folder's that have signed something in it.
   Authority signer;
-  bool is_replaced = false;  // the device has gone on to a later operator's key
+  bool is_replaced = false;                               // the device has gone on to a later operator's key
+  std::shared_ptr<const link::MemberList> signed_list{};  // null for a record
 };
+
+// Whether that key has signed the list, or a notice in it.
+inline bool is_signed_by(const link::MemberList& list, const link::PublicKey& key) {
+  return list.is_issued_by(key) || list.end_of(key);
+}
 
 // Oldest first. `keys` are the operator's keys that the folder knows of. A file that shows no link to one of
 // them is refused, unless `is_trusted`. Throws InputError.

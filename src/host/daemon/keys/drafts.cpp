@@ -49,6 +49,8 @@ fs::path behind_link(const fs::path& name) {
   return fs::is_symlink(name, error) ? fs::weakly_canonical(name, error) : name;
 }
 
+bool has_draft(const fs::path& name) { return fs::exists(behind_link(name).string() + kDraftEnding); }
+
 Drafts::~Drafts() {
   std::error_code error;
   for (const Draft& file : files_) fs::remove_all(file.draft, error);

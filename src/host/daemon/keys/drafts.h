@@ -48,6 +48,8 @@ class Drafts {
 // Never replaces a file. Even if the process is killed, the name has the whole content or does not exist.
 // Throws InputError.
 void write_new_file(const std::filesystem::path& file, std::string_view content, mode_t mode);
+// Whether a process was killed before it had committed that file.
+bool has_draft(const std::filesystem::path& name);
 // The operator's key may lie on a disk of its own.
 std::filesystem::path behind_link(const std::filesystem::path& name);
 

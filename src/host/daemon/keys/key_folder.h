@@ -9,6 +9,11 @@ namespace canopy::daemon {
 
 // Time for a new list to reach every device.
 inline constexpr std::uint32_t kRollLeadS = 86400;
+// A list that is further ahead than this, in revisions or in terms, is a thief's. Going on from its numbers
+// could use them up.
+inline constexpr std::uint32_t kMostAhead = 1'000'000;
+// No clock gives a higher term, so that there is room to count on.
+inline constexpr std::uint32_t kLatestDatedTerm = link::kNever - 100 * kMostAhead;
 
 // Every method throws InputError, and then has changed no file unless the error says so. Times are GPS
 // seconds. The clock says whether a roll has started, and orders only such keys as do not know of each other.
@@ -30,7 +35,8 @@ class KeyFolder {
   void revoke(std::span<const DeviceId> ids);
   // Starts a new generation at that time, in place of any that has not started. With `new_operator_key` every
   // member needs its key file again. A new operator's key that has not started stays the same.
-  void roll(std::uint32_t from_second, bool new_operator_key);
+  // The default time is as below.
+  void roll(std::optional<std::uint32_t> from_second, bool new_operator_key);
   // Signs a list that follows both the folder's and those in the files, which are devices' lists or records.
   // Where that takes a roll, it is at `from_second`. The default is after kRollLeadS, or when an operator's
   // key was to end if that is sooner. Where the devices obey a key that the folder lacks, the roll replaces
@@ -73,16 +79,20 @@ class KeyFolder {
   std::uint32_t term_of(const link::PublicKey& key) const;
   std::uint32_t next_term() const;
   std::uint32_t new_term() const;
-  bool is_credible(std::uint32_t term) const;
+  bool is_credible(std::uint32_t term, std::uint32_t latest_date) const;
+  void require_not_past(std::uint32_t from_second) const;
   Authority authority_of(const link::PublicKey& key) const;
   void remember(const link::Membership& list);
+  std::uint32_t draw_generation() const;
   void order_roll(link::Generation current, std::uint32_t from_second, const link::PublicKey& issuer);
   void renew_pending_roll();
   link::PublicKey make_operator_key();
   bool continues_own_key(const Account& account) const;
   void learn_term(const link::PublicKey& key, std::uint32_t term);
   // Returns the lists that have a say in which generation is in force, in the accounts' order.
-  std::vector<const link::Membership*> learn_keys(std::span<const Account> accounts);
+  std::vector<const link::Membership*> learn_keys(std::span<const Account> accounts, bool are_trusted);
+  std::vector<const link::Membership*> of_newest_key(std::span<const Account* const> heirs,
+                                                     bool are_trusted) const;
   void learn_ids(const link::Membership& list, bool is_believed);
   void dispute(std::span<const link::Membership* const> lists);
   bool must_replace(const link::PublicKey& key, std::span<const Account> accounts) const;
@@ -104,6 +114,8 @@ class KeyFolder {
   bool has_renewed_roll_ = false;
   bool has_new_terms_ = false;
   bool has_new_operator_key_ = false;
+  bool is_roll_last_ = false;          // the list was signed by the command that ordered its roll
+  link::PublicKey newest_used_key_{};  // when the folder was opened
   Ids revoked_for_role_;
   std::vector<link::NetworkKey> keys_;
   link::Membership membership_;

@@ -40,6 +40,11 @@ Ids left_behind_by(const Summary& list, const std::optional<Summary>& before) {
   return without(left, list.disputed);
 }
 
+// A thief of the key can give its list any revision, so only a later key can postpone the end.
+bool knows_better(const Summary& list, const link::PublicKey& issuer, const End& end) {
+  return end.revision <= list.revision && list.signer.key != issuer;
+}
+
 // To a list of the same operator's key as the last.
 std::string objection_within_term(const Summary& last, const Offer& offer) {
   const link::Membership& list = offer.membership;
@@ -56,7 +61,7 @@ std::string objection_within_term(const Summary& last, const Offer& offer) {
   if (!forgotten.roles.empty()) {
     const DeviceId id = forgotten.roles.front();
     return fmt::format("has forgotten that device {} has the role {}", id,
-                       role_name(role_of(last.roles, id)));
+                       role_name(role_of(roles_in(last.roles), id)));
   }
   if (list.revision == last.revision && !last.digest.empty())
     return fmt::format("is not the list of revision {} that this device has taken", last.revision);
@@ -68,7 +73,8 @@ std::string objection_within_term(const Summary& last, const Offer& offer) {
 Forgotten Summary::forgotten_by(const link::Membership& list) const {
   const Ids known = ids_in(ids);
   Ids changed = without(common(list.members, known), revoked);
-  std::erase_if(changed, [&](DeviceId id) { return role_of(list.roles, id) == role_of(roles, id); });
+  const link::Roles held = roles_in(roles);
+  std::erase_if(changed, [&](DeviceId id) { return role_of(list.roles, id) == role_of(held, id); });
   return {common(list.members, revoked), without(known, united(list.members, list.revoked)),
           !generations.empty() && !list.knows_generation(generations.back().number), changed};
 }
@@ -125,7 +131,8 @@ std::string ListRecord::consider(const Offer& offer) {
         "is from release 0.2.0, so its revocations would reach no neighbour. {} signs it anew", kMigrate);
   } else {
     take({*signer, list.revision, offer.digest, list.generations, list.past,
-          runs_of(united(list.members, list.revoked)), list.revoked, list.roles, list.disputed});
+          runs_of(united(list.members, list.revoked)), list.revoked, runs_by_role(list.roles),
+          list.disputed});
   }
   revoked = united(revoked, list.revoked);
   return refusal;
@@ -144,7 +151,7 @@ void ListRecord::take(Summary list) {
         list.signer.after.push_back(key);
     }
   }
-  std::erase_if(ends, [&](const auto& entry) { return entry.second.revision <= list.revision; });
+  std::erase_if(ends, [&](const auto& entry) { return knows_better(list, entry.first, entry.second); });
   last = std::move(list);
 }
 
@@ -152,7 +159,7 @@ void ListRecord::take(Summary list) {
 bool ListRecord::learn_end(const link::PublicKey& issuer, const End& end) {
   const auto known = ends.find(issuer);
   if (end.second >= (known == ends.end() ? link::kNever : known->second.second) ||
-      end.revision <= (last ? last->revision : 0))
+      (last ? knows_better(*last, issuer, end) : end.revision == 0))
     return false;
   ends[issuer] = end;
   return true;

@@ -41,7 +41,7 @@ struct Summary {
   link::History past{};
   Runs ids{};  // the revoked included
   Ids revoked{};
-  link::Roles roles{};
+  RoleRuns roles{};
   std::vector<std::uint32_t> disputed{};
 
   Forgotten forgotten_by(const link::Membership& list) const;
@@ -51,7 +51,7 @@ struct Summary {
 // When an operator's key is replaced, by its own notice.
 struct End {
   std::uint32_t second = link::kNever;
-  std::uint32_t revision = 0;  // a list of this revision or a later one knows better
+  std::uint32_t revision = 0;  // a later key's list of this revision or more knows better
 
   friend bool operator==(const End&, const End&) = default;
 };

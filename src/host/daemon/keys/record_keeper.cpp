@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr mode_t kOwnerAlone = 0600;
+// About a minute's. A list may take megabytes, and the disk may be full.
+constexpr unsigned kWritesPerRetry = 30;
 
 fs::path spare_of(const fs::path& file) { return behind_link(file).string() + ".spare"; }
 
@@ -140,7 +142,7 @@ RecordKeeper::Written RecordKeeper::write(const ListRecord& record, Written writ
     try {
       if (content_or_nothing(file, content->size()) != *content) replace_file(file, *content, id_);
     } catch (const InputError&) {
-      continue;  // each lies beside a copy of the record, whose failure is reported
+      written.failed[file] = content;  // each lies beside a copy of the record, whose failure is reported
     }
   }
   return written;
@@ -174,6 +176,8 @@ bool RecordKeeper::finish_write() {
 void RecordKeeper::keep() {
   is_due_ = !finish_write();
   if (is_due_ || record_ == ListRecord{}) return;
+  std::erase_if(written_.failed, [&](const auto& entry) { return extras_.contains(entry.first); });
+  if (++writes_ % kWritesPerRetry == 0) extras_.merge(std::exchange(written_.failed, {}));
   writing_ = std::async(std::launch::async, &RecordKeeper::write, this, record_, std::move(written_),
                         std::exchange(extras_, {}));
 }

@@ -31,7 +31,7 @@ class RecordKeeper {
   // Starts to bring both files up to date, or leaves that to poll() if a write is under way. The files may
   // know more than this daemon, which could not read one at the start, or shares it with others.
   void keep();
-  // Has another file written with the record, once, if the disk allows.
+  // Has another file written with the record, as soon as the disk allows.
   void keep_beside(const std::filesystem::path& file, std::shared_ptr<const std::string> content);
   // True if a file has added to the record since the last call.
   bool poll();
@@ -45,6 +45,7 @@ class RecordKeeper {
     std::array<ListRecord, 2> copies;
     std::array<std::string, 2> texts;
     std::array<std::string, 2> errors;
+    Extras failed;
 
     std::string warning() const;
   };
@@ -61,6 +62,7 @@ class RecordKeeper {
   Written written_;
   std::string warned_;
   Extras extras_;
+  unsigned writes_ = 0;
   bool has_merged_ = false;
   bool is_due_ = false;
   std::future<Written> writing_;  // last, since its thread reads the members above

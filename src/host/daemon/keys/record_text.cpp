@@ -66,8 +66,8 @@ json json_of(const Summary& list) {
                                      {"operator", to_hex(generation.issuer)},
                                      {"lost", generation.is_lost}});
   }
-  for (const auto& [role, ids] : ids_by_role(list.roles))
-    object["roles"].push_back({{"role", static_cast<unsigned>(role)}, {"ids", runs_of(ids)}});
+  for (const auto& [role, ids] : list.roles)
+    object["roles"].push_back({{"role", static_cast<unsigned>(role)}, {"ids", ids}});
   return object;
 }
 
@@ -86,11 +86,13 @@ Summary summary_in(const json& object) {
     list.generations.push_back({number_in(generation.at("number")), number_in(generation.at("from")),
                                 key_in(generation.at("operator")), generation.at("lost")});
   }
+  link::Roles roles;
   for (const json& holders : array_in(object, "roles")) {
     const std::uint32_t role = number_in(holders.at("role"));
-    require(role > 0 && role <= UINT8_MAX && list.roles.size() <= link::kMaxMembers);
-    for (const DeviceId id : ids_in(runs_in(holders, "ids"))) list.roles[id] = static_cast<link::Role>(role);
+    require(role > 0 && role <= UINT8_MAX && roles.size() <= link::kMaxMembers);
+    for (const DeviceId id : ids_in(runs_in(holders, "ids"))) roles[id] = static_cast<link::Role>(role);
   }
+  list.roles = runs_by_role(roles);
   return list;
 }
 

@@ -17,4 +17,25 @@ inline std::map<link::Role, Ids> ids_by_role(const link::Roles& roles) {
   return ids;
 }
 
+inline bool is_signer(link::Role role) {
+  return role == link::Role::kBulletin || role == link::Role::kAllClear;
+}
+
+// Cheap to copy and to compare, which a daemon does to its record every few seconds.
+using RoleRuns = std::map<link::Role, Runs>;
+
+inline RoleRuns runs_by_role(const link::Roles& roles) {
+  RoleRuns runs;
+  for (const auto& [role, ids] : ids_by_role(roles)) runs[role] = runs_of(ids);
+  return runs;
+}
+
+inline link::Roles roles_in(const RoleRuns& runs) {
+  link::Roles roles;
+  for (const auto& [role, ids] : runs) {
+    for (const DeviceId id : ids_in(ids)) roles[id] = role;
+  }
+  return roles;
+}
+
 }  // namespace canopy::daemon
