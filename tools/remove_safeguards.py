@@ -142,7 +142,8 @@ def main() -> int:
             failures = copy.failures_without(removal)
             if not failures:
                 unnoticed.append(removal.name)
-            print(f"Without {removal.name}:", *(failures or ["NO TEST SHOWS IT"]), sep="\n  ", flush=True)
+            print(f"Without {removal.name}:", *(list(map(str, failures)) or ["NO TEST SHOWS IT"]),
+                  sep="\n  ", flush=True)
     print(f"{len(removals) - len(unnoticed)} of {len(removals)} removals made a test fail")
     for name in unnoticed:
         print(f"No test shows the removal of `{name}`", file=sys.stderr)

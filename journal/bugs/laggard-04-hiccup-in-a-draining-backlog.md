@@ -8,6 +8,8 @@
 
 **Fix:** A drain that has lasted counts for about 8 s after it stops. A gain of more than the stated delay also drops the early end of the held interval, which it refutes.
 
-**Test:** `Keeping.ADelayThatFallsCostsFixesOnlyOnce…` for the refutation. The tester's script is the only check of the 8 s.
+**Test:** `Keeping.ADelayThatFallsCostsFixesOnlyOnce…` for the refutation. `LiveHosts.StateNoLateDeadlineBehindABacklog…` has the hiccup.
 
 **Cost:** Fixes return up to 8 s after a long drain. A drain that stands still for longer before the first fix still passes, until it has gained the stated delay.
+
+**What failed:** At first any fix vouched for the stated delay, even one that was withheld during the drain. Eleven stale fixes then passed before the gain refuted it. Only a fix without a drain vouches now.

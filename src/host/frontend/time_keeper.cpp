@@ -123,6 +123,7 @@ void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {
     return;
   held->host.suspended_ns = host_.suspended_ns;
   held_ = held;
+  is_vouched_ = held->due.most_ns - held->due.least_ns < kMostBacklogNs;
 }
 
 // A time service may have slewed the host's clock towards the truth or away from it.
@@ -164,7 +165,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   if (wake_ && is_of_older_generation() && !slept_through &&
       (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local)) {
     held_.reset();
-    is_placed_ = false;
+    is_placed_ = is_vouched_ = false;
   }
   const Interval old = held_ ? counted_on(*held_, output.epoch) : Interval{-kFarNs, kFarNs};
 
@@ -175,8 +176,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
     stated = old;
     why = hal::Reason::kSamplesLate;
-  } else if (is_catching_up() &&
-             (old.most_ns >= kFarNs || gained_ns() > output.due_doubt_ns + kUnseenLossNs)) {
+  } else if (is_catching_up() && (!is_vouched_ || gained_ns() > output.due_doubt_ns + kUnseenLossNs)) {
     // No fix vouches for the stated delay, or the gain refutes it. The old interval may then be as late.
     stated =
         narrow({-kFarNs, old.most_ns}, {shown.least_ns - kMostBacklogNs, shown.most_ns}, by_count_ns, output);
@@ -184,6 +184,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   } else {
     stated = narrow(old, shown, by_count_ns, output);
     why = hal::Reason::kClockJump;
+    is_vouched_ = is_vouched_ || output.status == hal::Status::kFix;
   }
   CANOPY_INVARIANT(stated.least_ns <= by_count_ns && stated.least_ns <= stated.most_ns);
 

@@ -152,7 +152,8 @@ class TimeKeeper {
   std::deque<Second> seconds_;
   std::optional<Held> held_;
   std::optional<Held> recalled_;
-  bool is_placed_ = false;  // the last deadline
+  bool is_placed_ = false;   // the last deadline
+  bool is_vouched_ = false;  // a fix came while no backlog drained
 };
 
 }  // namespace canopy::frontend

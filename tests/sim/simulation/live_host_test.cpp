@@ -312,7 +312,9 @@ TEST_P(LiveHosts, StateNoLateDeadlineWhileTheSamplesGrowLaterThanWasStated) {
 TEST_P(LiveHosts, StateNoLateDeadlineBehindABacklogThatDrainsFromTheStart) {
   const double drains_s_s = host_.draw_scale(0.01, 0.05);
   host_.lag(30 * drains_s_s, drains_s_s);
-  host_.run(30);
+  host_.run(12);
+  host_.lag(18 * drains_s_s + 0.05, drains_s_s);
+  host_.run(20);
   EXPECT_TRUE(host_.recovers());
 }
 
