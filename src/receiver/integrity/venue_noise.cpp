@@ -73,7 +73,7 @@ void StormMemory::learn(std::span<const Pseudorange> ranges, double time_limit_s
 }
 
 Earlier StormMemory::added_to(Earlier earlier, double by_misfit) const {
-  earlier.storm = std::max({evidence_, by_misfit, kSteepestStormEvidence});
+  earlier.storm = std::max({evidence_, by_misfit, is_missing_ ? kSteepestStormEvidence : kNoStorm});
   earlier.ionosphere = measured_;
   return earlier;
 }
