@@ -26,6 +26,8 @@ constexpr LocalNs kShortestLeaseNs = 18 * kNsPerSecond;
 constexpr std::size_t kMostGuests = 1024;
 // Predictions lengthen a message by under a third, and peers send them too once they are asked.
 constexpr double kPredictionsGrowth = 1.35;
+// The next message may be so much longer than the last.
+constexpr double kMessageGrowth = 1.5;
 
 int load_of_rangings(int rangings) {
   return (rangings * static_cast<int>(hal::kRangingBytes) + kRangingPeriodS - 1) / kRangingPeriodS;
@@ -152,7 +154,7 @@ void GuestDesk::review(const Link& link, LocalNs now) {
     ids_.push_back(id);
     wants_predictions = wants_predictions || guest.request.wants_predictions;
     if (guest.request.wants_messages) {
-      turns_load += turn_bytes(guest);
+      turns_load += kMessageGrowth * turn_bytes(guest);
     } else {
       wishes.push_back(guest.request.rangings);
       held_rangings += guest.held_rangings;

@@ -105,6 +105,13 @@ TEST_F(Desk, AGuestThatIsListedAndSpeaksAsAReceiverIsNoNeighbourPeerOrSender) {
   EXPECT_EQ(link->counters().accepted, 0);
 }
 
+TEST_F(Desk, ServesALoneGuestAMessageThatIsLongerThanTheLast) {
+  press(5, 1, {.wants_messages = true});
+  served.clear();
+  link->publish({SharedGrid{now().gps.seconds, 'a', Bytes(250)}, {}, {}}, now());
+  EXPECT_THAT(served, ElementsAre(kFirstGuest));
+}
+
 TEST_F(Desk, AReceiverWithoutTheSignalsTimeLendsNone) {
   const Bytes request = from(kFirstGuest, encode_request({.nonce = 5, .rangings = 100}));
   deliver({request});
