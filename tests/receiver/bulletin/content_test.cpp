@@ -5,6 +5,7 @@
 #include "gnss/orbit.h"
 #include "gnss/rinex.h"
 #include "support/data.h"
+#include "support/expected_failure.h"
 #include "support/refusal.h"
 #include "venue_file/venue_file.h"
 #include "world/constellation.h"
@@ -135,6 +136,15 @@ TEST(Floors, ShowTheBarometersOwnBias) {
   EXPECT_EQ(stay(7.8, 10), "high");
   EXPECT_EQ(stay(4.8, 1), "low");
   EXPECT_EQ(stay(2.8, 60), "low");
+}
+
+TEST(Floors, OpenOneIsRightThoughTheBarometerIsOverHalfAStoreyOff) {
+  const Venues venues{{"Central", {47.6, -122.34, 0}, 100, {{"low", -1}, {"high", 4}}}};
+  FloorFinder finder;
+  for (int second = 0; second < 600; ++second) finder.learn(venues, {47.6, -122.34, 2.8}, {3, 3, 4});
+  testing::expect_failure("high", [&] {
+    EXPECT_EQ(finder.likely_floor(venues, {47.6, -122.34, 2.8}, {3, 3, 4}), "low");
+  });
 }
 
 TEST(VenueFile, NamesTheLineAndTheKeyOfASlip) {

@@ -72,7 +72,9 @@ class AnchorRangesTest : public ::testing::Test {
   bool add(DeviceId anchor, std::optional<double> asked_s, std::optional<double> stated_s, double arrived_s) {
     hal::RangingResult result{.peer = anchor, .sent = stated_s ? at(*stated_s) : 0, .distance_m = kDistanceM};
     if (asked_s) result.token = at(*asked_s);
-    return ranges_.add(result, at(arrived_s), {}).has_value();
+    hal::Assistance assistance;
+    assistance.sample_delay_s = 0;
+    return ranges_.add(result, at(arrived_s), assistance).has_value();
   }
   AnchorEvidence evidence(double fix_s) const { return ranges_.evidence(listed_, {at(fix_s), 0, 102}); }
 

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "gnss/atmosphere.h"
+#include "support/expected_failure.h"
 
 namespace canopy::surveyed {
 namespace {
@@ -82,6 +83,13 @@ TEST(SurveyedReceiver, GivesNoAllClearWithoutAllSatellitesAndNoStatementFromTooF
   EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero()), false));
   EXPECT_FALSE(fit_ionosphere(under({30, 0, 0}), false).value().is_clear);
   EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero(), 5), true));
+}
+
+TEST(SurveyedReceiver, OpenAHeightThatIsTenMetresOffGivesNoAllClear) {
+  std::vector<Excess> excesses = under(Vec3::Zero());
+  for (Excess& excess : excesses) excess.metres += 10 * excess.direction.z();
+  testing::expect_failure("all-clear",
+                          [&] { EXPECT_NE(kind_of(fit_ionosphere(excesses, true)), "all-clear"); });
 }
 
 TEST(SurveyedReceiver, SignsNothingFromAPlaceThatIsSurveyedWrongly) {
