@@ -6,7 +6,7 @@
 
 **Cause:** The storm's hypothesis holds 3.7 m a degree unless the ranges show more, and the envelope has 7.1.
 
-**Fix:** Always assume what a device [assumes without its roof's statement](auditor-07-storm-without-a-statement.md). That is one line, in commit STORM, which the next commit reverts.
+**Fix:** Always assume what a device [assumes without its roof's statement](auditor-07-storm-without-a-statement.md). That is one line, in commit f5634b24, which the next commit reverts.
 With it the open scenario has no violation in 96 fixes, and its worst error is 0.65 of its bound.
 
 **Test:** `open/storm_that_looks_calm`.
