@@ -10,7 +10,7 @@
 
 **Test:** `Promises.ATimelyFixUnderTheNextEpoch` and `Promises.AnEpochThatIsGivenUpBeforeItBegins`.
 
-**Cost:** The second rule showed a bug that is [now mended](ledger-02-client-gives-up-future-epochs.md). After an oscillator leaps by 2 s, the client waits out only 0.5 s of the doubt, and writes `missed` 252 ms before each window begins: 70 to 86 lines in the four runs of `leap_then_empty_disk`, and 195 in the audit's `instants.toml` in virtual time.
+**Cost:** The second rule showed a bug that is [now mended](ledger-02-client-gives-up-future-epochs.md). After an oscillator leapt by 2 s, the client waited out only 0.5 s of the doubt, and wrote `missed` 252 ms before each window began: 70 to 86 lines in the four runs of `leap_then_empty_disk`, and 195 in the audit's `instants.toml` in virtual time.
 Eighteen other scenarios with faults of time had no such line.
 
 **What failed:** The tester also offered to fail a fix that comes before the end of its grids. That was not built: a device places those edges by its own time, and one real fix with a true bound came 575 ms early.

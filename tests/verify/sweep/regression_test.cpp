@@ -10,7 +10,6 @@
 //   covered seconds of the run as written must have a solution that the device gives or refuses.
 // - "# too few fixes other_seed: 8": this run must break no promise and give this many, but its least number
 //   of fixes is an expected failure.
-// - "# most early lines: 70": lines still come before their window in each run, and at most this many.
 // - "# open: other_seed": this run still fails, and is kept in open/ as NAME_other_seed.toml.
 // - "# compare with: solo": also run it without links, and check that it is never worse than alone.
 // - "# compare with: solo, by sound bounds": the same, but every fix is judged by those.
@@ -244,16 +243,6 @@ std::uint64_t least_fixes(const fs::path& file, const char* run) {
   return least;
 }
 
-void expect_no_breach(const fs::path& file, check::Tally tally) {
-  if (const std::optional<std::string> most = recorded(file, "most early lines")) {
-    const auto found = tally.broken.extract(std::string(check::promise::kNotEarly));
-    const std::uint64_t early_lines = found ? found.mapped().count : 0;
-    EXPECT_LE(early_lines, std::stoull(*most));
-    testing::expect_failure("early_lines", [&] { EXPECT_EQ(early_lines, 0); });
-  }
-  EXPECT_EQ(tally.breaches(), 0) << check::describe(tally);
-}
-
 using Regression = ::testing::TestWithParam<std::tuple<fs::path, int>>;
 
 TEST_P(Regression, FixesAndBreaksNoPromise) {
@@ -267,7 +256,7 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
   scenario.seed += run;
   const std::optional<std::string> no_fix_as = recorded(file, std::string("no fix ") + kRuns.at(run));
   const check::Tally tally = run_file(file, scenario, no_fix_as);
-  expect_no_breach(file, tally);
+  EXPECT_EQ(tally.breaches(), 0);
   if (no_fix_as) return;
   const std::uint64_t least = least_fixes(file, kRuns.at(run));
   const auto has_enough = [&] { EXPECT_GE(tally.fixes - tally.uncovered_fixes, least); };
@@ -291,7 +280,7 @@ TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
   if (is_open(GetParam(), "own_seed")) GTEST_SKIP() << kHeldInOpen;
   const world::World world(with_other_systems(GetParam()));
   const check::Verdict verdict = check::conclude(simulate_and_check(world, options_for(GetParam())));
-  expect_no_breach(GetParam(), verdict.tally);
+  EXPECT_EQ(verdict.tally.breaches(), 0) << check::describe(verdict.tally);
   EXPECT_GT(verdict.tally.device_seconds, 0);
 }
 
