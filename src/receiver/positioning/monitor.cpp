@@ -259,7 +259,7 @@ void Monitor::doubt_pool(Setting& setting, const Solution& pool, const PoolCheck
   const Region sure = region_about(setting.reference, own_.value_or(assisted_place()));
   setting.without_peers = {sure};
   // One neighbour that goes unheard can double a small group's fifth, and the check is not at the fix's risk.
-  setting.doubts_all_peers = true;
+  setting.doubts_all_peers = witnesses_.neighbours < integrity::kEnvelope.sound_neighbours;
   if (setting.doubts_all_peers) return;
   // The check is of the horizontal position. A pool that has that right is taken to have the height right.
   if (std::isfinite(check.reach_m())) setting.without_peers.push_back({pool.position_m, check.reach_m(), 0});
