@@ -256,7 +256,6 @@ bool OwnSignal::is_astray() const {
 // finding out, it owes no bound of its own.
 bool OwnSignal::may_be_edge_of_crowd(bool may_show_jump) const {
   const Witnesses& witnesses = input_.witnesses;
-  if (input_.list_may_lag && may_have_jumped()) return true;
   // Six that beacons list may be a crowd, but only ten are one.
   return input_.list_may_lag && witnesses.neighbours < kEnvelope.sound_neighbours &&
          (witnesses.is_discovered || !witnesses.is_crowd) &&
