@@ -41,7 +41,6 @@ std::size_t Latecomers::count(const link::Sample& sample, bool is_link_late) {
     return entry.second.quiet_epochs > 1 && entry.second.quiet_epochs <= since_arrival_;
   };
   is_steady_ = (is_steady_ || since_arrival_ == 0) && std::ranges::none_of(heard_, has_gap);
-  if (sample.is_discovered) return kEnvelope.repeater_devices;
   if (!sample.is_discovered || since_arrival_ > (is_steady_ ? kSteadyEpochs : kMostLost)) return 0;
   // Each of them has lost a datagram in every epoch since then.
   return std::min(static_cast<std::size_t>(kMostLost / std::max(since_arrival_, 1)),
