@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
 #include "twins.h"
 
 #ifndef __SANITIZE_ADDRESS__  // they would take too long
@@ -15,15 +16,15 @@ struct Counts {
 };
 
 // Of the platform's 120 seconds from 24 s on. The train is last heard at 14 s.
-Counts after_the_train(std::string_view event) {
+Counts after_the_train(std::string_view event, int radius_m = 90) {
   const world::World world(world::parse_scenario(fmt::format(R"(
       duration_s = 34
       link = {{multicast = true, listed = false}}
-      venue = [{{name = "platform", devices = 12, radius_m = 90, churn_per_min = 0, cn0_dbhz = [19, 23]}},
+      venue = [{{name = "platform", devices = 12, radius_m = {}, churn_per_min = 0, cn0_dbhz = [19, 23]}},
                {{name = "train", devices = 45, radius_m = 90, churn_per_min = 0}}]
       event = [{{kind = "kill", venue = "train", at_s = 0, for_s = 6}},
                {{kind = "link", venue = "train", at_s = 14, for_s = 99, loss = 0.9999}}, {}])",
-                                                             event)));
+                                                             radius_m, event)));
   const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
   Counts counts;
   for (DeviceId id = 1; id <= 12; ++id) {
@@ -41,6 +42,14 @@ TEST(PassingTrain, LeavesASoundPlatformItsNarrowBounds) {
   const Counts counts = after_the_train("");
   EXPECT_GE(counts.narrow, 100);
   EXPECT_EQ(counts.wrong, 0);
+}
+
+// Its signals are too close together to show that the silent riders are not a repeater's five.
+TEST(PassingTrain, OpenLeavesATightPlatformItsNarrowBounds) {
+  const Counts counts = after_the_train("", 15);
+  EXPECT_GE(counts.covered, 100);
+  EXPECT_EQ(counts.wrong, 0);
+  testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 100); });
 }
 
 TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
