@@ -103,6 +103,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A fallback that an app can use](position/sound-bound.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)
+- [A pool is not one room](position/rooms.md)
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
 - [Confirming a pool that beacons list](position/confirming-a-pool.md)

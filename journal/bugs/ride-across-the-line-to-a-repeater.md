@@ -14,3 +14,5 @@ sky position agrees with the layout, and the newest own ranges fit. Otherwise th
 The design entry has what covering it would cost.
 
 **Tests:** `regressions/repeaters/ride_across_the_line_to_a_repeater`, and `open/ride_under_a_repeater_without_timestamps` with its twin.
+
+The case without timestamps [has since been mended](auditor-02-ride-without-timestamps.md).

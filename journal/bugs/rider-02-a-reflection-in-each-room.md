@@ -1,0 +1,17 @@
+# Two rooms pooled two reflections
+
+**Found by:** the tester `rider`, a model.
+
+**How it showed:** Two rooms saw opposite halves of the sky with GPS alone, and each had one reflection. In virtual time the sound bounds broke by 1.47 and 1.81 times under two skies.
+
+**Cause:** The pool was allowed one venue's wrong satellites. Another venue's counted only through the scatter between devices, and a satellite that one room sees has none.
+
+**Fix:** The satellites are divided into [views](../position/rooms.md), and the subsets leave out a venue's count from each.
+
+**Test:** `Rooms.EachMayHaveItsOwnReflection`, `Separation.EachViewHasItsOwnWrongSatellites` and `regressions/rooms/a_reflection_in_each_room`. On real daemons the worst of 1,293 fixes was at 0.36 of its bound.
+
+**Cost:** The median sound bounds rose from 136 and 116 m to 243 and 167 m. Small groups in three rooms with GPS alone lose most of their fixes: 92 were left of 234 in one run.
+
+**What failed:** The design entry has that.
+
+**Left:** Those fixes still err by 180 m at a `confidence` of 0.9. Their residuals show nothing, as with any reflection that few satellites cannot reveal.

@@ -1,0 +1,11 @@
+# Suspected broken bounds that did not show
+
+**Found by:** a model that read the journal for admitted holes, and the tester `ledger`. All runs were virtual and audited, and none broke a bound or a claim. Nothing was changed for them.
+
+| Suspicion | What was tried | Worst error over the sound bound |
+|---|---|---|
+| Steps of an oscillator add up to over 200 ppm, and shorten a peer's ranges | A faint device 150 m from eight others stepped to -580 ppm and restarted, on three seeds. The code still takes 200 ppm as the limit | 0.25 |
+| Barometers that are wrong along a slope tilt a layout | Five groups in a row, 30 m apart, were each 18 m further off, on three seeds | 0.26 |
+| Without timestamps, a device pools peers that have just lost samples | Three or five of seven lost 60 to 140 ms, in twelve runs. The worst error at a confidence over 0.8 was 20 m | 0.22 |
+
+These were not tried, and stay suspected: a ranging count that leaps ahead by under 0.5 s, a step inside an anchor's first two rounds, a second vague jump of a moved signal, and a pool that is wholly on Doppler sidelobes.
