@@ -24,7 +24,8 @@ These are median horizontal bounds of the tester's two scenarios with three syst
 | Bound by the largest view alone | 810 m | 246 m |
 | **Leave two satellites out of each view** | 97 m | 112 m |
 
-I first took the second row, thinking four wrong satellites too costly to enumerate. A downdate for each pair of the smaller view lets the existing screen do the rest. Its CPU was not measured, and one room does not pay it.
+I first took the second row, thinking four wrong satellites too costly to enumerate. A downdate for each pair of the smaller view lets the existing screen do the rest. One room does not pay for that.
+Hunts of rooms took 8 to 33 ms for each device-second on a crowded machine, the simulated world included, with no run of the old code beside them.
 
 ## Telling walls from fading
 

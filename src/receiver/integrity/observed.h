@@ -38,7 +38,7 @@ struct Observed {
   bool is_late =
       false;  // those places are of an earlier window, so they can show a repeater but clear nobody
   bool is_strong = false;
-  // The sky has no GPS, and the place has no level, so it may be only where the grid was aimed.
+  // The sky has no GPS, and side peaks may have kept the place where the grid was aimed.
   bool may_echo_aim = false;
 
   bool can_clear() const { return signal && !is_late && !may_echo_aim; }

@@ -170,7 +170,9 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     if (!device->signal) continue;
     device->by_gps = has_both_kinds ? place_in(by_gps, id) : device->signal;
     if (gps.empty() && !holds_main_peaks(named->grid)) device->by_gps.reset();
-    device->may_echo_aim = gps.empty() && !std::isfinite(device->signal->level_m);
+    // A faint grid can never tell its main peaks.
+    device->may_echo_aim =
+        gps.empty() && (!std::isfinite(device->signal->level_m) || (device->is_strong && !device->by_gps));
     if (!has_both_kinds || !device->by_gps ||
         !integrity::may_be_on_side_peaks(*device->signal, *device->by_gps))
       continue;

@@ -102,9 +102,9 @@ TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
 
 TEST(LikelyError, OpenConfidenceHoldsUnderAReflectionThatFewSatellitesHide) {
   const Held held = run(R"(systems = ['G']
-      event = [{kind = 'reflection', at_s = 0, for_s = 30, excess_m = 60}])",
-                        "cn0_dbhz = [35, 40]\nsky_blocked_deg = [0, 60]", 24);
-  testing::expect_failure("held.radius", [&] { EXPECT_GT(held.radius, 0.9); });
+      event = [{kind = 'reflection', at_s = 0, for_s = 30, excess_m = 40}])",
+                        "cn0_dbhz = [35, 40]\nsky_blocked_deg = [150, 250]", 16);
+  testing::expect_failure("held.overclaim", [&] { EXPECT_LT(held.overclaim, 0.05); });
 }
 
 // Those whose lasting residuals happen to be small have the inputs of a device in a typical venue.
