@@ -27,8 +27,11 @@ The checker now excuses only a rung below a higher count that is claimed. A rung
 | `life/trainload`, 50 s with the train at 30 s | 84.6, 85.3% | 84.5, 84.8% |
 | `life/stragglers`, 50 s | 77.5, 79.5% | 76.5, 78.1% |
 | Twenty at 100 kbit/s, 60 s | 89.6, 89.8% | 84.3, 85.2% |
+| 220 with fine assistance, 60 s, on seed 1 | 89.3% | 83.7% |
 
-Nearly all of the loss is in the first 15 s. Six seconds after 200 start, the draw of 120 may hide 49. A newcomer among 40 at 100 kbit/s allows for 60 more after 22 s.
+Nearly all of the loss is in the first 15 s, or 30 s for the 220. Among twelve hosts, a guest allows for a third wrong one during its first 25 s, and so refuses more fixes.
+Six seconds after 200 start, the draw of 120 may hide 49. A newcomer among 40 at 100 kbit/s allows for 60 more after 22 s.
 
 **What failed.** The roll call's design had expected such a risk to end every small group's pooling. It does not, because a longer listening makes up for it.
 That is also the limit: a count is only of those who were in reach for its whole listening. Nothing bounds a crowd that came a second ago.
+Giving the longest listening 40% of the risk gained that guest a second at most. Calling eagerly while the margin is wide gained the 220 one point, and cost a thin link peers. We kept neither.

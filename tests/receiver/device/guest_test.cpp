@@ -142,11 +142,12 @@ TEST(Guests, KeepTheirBoundsOnARideThatOnlyRangesShow) {
 
 // Every range between two riders still fits, so only the riding hosts' windows and the others' ranges show
 // it.
+// For its first 25 s, a guest cannot exclude the three hidden neighbours that allow a third wrong host.
 TEST(Guests, KeepTheirBoundsWhenMostOfTheirHostsStartToRideWithThem) {
   const Outcome outcome =
-      run(6, 24,
-          kMulticast + "event = [{kind = 'carry', at_s = 21.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
-  EXPECT_GT(outcome.guests_fixing(21, 22), 0.5);
+      run(6, 34,
+          kMulticast + "event = [{kind = 'carry', at_s = 31.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
+  EXPECT_GT(outcome.guests_fixing(31, 32), 0.5);
   EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
 }
 
@@ -178,9 +179,9 @@ TEST(Guests, SoonForgetOneSpellOfLatenessButNotASecond) {
 
 TEST(Guests, HaveTheirFixesBackSoonAfterTwoSlowSeconds) {
   const Outcome outcome =
-      run(3, 34,
-          kMulticast + "event = [{kind = 'slow_cpu', at_s = 16, for_s = 2, factor = 150, among = 'guests'}]");
-  EXPECT_GT(outcome.guests_fixing(24, 34), 0.9);
+      run(3, 44,
+          kMulticast + "event = [{kind = 'slow_cpu', at_s = 26, for_s = 2, factor = 150, among = 'guests'}]");
+  EXPECT_GT(outcome.guests_fixing(34, 44), 0.9);
 }
 
 TEST(Guests, FixAgainAfterARestartAndAStepOfTheirOscillator) {
