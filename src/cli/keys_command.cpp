@@ -49,6 +49,9 @@ void show(const link::Membership& membership) {
 
 void show_result(const KeyFolder& folder) {
   show(folder.membership());
+  if (folder.has_new_message_keys() && !folder.has_migrated())
+    fmt::print(
+        "Multicasts now have a key that daemons of earlier releases cannot use. Upgrade any such daemon.\n");
   if (!folder.has_migrated()) return;
   fmt::print(
       "The list now has this release's format. A daemon of an earlier release cannot read it, and goes on "

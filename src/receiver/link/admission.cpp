@@ -205,7 +205,8 @@ std::optional<Received> Admission::take(const Sealed& sealed, std::size_t datagr
   if (!opened) {
     const bool outsider = !end_.sealer.is_member(sealed.header.from, stamp(now));
     ++(outsider ? end_.counters.uncertified : end_.counters.unauthentic);
-    if (!outsider && sealed.header.cast == Cast::kMulticast) multicast_.note_unreadable(now.local);
+    if (!outsider && sealed.header.cast == Cast::kMulticast)
+      multicast_.note_unreadable(sealed.header.from, now.local);
     return std::nullopt;
   }
   if (end_.is_guest) guest_.hear(*opened, now.local + end_.spent_since(now));

@@ -105,7 +105,19 @@ bool Multicast::works(LocalNs now) const {
   return end_.offer.multicast && now - std::max(heard_at_, listening_since_.value_or(now)) < kDeadLinkNs;
 }
 
-bool Multicast::has_been_unreadable(LocalNs now) const { return now - unreadable_at_ < kUnreadableNs; }
+void Multicast::note_unreadable(DeviceId from, LocalNs now) {
+  unreadable_at_ = now;
+  const Contact* sender = end_.roster.find(from);
+  if (sender != nullptr && sender->group.joined &&
+      now - std::max(sender->message_at, sender->group.joined_at) > kFreshNs)
+    all_unreadable_at_ = now;
+}
+
+// No host offers a guest its messages, so a guest asks even if its own list is the later one.
+bool Multicast::lacks_message_key(bool is_list_behind, LocalNs now) const {
+  if (is_list_behind) return now - unreadable_at_ < kUnreadableNs;
+  return end_.is_guest && end_.sealer.has_message_key() && now - all_unreadable_at_ < kUnreadableNs;
+}
 
 int Multicast::cost(const Contact& contact, LocalNs now) const {
   const Subscription& group = contact.group;

@@ -20,9 +20,11 @@ class Multicast {
   bool prove_new(Contact& contact, const Header& header, bool is_recent, const LinkTime& now);
   // Whether the link offers multicast and delivers it. An access point may filter it.
   bool works(LocalNs now) const;
-  // A member's multicast did not open. It is forged, or under the message key of a later list.
-  void note_unreadable(LocalNs now) { unreadable_at_ = now; }
-  bool has_been_unreadable(LocalNs now) const;
+  // A member's multicast did not open. It is forged, or under the message key of another list.
+  void note_unreadable(DeviceId from, LocalNs now);
+  // Whether this device must ask such members for unicasts. Of two receivers, the one whose list is behind
+  // does.
+  bool lacks_message_key(bool is_list_behind, LocalNs now) const;
   void replan() { plan_is_old_ = true; }
   // Chooses the groups to join, if that is due. True if it was. `bytes_s` includes what this device sends.
   bool plan(LocalNs now, int bytes_s, std::size_t most_groups);
@@ -85,6 +87,7 @@ class Multicast {
   std::optional<LocalNs> listening_since_;
   LocalNs heard_at_ = kLongAgo;
   LocalNs unreadable_at_ = kLongAgo;
+  LocalNs all_unreadable_at_ = kLongAgo;  // of a sender from which no message has come lately
   TokenBucket evictions_;
   // The groups that were left within the last second, and so may have been paid for in it already.
   struct Released {

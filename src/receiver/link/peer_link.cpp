@@ -192,9 +192,8 @@ void PeerLink::State::plan(const LinkTime& now) {
       end.budget.capacity() - herald.load() - parcels.load() - (end.discovers() ? end.roll.load() : 0);
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int shared = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
-  // Until its list arrives, a device reaches those who have a new message key by unicast.
-  const bool lacks_key = herald.is_list_behind() && multicast.has_been_unreadable(now.local);
-  const bool multicasting = multicast.works(now.local) && !lacks_key;
+  const bool multicasting =
+      multicast.works(now.local) && !multicast.lacks_message_key(herald.is_list_behind(), now.local);
   const GuestDesk::Link link{shared, multicasting ? kUsualMulticastBytes : 2 * unicast.demand(),
                              unicast.channel().round_s()};
   const int capacity = shared - (end.is_guest ? guest.load() : desk.reserve(link, now.local));

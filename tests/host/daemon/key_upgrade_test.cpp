@@ -261,6 +261,9 @@ TEST_F(KeyUpgrade, FilesWithCountedTermsGoOnAndMigrationGivesThemMessageKeys) {
   put("format-2/folder", folder_);
   const link::Keyring before = start().keyring();
   EXPECT_EQ(noted_, "");
+  // Daemons of that release may still be running.
+  keys("certify", {"10"});
+  EXPECT_FALSE(read_member_list(members_).membership().has_message_keys());
   ASSERT_EQ(keys("migrate").status, 0);
   give(members_);
   EXPECT_EQ(heard(), Ids({1, 2, 3, 5}));

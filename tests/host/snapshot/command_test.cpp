@@ -105,9 +105,10 @@ TEST_F(SnapshotCommands, AJammerInTheSidelobesCostsLittle) {
 TEST_F(SnapshotCommands, AStrongSatelliteThatIsNotSearchedForMakesNoGhosts) {
   constexpr double kRateHz = 2.048e6;
   constexpr double kSigma = 20;
-  std::mt19937 random(1);
-  std::normal_distribution<double> noise(0, kSigma);
-  for (int trial = 0; trial < 8; ++trial) {
+  // Each of these noises raises one leak above the others.
+  for (const int seed : {8, 20, 29, 53}) {
+    std::mt19937 random(seed);
+    std::normal_distribution<double> noise(0, kSigma);
     const auto code = [](int number) {
       return gnss::CodeBook().primary({gnss::System::kGps, number}, gnss::Component::kData);
     };
@@ -123,7 +124,7 @@ TEST_F(SnapshotCommands, AStrongSatelliteThatIsNotSearchedForMakesNoGhosts) {
     }
     const Outcome outcome = run_canopy({"acquire", scratch.write("raw", bytes), "--format", "ci8", "--rate",
                                         "2.048e6", "--ppm", "0", "--systems", "G", "--json"});
-    EXPECT_EQ(outcome.out, "") << trial;
+    EXPECT_EQ(outcome.out, "") << seed;
     EXPECT_THAT(outcome.err, HasSubstr("no satellite"));
   }
 }

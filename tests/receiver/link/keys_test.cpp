@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <sodium.h>
 
+#include "lone_link.h"
 #include "mock_cluster.h"
 #include "support/expected_failure.h"
 
@@ -106,6 +107,31 @@ TEST(MemberList, OpenARevokedDeviceCannotTellWhoIsNear) {
   canopy::testing::expect_failure("it reads the sender", [&] {
     EXPECT_FALSE(Sealer(4, certified(4)).unveil(beacon)) << "it reads the sender";
   });
+}
+
+TEST_F(LoneLink, AGuestWithALaterListThanAHostsAsksForUnicastsButAForgeryDoesNotMakeIt) {
+  const auto keys_of = [](DeviceId id, const std::vector<DeviceId>& revoked) {
+    Membership membership = membership_of(3);
+    membership.roles[kSelf] = Role::kGuest;
+    membership.revoked = revoked;
+    return MemberList(sign(membership)).keyring(std::array{device_key(id)});
+  };
+  multicast = true;
+  cast = Cast::kMulticast;
+  const auto from = [&](DeviceId host, const std::vector<DeviceId>& revoked) {
+    const Header header = header_of(host);
+    return Sealer(host, keys_of(host, revoked)).seal(0, header, encode_message(message, header.second));
+  };
+  for (const bool has_list : {true, false}) {
+    link = std::make_unique<PeerLink>(kSelf, keys_of(kSelf, {8, 9}), entropy(), *this, Role::kGuest);
+    link->set_budget(300);
+    link->set_neighbours(std::vector<DeviceId>{2, 3});
+    for (int second = 0; second < 6; ++second) {
+      wait(1);
+      deliver({from(2, {8, 9}), has_list ? from(3, {8, 9}) : from(3, {8}), from(3, {8})});
+    }
+    EXPECT_EQ(link->counters().multicast, has_list);
+  }
 }
 
 class LinkKeys : public ::testing::TestWithParam<bool> {

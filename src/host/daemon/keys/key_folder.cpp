@@ -100,7 +100,8 @@ void KeyFolder::read_list() {
       membership_.ends[end->issuer] = end->until_second;
   }
   is_of_earlier_release_ = membership_.terms.empty();
-  lacks_message_keys_ = list.lacks_message_keys();
+  had_message_keys_ = membership_.has_message_keys();
+  if (is_of_earlier_release_) membership_.lacks_message_keys = false;
   remember(list.membership());
   if (generations.size() > 1 && generations.back().from_second + std::int64_t{kReplacedKeptS} < now_second_)
     generations.erase(generations.begin());
@@ -290,7 +291,7 @@ void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role>
 void KeyFolder::admit(std::span<const DeviceId> ids) {
   Ids members = united(membership_.members, ids);
   Drafts drafts;
-  if (std::exchange(lacks_message_keys_, false) || is_of_earlier_release_ || members != membership_.members) {
+  if (has_new_message_keys() || is_of_earlier_release_ || members != membership_.members) {
     membership_.members = std::move(members);
     draft_list(drafts);
   }
@@ -302,13 +303,17 @@ void KeyFolder::admit(std::span<const DeviceId> ids) {
   sync();
 }
 
-void KeyFolder::migrate() { admit(Ids(membership_.members)); }
+void KeyFolder::migrate() {
+  membership_.lacks_message_keys = false;
+  admit(Ids(membership_.members));
+}
 
 void KeyFolder::revoke(std::span<const DeviceId> ids) {
   if (const Ids unknown = without(without(ids, membership_.members), membership_.revoked); !unknown.empty())
     throw InputError(fmt::format("device {} was never certified", unknown.front()));
   if (!common(ids, membership_.members).empty()) renew_pending_roll();
   membership_.revoked = united(membership_.revoked, ids);
+  membership_.lacks_message_keys = false;
   membership_.members = without(membership_.members, ids);
   save({});
   for (const DeviceId id : ids) ::unlink(device_file(id).c_str());

@@ -61,6 +61,8 @@ class KeyFolder {
   bool adopts_key() const { return adopts_key_; }
   // Whether a command has put the list in a format that the release which wrote it cannot read.
   bool has_migrated() const { return has_migrated_; }
+  // Whether a command has given the list its first, which daemons of earlier releases cannot use.
+  bool has_new_message_keys() const { return membership_.has_message_keys() && !had_message_keys_; }
   // The ids that reconcile() has revoked because their roles are in doubt.
   const Ids& revoked_for_role() const { return revoked_for_role_; }
   const link::Membership& membership() const { return membership_; }
@@ -109,7 +111,7 @@ class KeyFolder {
   bool is_key_new_ = false;
   bool adopts_key_ = false;
   bool is_of_earlier_release_ = false;
-  bool lacks_message_keys_ = false;
+  bool had_message_keys_ = false;
   bool has_migrated_ = false;
   bool has_renewed_roll_ = false;
   bool has_new_terms_ = false;

@@ -165,6 +165,7 @@ void KeyFolder::reconcile(std::span<const fs::path> files, std::optional<std::ui
 
   const std::vector<const link::Membership*> believed = learn_keys(accounts, are_trusted);
   remember(own);
+  membership_.lacks_message_keys = false;
   for (const link::Membership* list : believed) {
     learn_ids(*list, true);
     remember(*list);

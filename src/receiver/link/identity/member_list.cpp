@@ -180,7 +180,7 @@ void put_sections(ByteWriter& list, const Membership& membership, std::span<cons
     out.put(term.number);
   }
   finish(kTermsSection);
-  if (!membership.revoked.empty()) {
+  if (membership.has_message_keys()) {
     put_message_keys(out, membership, keys);
     finish(kMessageKeysSection);
   }
@@ -258,6 +258,8 @@ MemberList::MemberList(ByteView bytes) {
     read_earlier_ending(ending);
   }
   require(membership_.past.numbers.size() <= kMaxPastGenerations);
+  membership_.lacks_message_keys =
+      entries_.back().message_keys.size() < ids_->size() && !membership_.revoked.empty();
   const auto hash = link::digest(bytes.first(bytes.size() - signature_bytes));
   std::copy_n(hash.begin(), digest_.size(), digest_.begin());
   for (const Generation& generation : generations) {

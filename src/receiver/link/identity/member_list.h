@@ -60,7 +60,10 @@ struct Membership {
   // Past generations, in increasing order, that the operator knows only from a key which it has replaced. A
   // device that has one keeps it until the list's roll, and no other device starts it.
   std::vector<std::uint32_t> disputed{};
+  // An earlier release has revoked its ids, which can still read multicasts. So can that release's daemons.
+  bool lacks_message_keys = false;
 
+  bool has_message_keys() const { return !revoked.empty() && !lacks_message_keys; }
   // Whether that generation is in the list, or in its past.
   bool knows_generation(std::uint32_t number) const;
 };
@@ -82,10 +85,6 @@ class MemberList {
   bool is_issued_by(const PublicKey& issuer) const;
   // Release 0.2.0 signed no notices, so devices cannot pass on the revocations in its lists.
   bool lacks_notices() const { return !notices_ && !membership_.revoked.empty(); }
-  // Earlier releases left revoked devices the key of the multicasts.
-  bool lacks_message_keys() const {
-    return entries_.back().message_keys.empty() && !membership_.revoked.empty();
-  }
   // A later release has added something. Devices may pass over it, but a list signed anew would lose it.
   bool has_unknown_sections() const { return has_unknown_sections_; }
   // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.

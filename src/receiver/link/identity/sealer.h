@@ -18,6 +18,7 @@ class Sealer {
   // Keeps the keys that it has agreed with devices that are still members.
   void set_keyring(const Keyring& keyring);
   bool has_keys() const { return !generations_.empty(); }
+  bool has_message_key() const { return has_keys() && generations_.back().credentials.message_key; }
   bool is_member(DeviceId id, std::uint32_t second);
   bool is_member_of_any(DeviceId id);  // of its generations
   // The operator has certified it as a guest, or in a role that this release does not know.
