@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <numeric>
 #include <thread>
 
 #include "dsp/gps_correlator.h"
@@ -27,9 +28,11 @@ constexpr int kPeakLags = 3;
 // C/A codes leak into each other at least 21 dB down, in lines 1 kHz apart. Two such leaks may add up.
 constexpr double kMostLeakDb = -17;
 constexpr double kLeakReachHz = 80;
-// A leak has power at every code phase. Its peak has been seen at 21 times the mean, and a satellite's
-// from 74.
-constexpr double kMostLeakOverMean = 32;
+// A leak has power at every code phase, and many peaks. Its highest has been seen at 44 times the mean, and
+// at 3.8 times the next ten. A satellite's has been seen from 74 and from 6.
+constexpr double kMostLeakOverMean = 100;
+constexpr double kMostLeakOverPeaks = 5;
+constexpr int kLeakPeaks = 10;
 constexpr int kLeakPhases = 127;
 // No satellite is strong enough to leak more.
 constexpr double kStrongestLeakDbHz = 40;
@@ -158,7 +161,13 @@ bool Searcher::is_leak(const Measurement& peak) {
   double sum = 0;
   for (int k = 1; k <= kLeakPhases; ++k)
     sum += excess_at(peak, std::round(k * gnss::kCodeChips / (kLeakPhases + 1.0)));
-  return peak.excess < kMostLeakOverMean * sum / kLeakPhases;
+  if (peak.excess > kMostLeakOverMean * sum / kLeakPhases) return false;
+  std::vector<double> others;
+  for (int chips = kPeakLags; chips <= gnss::kCodeChips - kPeakLags; ++chips)
+    others.push_back(excess_at(peak, chips));
+  std::ranges::sort(others, std::greater());
+  return peak.excess <
+         kMostLeakOverPeaks * std::reduce(others.begin(), others.begin() + kLeakPeaks) / kLeakPeaks;
 }
 
 std::vector<Measurement> Searcher::acquire(gnss::SystemSet systems, double limit_ppm) {
