@@ -83,13 +83,13 @@ TEST(RollCall, NewcomersOnTheThinnestLinkCountTheCrowdAtItsOwnRates) {
   BeaconCrowd crowd(1);
   crowd.capacity = 2950;
   crowd.loss = kMostLoss;
-  crowd.add(40);
+  crowd.add(150);
   crowd.run(40);
   crowd.add(5);
   crowd.run(2);
   for (int second = 0; second < 20; ++second) {
     crowd.run(1);
-    for (int i = 40; i < 45; ++i) {
+    for (int i = 150; i < 155; ++i) {
       const BeaconCrowd::Counts counts = crowd.counts(crowd.devices[i]);
       EXPECT_LE(counts.hidden_in_all, counts.most.in_all) << second;
     }
