@@ -20,7 +20,7 @@ An accelerometer still limits a ride that begins in the window.
 | And peers vouch with their windows, as for guests | 78%, 44 m | 99%, 38 m |
 | And ranging in a host's rounds | 81%, 42 m | 100%, 38 m |
 
-Twenty devices on a link of up to 400 ms fell from over 60% to 17%, since their ranges are older.
+Twenty devices on a link of up to 400 ms fell from over 60% to 17%, since their ranges are older. `life/stragglers` fell from 76% to 66% at any age on one seed, across these fixes and others.
 
 **What failed:** I expected vouching to win the most. It gave two points, and two forgers can defeat it, so it was left out. The reach is the age of the newest own ranges, which no peer's window shortens.
 

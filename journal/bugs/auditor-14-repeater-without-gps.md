@@ -9,7 +9,7 @@ The test still counted them as on the layout and far from the antenna, and found
 
 **Fix:** Without GPS, a place clears nobody unless it has a level and, if it is strong, its window has told most main peaks from the side peaks. Two places count as two signals only if both windows have.
 
-**Test:** `FiveApart.PlacesThatMayOnlyEchoTheirAims…`.
+**Test:** `FiveApart.PlacesThatMayOnlyEchoTheirAims…`. On real daemons, the form of the fix before its last step had no false claim in 3,970 fixes.
 
 **Cost:** A sound crowd of 16 with Galileo and BeiDou at 22 to 27 dB-Hz fell from 97% good fixes to 30%, on one sky, with faint grids held to the same rule. At 33 dB-Hz and more it lost none.
 

@@ -92,6 +92,14 @@ Bound bound(const Evidence& evidence) {
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;
 
+  // Rooms can leave too few satellites for a level, though the own grid bears the signal out. The remembered
+  // regions need no signal.
+  const bool has_rooms =
+      evidence.pool && (!pooled.further.empty() || pooled.ranges.size() < evidence.pool->ranges.size());
+  const bool lacks_satellites = !result.is_supported && has_rooms && !doubt.is_displaced && evidence.own &&
+                                std::ssize(evidence.own->ranges) > kTime;
+  if (lacks_satellites) result.levels = remembered;
+
   // It is a repeater's.
   ProtectionLevels displaced = by_peers.levels;
   displaced.narrow(result.parts.remembered);

@@ -28,8 +28,9 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
         {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = setting.wrong_peers.most()});
   state("by_peers", parts.by_peers, {.own_signal = Premise::OwnSignal::kMoved});
   state("remembered_place", parts.remembered,
-        {.own_signal = counts_peers || setting.doubts_all_peers ? Premise::OwnSignal::kMoved
-                                                                : Premise::OwnSignal::kAny});
+        {.own_signal = verdict.bound.is_supported && (counts_peers || setting.doubts_all_peers)
+                           ? Premise::OwnSignal::kMoved
+                           : Premise::OwnSignal::kAny});
   if (setting.doubts_all_peers) {
     const Region& region = setting.without_peers.front();
     claims
