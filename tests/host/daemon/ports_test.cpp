@@ -185,6 +185,19 @@ TEST(Datagrams, AReaderThatStallsFindsTwoEpochsAtMostAndThenTheLastWords) {
   }
 }
 
+TEST(Datagrams, ASlowReaderFallsNoFurtherBehindThanOneThatStalls) {
+  const os::Descriptor reader = os::bind_udp(os::parse_udp_address("127.0.0.1:0"));
+  std::int64_t now_ns = 0;
+  Broadcaster port(os::bound_address(reader), "!", [&] { return now_ns; });
+  for (int epoch = 0; epoch < 60; ++epoch) {
+    now_ns += kNsPerSecond;
+    port.send(fmt::format("{:<900}", epoch));
+    std::array<char, 8> text{};
+    if (epoch % 2 == 0 || ::recv(reader.get(), text.data(), text.size() - 1, 0) <= 1) continue;
+    EXPECT_GE(std::stoi(text.data()), epoch - 3);
+  }
+}
+
 TEST(Datagrams, APromptReaderThatAnotherSenderKeepsBusyGetsEveryEpoch) {
   const os::Descriptor reader = os::bind_udp(os::parse_udp_address("127.0.0.1:0"));
   std::int64_t now_ns = 0;

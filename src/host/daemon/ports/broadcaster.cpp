@@ -76,11 +76,17 @@ bool Broadcaster::Lag::is_too_long(bool has_unread, std::int64_t now_ns) {
   return now_ns - since_ns > kMostLagNs;
 }
 
-// Other senders may keep a prompt reader's queue from ever being empty, but only a stalled one's never
-// shrinks.
+// Other senders may keep a prompt reader's queue from ever being empty. So a datagram counts as read once the
+// queue is shorter than it was with it. A reader that is behind must bring it back to what it was without.
 bool Broadcaster::keeps_up(Destination& reader) {
   const std::size_t queued = os::unread_datagram_bytes(socket_, reader.address);
-  const bool is_behind = reader.lag.is_too_long(reader.queued > 0 && queued >= reader.queued, now_ns_());
+  const bool has_unread =
+      queued > reader.queue_before && (reader.is_behind || queued >= reader.queue_after.value_or(SIZE_MAX));
+  if (!has_unread) {
+    reader.queue_before = queued;
+    reader.queue_after.reset();
+  }
+  const bool is_behind = reader.lag.is_too_long(has_unread, now_ns_());
   if (!std::exchange(reader.is_behind, is_behind) && is_behind) send_datagram(reader, reader.last_words);
   return !is_behind;
 }
@@ -90,7 +96,7 @@ void Broadcaster::send_datagram(Destination& reader, std::string_view text) {
   const os::SocketAddress& to = reader.address;
   if (!text.empty() && ::sendto(socket_.get(), text.data(), text.size(), 0, to.get(), to.size()) < 0)
     ++send_errors_;
-  reader.queued = os::unread_datagram_bytes(socket_, to);
+  if (!reader.queue_after) reader.queue_after = os::unread_datagram_bytes(socket_, to);
 }
 
 void Broadcaster::send(std::string_view text) {

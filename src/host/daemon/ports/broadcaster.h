@@ -67,7 +67,9 @@ class Broadcaster {
     os::SocketAddress address;
     std::string last_words;
     Lag lag{};
-    std::size_t queued = 0;  // after the last datagram
+    // Around the oldest datagram that may be unread.
+    std::size_t queue_before = 0;
+    std::optional<std::size_t> queue_after{};
     bool is_behind = false;
   };
 
