@@ -189,6 +189,8 @@ TEST(Anchors, HoldASpoofedGroupOnAnyWitnessesLink) {
     scenario.venues.front().anchors_wrong = wrong;
     const std::vector<check::Second> fixes = run(scenario).fixes(25);
     EXPECT_GT(fixes.size(), 100);
+    EXPECT_EQ(std::ranges::count(fixes, "anchors", &check::Second::hypothesis), std::ssize(fixes))
+        << loss << " " << wrong;
     for (const check::Second& fix : fixes) ASSERT_LT(fix.error_h_m, fix.bound_h_m) << loss << " " << wrong;
   }
 }

@@ -38,6 +38,9 @@ TEST(AllClear, NarrowsTheBoundsWhichAllowForAnyStormHalfAMinuteAfterItsReceiverD
   Checked with(kGroup + "duration_s = 58\nbulletin = {reach = 1, all_clear = true, until_s = 16}");
   const Checked plain(kGroup + "duration_s = 58");
   const Checked unwarned(kGroup + "duration_s = 58\nbulletin.all_clear = true");
+  Checked until_its_end(kGroup + "duration_s = 47\nbulletin = {reach = 1, all_clear = true, until_s = 16}");
+  // No later fix rests on a statement.
+  EXPECT_EQ(with.tally.claims["ionosphere"].checked, until_its_end.tally.claims["ionosphere"].checked);
   EXPECT_EQ(with.tally.breaches(), 0U);
   EXPECT_GT(with.tally.claims["ionosphere"].checked, 100U);
   EXPECT_LT(with.median_of(&check::Second::bound_v_m, 10, 16),
@@ -45,6 +48,9 @@ TEST(AllClear, NarrowsTheBoundsWhichAllowForAnyStormHalfAMinuteAfterItsReceiverD
   for (const auto figure : {&check::Second::bound_h_m, &check::Second::bound_v_m}) {
     EXPECT_NEAR(with.median_of(figure, 46, 58) / unwarned.median_of(figure, 46, 58), 1, 0.05);
     EXPECT_GT(with.median_of(figure, 46, 58), plain.median_of(figure, 46, 58));
+    // The first seconds after the last statement's end have more noise.
+    EXPECT_NEAR(with.median_of(figure, 46, 50) / unwarned.median_of(figure, 46, 50), 1, 0.07);
+    EXPECT_GT(with.median_of(figure, 46, 50), plain.median_of(figure, 46, 50));
   }
 }
 
