@@ -22,6 +22,19 @@ An accelerometer still limits a ride that begins in the window.
 
 Twenty devices on a link of up to 400 ms fell from over 60% to 17%, since their ranges are older. `life/stragglers` fell from 76% to 66% at any age on one seed, across these fixes and others.
 
+These are good fixes from 30 to 48 s on skies 1 and 2. The later build also has [the rooms](../position/rooms.md) and other fixes. In the last two rows, `ride` sets nearly every bound.
+
+| | a144a07f | After |
+|---|---|---|
+| `station` | 99.9, 100 | 99.9, 100 |
+| `deep` | 98.7, 98.8 | 98.7, 99.1 |
+| `places/concrete` | 91.9, 28.4 | 86.5, 28.4 |
+| `life/station` | 58.0, 55.6 | 55.4, 55.6 |
+| `life/commute` | 94.0, 91.9 | 67.3, 75.1 |
+| `life/mall` | 81.7, 76.7 | 1.6, 31.4 |
+
+The mall ranges to only 40 m. Its median bounds rose from 48 and 38 m to 100 and 85 m, and its sound bounds stayed at 44 and 32 m. Vouching was not tried there, and may help more.
+
 **What failed:** I expected vouching to win the most. It gave two points, and two forgers can defeat it, so it was left out. The reach is the age of the newest own ranges, which no peer's window shortens.
 
 **The other levels:** A remembered place that the assistance carries also adds the own window's reach. One aimed run, of a ride of 300 m under that repeater, came to 0.68 of its bound, and it was left as it is.
