@@ -275,5 +275,15 @@ TEST_F(KeyUpgrade, FilesWithCountedTermsGoOnAndMigrationGivesThemMessageKeys) {
   }
 }
 
+TEST_F(KeyUpgrade, AnOldRecordWithAPendingRollHasNotLeftTheKeysInForceBehind) {
+  const link::PublicKey first{1};
+  const link::PublicKey second{2};
+  ListRecord record;
+  record.last = Summary{{first}, 2, "old", {{5, 100, second}}};
+  const link::Membership list{3, {{0, 0, first}, {5, 100, second}}, {1}, {}};
+  ASSERT_EQ(record.consider({{{first, 1}, {second, 2, {first}}}, list, "migrated"}), "");
+  EXPECT_FALSE(record.is_revived_by(list));
+}
+
 }  // namespace
 }  // namespace canopy::daemon

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "keys_fixture.h"
+#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -211,6 +212,25 @@ TEST_F(Reconcile, DoesNotGoOnFromAListsTermInTheFuture) {
   at(kNow).roll(kNow + 10, true);
   at(kNow).reconcile(std::array{copy_ / "members"}, std::nullopt);
   EXPECT_EQ(std::ranges::max(list().terms, {}, &link::Term::number).number, kNow);
+}
+
+// The device's one spare list is that of its disputed generation.
+TEST_F(Reconcile, OpenADeviceKeepsItsKeysThroughASecondRestoreAfterADispute) {
+  start_afresh();
+  back_up();
+  at(kNow).roll(kNow, false);
+  watcher(1);
+  restore();
+  at(kNow + 1000).roll(kNow + 2000, true);
+  watcher(1);
+  reconcile(kNow + 1000, kNow + 2000);
+  ASSERT_FALSE(watcher(1).is_list_old());
+  restore();
+  reconcile(kNow + 3000, kNow + 4000);
+  const link::Keyring keyring = watcher(1).keyring();
+  testing::expect_failure("no keys until the roll", [&] {
+    EXPECT_LE(keyring.at(0).from_second, kNow + 3000) << "no keys until the roll";
+  });
 }
 
 }  // namespace

@@ -31,6 +31,10 @@ Authority fuller(Authority a, Authority b) {
 
 // Generation 0 is in every list's past.
 Ids left_behind_by(const Summary& list, const std::optional<Summary>& before) {
+  // A record of an earlier release lacks the list's first generation, which may still be in force.
+  if (list.generations.empty() ||
+      (list.generations.size() == 1 && list.generations[0].number < link::kLeastDrawnNumber))
+    return {};
   Ids left = united(list.past.numbers, std::array{0U});
   if (before) {
     for (const link::Generation& generation : before->generations)
