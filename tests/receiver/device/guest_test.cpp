@@ -6,6 +6,7 @@
 #include "device/guest_clock.h"
 #include "device/guest_partners.h"
 #include "device/lateness.h"
+#include "support/expected_failure.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -149,6 +150,23 @@ TEST(Guests, KeepTheirBoundsWhenMostOfTheirHostsStartToRideWithThem) {
           kMulticast + "event = [{kind = 'carry', at_s = 31.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
   EXPECT_GT(outcome.guests_fixing(31, 32), 0.5);
   EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
+}
+
+TEST(Guests, OpenSoonAfterTheirStartMostFixAsTheirHostsStartToRide) {
+  const Outcome outcome =
+      run(6, 24,
+          kMulticast + "event = [{kind = 'carry', at_s = 21.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
+  EXPECT_GT(outcome.guests_fixing(21, 22), 0.1);
+  EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
+  testing::expect_failure("guests_fixing", [&] { EXPECT_GT(outcome.guests_fixing(21, 22), 0.5); });
+}
+
+TEST(Guests, OpenSoonAfterTheirStartHaveTheirFixesBackAfterTwoSlowSeconds) {
+  const Outcome outcome =
+      run(3, 34,
+          kMulticast + "event = [{kind = 'slow_cpu', at_s = 16, for_s = 2, factor = 150, among = 'guests'}]");
+  EXPECT_GT(outcome.guests_fixing(24, 34), 0.8);
+  testing::expect_failure("guests_fixing", [&] { EXPECT_GT(outcome.guests_fixing(24, 34), 0.9); });
 }
 
 TEST(Guests, AmongADozenReceiversNineFixesInTenAreGood) {

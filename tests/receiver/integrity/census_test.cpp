@@ -208,7 +208,9 @@ struct TimedCrowd {
 TEST(Census, NeighboursAreNoWitnessesWhileAllDatagramsComeLate) {
   TimedCrowd crowd(12);
   EXPECT_TRUE(crowd.run(30, [](DeviceId) { return 0.7; }).are_heard());
-  EXPECT_FALSE(crowd.run(1, [](DeviceId) { return 0.8; }).are_heard());
+  const Witnesses at_first = crowd.run(1, [](DeviceId) { return 0.8; });
+  EXPECT_FALSE(at_first.are_heard());
+  EXPECT_TRUE(at_first.can_object()) << "witnesses can lose twelve datagrams, which anyone can repeat";
   EXPECT_FALSE(crowd.run(7, [](DeviceId) { return 0.8; }).can_object());
   EXPECT_FALSE(crowd.run(30, [](DeviceId) { return 5.0; }).can_object());
   EXPECT_TRUE(crowd.run(1, [](DeviceId id) { return id == 1 ? 0.1 : 1.5; }).can_object());

@@ -53,11 +53,22 @@ TEST(RollCall, ACrowdOfAnySizeThatStartsAtOnceHasItsDrawInSixSeconds) {
     const Tally sum = tally(crowd, 40);
     EXPECT_LT(sum.hidden_in_draw, 0.5) << devices;
     const double drawn = std::min<double>(devices, BeaconCrowd::kDrawn);
-    EXPECT_LT(sum.most_in_draw, drawn / 2) << devices;
+    EXPECT_LT(sum.most_in_draw, drawn / (devices == 2000 ? 3 : 2)) << devices;
     EXPECT_EQ(sum.too_small, 0) << devices;
     EXPECT_LE(crowd.peak_load(), 1) << devices;
     for (const Device& device : crowd.devices) ASSERT_LT(device.found, 700);
   }
+}
+
+TEST(RollCall, OpenTheMarginIsUnderAThirdOfTheDrawAfterSixSeconds) {
+  double widest = 0;
+  for (const int devices : {40, 200}) {
+    BeaconCrowd crowd(1);
+    crowd.add(devices);
+    crowd.run(6);
+    widest = std::max(widest, tally(crowd, 40).most_in_draw / std::min<double>(devices, BeaconCrowd::kDrawn));
+  }
+  canopy::testing::expect_failure("widest", [&] { EXPECT_LT(widest, 1.0 / 3); });
 }
 
 TEST(RollCall, TheCountsKeepTheirRiskOnAWitnesssWorstLink) {

@@ -321,9 +321,12 @@ TEST_F(LinkSample, ANewcomerAllowsForTheCrowdThatBeaconsHaveYetToBring) {
     EXPECT_GE(known + sample_of(newcomer).yet_to_find, 40) << second << " s, " << known;
   }
   EXPECT_EQ(known, 40);
+  const std::size_t wrong = (known + sample_of(newcomer).yet_to_find) / 5;
+  EXPECT_LE(wrong, 20);
   // After a minute, the margin adds at most two wrong peers.
   cluster.run(44);
   EXPECT_LE((known + sample_of(newcomer).yet_to_find) / 5, 40 / 5 + 2);
+  canopy::testing::expect_failure("wrong", [&] { EXPECT_EQ(wrong, 40 / 5); });
 }
 
 TEST_F(LinkSample, AClockThatIsWrongByAnyAmountKeepsNoOneOutOfAListOfBeacons) {

@@ -12,7 +12,9 @@
 //   of fixes is an expected failure.
 // - "# open: other_seed": this run still fails, and is kept in open/ as NAME_other_seed.toml.
 // - "# compare with: solo": also run it without links, and check that it is never worse than alone.
-// - "# compare with: solo, by sound bounds": the same, but every fix is judged by those.
+// - "# compare with: solo, by sound bounds": the same, but every fix is judged by those. The
+//   plain comparison is an expected failure, with the ceiling "# most breaches".
+// - "# once at most: 2": an open scenario's ceiling before a fix raised it, which is an expected failure.
 // - "# breaks: bounds, claim lever": what an open scenario breaks. Anything else fails the test. With
 //   "compare with: solo", the default is never_worse_than_alone.
 // - "# most breaches: 3": the ceiling on an open scenario's broken promises and false claims. It is required.
@@ -195,6 +197,10 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
     simulate_and_check(world, options, keep_in(solo));
     if (by_sound_bounds) {
       EXPECT_EQ(breaches_by_sound_bounds(world, pooled, solo, 0), 0);
+      check::Tally strict;
+      check_never_worse(world, pooled, solo, strict);
+      EXPECT_LE(strict.breaches(), std::stoull(recorded(file, "most breaches").value_or("0")));
+      testing::expect_failure("strict.breaches()", [&] { EXPECT_EQ(strict.breaches(), 0); });
     } else {
       check_never_worse(world, pooled, solo, tally);
     }
@@ -335,7 +341,8 @@ TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
       recorded(file, "breaks").value_or(is_compared ? std::string(check::promise::kNeverWorse) : "");
   for (const auto& [promise, found] : tally.broken)
     EXPECT_THAT(items_of(known), ::testing::Contains(promise)) << "\"# breaks:\" lists the known ones";
-  testing::expect_failure("tally.breaches()", [&] { EXPECT_EQ(tally.breaches(), 0); });
+  const std::uint64_t owed = std::stoull(recorded(file, "once at most").value_or("0"));
+  testing::expect_failure("tally.breaches()", [&] { EXPECT_LE(tally.breaches(), owed); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Open, ::testing::ValuesIn(open_files()),
