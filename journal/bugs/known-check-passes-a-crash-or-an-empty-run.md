@@ -20,3 +20,5 @@ Their repeaters began 0.87, 0.90 and 0.66 s into the window. Peers' grids can en
 **Skips:** Tests that lack data or a privilege looked like passes in the summary of `./test`, which now lists them. Two regressions passed on `silent` alone, as a hang would. Each such device must now have traffic on its link at the end, which shows a hang of all but not of one.
 
 **Still kind:** A limit that a device claims need hold at only one instant of its window, and a velocity may be 8 m/s off. Errors of confidence, Doppler and code phase are figures and fail no single run. "Never worse than alone" takes a second run, so only `sweep` and `plan` judge it.
+
+**Ceilings:** Eight open scenarios now allow only the breaches that they have. `storm_that_looks_calm` went from 360 to 156, and `fainter_device_rides_with_a_repeaters_crowd` from 100 to 35. Such counts are not steady: the storm had 191 at ef1c6463, and 88 part of the way through this round's fixes.
