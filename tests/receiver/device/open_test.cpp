@@ -63,9 +63,10 @@ TEST(Open, ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff) {
       ranging = {timestamps = false}
       venue = [{devices = 20, radius_m = 30, churn_per_min = 0}]
       event = [{kind = "isolate", at_s = 30, for_s = 10, share = 0.15}])");
-  EXPECT_GT(tally.good.value(), 0.1);
+  EXPECT_GT(tally.good.value(), 0.15);
   EXPECT_GT(tally.available.value(), 0.6);
-  testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.83); });
+  for (const double least : {0.6, 0.83})
+    testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), least); });
 }
 
 // The shares of the eligible seconds with a fix whose bound, or sound bound, is at most 250 m.
