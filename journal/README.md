@@ -191,6 +191,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Changed tests, from ef1c6463 to 9974251f](testing/seventh-review-of-changed-tests.md)
 - [Changed tests, from ef1c6463 to 182d96dd](testing/eighth-review-of-changed-tests.md)
 - [Changed tests, from 182d96dd to 1c8733aa](testing/ninth-review-of-changed-tests.md)
+- [Changed tests, from a144a07f to 76e1c100](testing/tenth-review-of-changed-tests.md)
 - [Figures of earlier commits](testing/figures-of-earlier-commits.md)
 - [A new user's trial](testing/new-user-trial.md)
 - [Trying to break a rider's day](testing/breaking-the-riders-day.md)
