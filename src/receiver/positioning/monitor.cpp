@@ -238,6 +238,11 @@ void Monitor::follow_pool(const Findings& findings) {
   std::size_t wrong = witnesses_.allowed_fifth;
   if (witnesses_.known > 2.5 * static_cast<double>(witnesses_.wrong_peers.likely())) wrong += wrong / 4;
   const integrity::Place& place = *findings.by_peers;
+  // Once the crowd has gone, only the own signal holds the pool, which can be led to wherever that lies.
+  if (own_ && integrity::horizontal_m(own_->ecef, pool.ecef) > std::max(own_->level_m, place.level_m) / 2) {
+    vouched_ = {};
+    return;
+  }
   vouched_.vouch(pool, wrong,
                  {integrity::horizontal_m(pool.ecef, place.ecef) + place.level_m,
                   integrity::vertical_m(pool.ecef, place.ecef) + place.vertical_m});

@@ -25,6 +25,16 @@ double available_after_a_tunnel(const std::string& link) {
       .available.value();
 }
 
+TEST(Open, RidersNarrowTheirBoundsAfterTheirRoughPositionIsCorrectedInATunnel) {
+  const check::Tally tally = run(R"(duration_s = 60
+      venue = [{devices = 14, cn0_dbhz = [25, 30], radius_m = 30, floors = 1, churn_per_min = 0}]
+      event = [{kind = "fade", at_s = 22, for_s = 12, db = 99},
+               {kind = "carry", at_s = 23, for_s = 10, speed_m_s = 30},
+               {kind = "bad_assist", at_s = 0, for_s = 28, position_m = 500}])");
+  EXPECT_GT(tally.fixes, 400);
+  testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.5); });
+}
+
 TEST(Open, RidersHaveFixesAsSoonAsTheyLeaveATunnel) {
   const double available = available_after_a_tunnel("link = {fixed_list = true}\n");
   EXPECT_GT(available, 0.4);

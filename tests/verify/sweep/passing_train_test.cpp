@@ -61,6 +61,33 @@ TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
   }
 }
 
+// The train witnesses that device 1 is under a liar. Once it has gone, the others are led to the same offset.
+TEST(PassingTrain, VouchesForNoPoolThatCanCreepToASpoofedOwnSignal) {
+  std::string creep;
+  for (int k = 1; k <= 20; ++k)
+    creep += fmt::format(
+        "{{kind = 'liar', venue = 'platform', at_s = {}, for_s = 99, offset_m = {}, heading_deg = 90}},",
+        16 + k, 3.5 * k);
+  const world::World world(world::parse_scenario(R"(
+      start = 2024-03-19T02:16:00Z
+      origin = {lat_deg = -43, lon_deg = 74, height_m = 20}
+      duration_s = 44
+      link = {multicast = true, listed = false}
+      venue = [{name = "victim", devices = 1, cn0_dbhz = [19, 24], radius_m = 30, churn_per_min = 0},
+               {name = "platform", devices = 11, cn0_dbhz = [19, 24], radius_m = 90, churn_per_min = 0},
+               {name = "train", devices = 45, radius_m = 90, churn_per_min = 0}]
+      event = [{kind = "link", venue = "train", at_s = 16, for_s = 99, loss = 0.9999},
+               {kind = "liar", venue = "victim", at_s = 0, for_s = 99, offset_m = 70, heading_deg = 90},)" +
+                                                 creep + "]"));
+  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
+  int fixes = 0;
+  for (const auto& [epoch, second] : seconds.at(1)) {
+    fixes += second.covered && second.fix ? 1 : 0;
+    EXPECT_FALSE(second.covered && is_wrong(second)) << epoch - world.first_epoch();
+  }
+  EXPECT_GE(fixes, 20);
+}
+
 }  // namespace
 }  // namespace canopy::sweep
 #endif
