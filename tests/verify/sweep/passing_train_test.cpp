@@ -52,6 +52,13 @@ TEST(PassingTrain, OpenLeavesATightPlatformItsNarrowBounds) {
   testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 100); });
 }
 
+TEST(PassingTrain, OpenLeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks) {
+  const Counts counts = after_the_train("{kind = 'isolate', venue = 'platform', at_s = 16, for_s = 6}");
+  EXPECT_GE(counts.covered, 100);
+  EXPECT_EQ(counts.wrong, 0);
+  testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 60); });
+}
+
 TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
   for (const double at_s : {0.0, 13.9}) {
     const Counts counts = after_the_train(
