@@ -13,3 +13,5 @@
 **Cost:** Such a device has no credit after that crowd. So has a sound one whose own place strays that far in the crowd's last second.
 
 **What is left:** The eleven themselves creep with their own signals after their last witness has gone, and leave their bounds by up to 2.4 times. The envelope does not cover them. The test was first a regression file, where the older rule counts them, and it failed for that. They have no committed twin.
+
+**Leads:** A model that read the fix named three siblings, of which none has been run. An epoch without an own place vouches again, since the disagreement is not remembered. A move after the crowd has gone is not compared. Nor is the height.

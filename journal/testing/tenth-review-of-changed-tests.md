@@ -44,3 +44,5 @@ Each lets through what it once failed. All but the last are costs of a fix, and 
 | Three open scenarios are regressions or ordinary tests, and eight have lower ceilings | Stricter |
 | `BriefWitnesses.OpenByBeacons…` and `Keys.OpenANewOperatorsKey…` are ordinary tests | The first keeps its ceiling, and the census now allows for that chance. The second passes |
 | Tests of keys expect dated terms | They follow the design |
+
+Another model reviewed one later change. `AmongAnchors.ADaemonRanges…` put its stolen anchors at a distance of 0, which now means a failed exchange. At 0.1 m it is as strict.
