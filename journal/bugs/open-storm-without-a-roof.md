@@ -1,24 +1,27 @@
-# A storm that looks calm, in a network without a roof (open, and its fix is owed)
+# A storm that looks calm, in a network without a roof
 
 **Found by:** [earlier tests of storms](storm-behind-a-reflection.md), and again by the tester `auditor`, a model.
 
-**How it showed:** `open/storm_that_looks_calm` breaks bounds and sound bounds for as long as the storm lasts.
+**How it showed:** `storm_that_looks_calm` broke bounds and sound bounds for as long as the storm lasted. A daemon that restarted beside a damaged member list forgot that its network had a roof, and had the same bounds.
 
-**Cause:** The storm's hypothesis holds 3.7 m a degree unless the ranges show more, and the envelope has 7.1.
+**Cause:** The storm's hypothesis held 3.7 m a degree unless the ranges showed more or the member list named a roof. The envelope has 7.1.
 
-**Fix:** Always assume what a device [assumes without its roof's statement](auditor-07-storm-without-a-statement.md). That is one line, in commit f5634b24, which the next commit reverts.
-With it the open scenario has no violation in 96 fixes, and its worst error is 0.65 of its bound.
+**Fix:** Every bound assumes what a device [assumed without its roof's statement](auditor-07-storm-without-a-statement.md). The rule is in the hypothesis itself, so it also serves `canopy solve` and `canopy pool`, and no bound depends on the member list.
+The sweep and the hunt now draw the steepest storms in every network.
 
-**Test:** `open/storm_that_looks_calm`.
+**Test:** `regressions/signal/storm_that_looks_calm` has no violation in 96 fixes, and its worst error is 0.65 of its bound. `StormTwin` shows that a calm sky 68 m away gives the same inputs, so the cost cannot be avoided there.
 
-**Cost:** `life/station` keeps 99.7% good fixes over six skies, so the exception for a sound station does not apply. Its median bounds grow from 42 and 135 m to 54 and 215 m.
-`concrete` fell from 40 to under 1% over three skies with a milder version, and GPS alone loses most of its good fixes.
+**Cost:** `life/station` keeps 99.7% good fixes over six skies. Its median bounds grow from 42 and 135 m to 54 and 215 m.
+`concrete` fell from 40 to under 1% over three skies with a milder version, and GPS alone loses most of its good fixes. These tests keep their first limits as expected failures:
 
-**What failed:** There was no time to replace and review the tests that state today's widths. Of the 332 device and positioning tests, these went red, and the sweep's tests were not run:
+| Test | Limit | Now |
+|---|---|---|
+| `LossyLink.LeavesAStandingCrowdItsGoodFixes` | 88% | 78% |
+| `SoundBound.StaysNarrowInASmallGroupWhoseCrowdHasGone` | 53% | 43% |
+| `WithoutGps.LoneDevicesHaveOrdinaryBoundsAtTheDaemonsDefaults`, with Galileo | 95% | 50% |
+| `WithoutGps.GalileoSeesAHiddenStepOfOnePeriod` | 95% | 83% |
+| `Open.ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff` | 15% | 9% |
+| `Open.FiveRidersWhoseListsMayLagHaveMostlyGoodFixes` | 50% | 9% |
+| `VenueNoise.AMinuteOfResidualsCountsAsOneEpochMore` | A level 10% narrower | 3% |
 
-- `LossyLink.LeavesAStandingCrowdItsGoodFixes`
-- `SoundBound.StaysNarrowInASmallGroupWhoseCrowdHasGone`
-- `WithoutGps.LoneDevicesHaveOrdinaryBoundsAtTheDaemonsDefaults`
-- `WithoutGps.GalileoSeesAHiddenStepOfOnePeriod`
-- `Open.ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff`
-- `Open.FiveRidersWhoseListsMayLagHaveMostlyGoodFixes`
+**What failed:** Commit 468a019a had the rule in the device's memory of storms, which `canopy solve` and `canopy pool` lack. It was reverted for want of time to review those tests.

@@ -22,7 +22,6 @@ struct Held {
   Dated<Venues> venues;
   // The newest of each signer, expired or not.
   std::vector<std::shared_ptr<const Item>> all_clears;
-  bool has_roof = false;  // the member list names a signer of all-clears
 
   // Null if there are none, or they have expired.
   std::shared_ptr<const gnss::NavigationData> orbits_in(Epoch epoch) const { return orbits.in(epoch); }

@@ -44,7 +44,6 @@ void Shelf::set_keyring(link::Keyring keyring) {
   has_signers_ = names_signers(keyring_);
   follow_network();
   held_ = latest_ = {};
-  held_.has_roof = names_signers(keyring_, Kind::kAllClear);
   for (const std::shared_ptr<const Item>& item : std::exchange(items_, {})) offer(*item);
   use_latest();
 }

@@ -299,9 +299,7 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
   ionosphere_ = tracker().knows_time() ? ionosphere_by(held_.all_clears, clock, tracker().assistance(),
                                                        records().navigation().ionosphere)
                                        : std::nullopt;
-  monitor_.tell(ionosphere_,
-                held_.has_roof && !ionosphere_ &&
-                    !(tracker().knows_time() && any_holds(held_.all_clears, clock, tracker().assistance())));
+  monitor_.tell(ionosphere_);
   monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), places, own, neighbourhood_,
                    tracker().carried_m_s(), sample});
 }

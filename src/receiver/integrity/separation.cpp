@@ -16,13 +16,14 @@ constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this, peaks that may be noise say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
-// From these log odds for a sloping ionosphere to a plain storm's, the deviation of a storm's slopes grows to
-// twice the usual storm's, which holds over 7 m a degree. The excess paths of a harsh venue often give the
-// lower odds.
+// The log odds for a sloping ionosphere that the excess paths of a harsh venue often give.
 constexpr double kLeastStormEvidence = 1;
+// Slopes with twice the usual storm's deviation hold the envelope's steepest storm, of 7.1 m a degree.
 constexpr double kMostSteepness = 2;
 // How far such a storm lies off its plane, for each degree to a pierce point.
 constexpr double kBendMDeg = kBendShare * 7;
+// A storm that is bent by more than this share of that shows in the ranges. `storm_bench` tests it.
+constexpr double kHiddenBend = 0.5;
 // A device whose own ranges give these odds covers a storm in spite of an all-clear. A front can reach it
 // before it reaches the surveyed receiver.
 constexpr double kSureStormEvidence = 7;
@@ -216,20 +217,16 @@ void cover_storm(std::span<const Pseudorange> ranges, StormSize size, const Subs
 }
 
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
-// Wrong satellites are no rarer in a storm, and can hide it. A storm that shows may be far steeper than the
-// fit says, since the fit's prior holds it back. It is therefore covered again with steeper slopes, and
-// one that is more than plain also with a bend.
+// But wrong satellites are no rarer in a storm, and can make the steepest one look like a calm sky at another
+// place. So that one is always covered, and the evidence for a storm only adds to its bend.
 void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const SeparationInput& question,
                   const Venue& venue, Separation& separation) {
   cover_storm(ranges, {}, calm, question, venue, separation);
-  const double shown =
-      (question.earlier.storm - kLeastStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
-  if (!(shown > 0)) return;
-  cover_storm(ranges, {std::lerp(1, kMostSteepness, std::min(shown, 1.0))}, calm, question, venue,
-              separation);
-  if (shown <= 1) return;
+  cover_storm(ranges, {kMostSteepness}, calm, question, venue, separation);
+  const double beyond_plain =
+      (question.earlier.storm - kPlainStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
   // The bend only adds delay, so it raises the level of the plane that fits.
-  const double bent = std::min(shown - 1, 1.0);
+  const double bent = std::min(std::max(kHiddenBend, beyond_plain), 1.0);
   std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
   add_bend(off_plane, bent * kBendMDeg, venue.expected_share);
   cover_storm(off_plane, {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm, question, venue,

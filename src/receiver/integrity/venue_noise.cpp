@@ -19,8 +19,6 @@ constexpr double kStormRiseEpochs = 2;
 constexpr double kStormFallEpochs = 16;
 // One epoch of false peaks must not widen the bounds of many.
 constexpr double kMostStormEvidence = 10;
-// At this evidence the bounds hold the envelope's steepest storms, bent ones too.
-constexpr double kSteepestStormEvidence = 5.5;
 
 double typical_overbound_m2(std::span<const Pseudorange> ranges) {
   double information = 0;
@@ -73,7 +71,7 @@ void StormMemory::learn(std::span<const Pseudorange> ranges, double time_limit_s
 }
 
 Earlier StormMemory::added_to(Earlier earlier, double by_misfit) const {
-  earlier.storm = std::max({evidence_, by_misfit, is_missing_ ? kSteepestStormEvidence : kNoStorm});
+  earlier.storm = std::max(evidence_, by_misfit);
   earlier.ionosphere = measured_;
   return earlier;
 }

@@ -26,20 +26,14 @@ class StormMemory {
  public:
   // Once an epoch, with the best ranges that it had and their storm_by_misfit().
   void learn(std::span<const Pseudorange> ranges, double time_limit_s, double by_misfit = kNoStorm);
-  // At the start of each epoch. A statement that `is_missing` may be a warning that someone withholds.
-  void tell(const std::optional<MeasuredIonosphere>& measured, bool is_missing) {
-    measured_ = measured;
-    is_missing_ = is_missing;
-  }
-  bool is_shown() const {
-    return is_missing_ || evidence_ >= kPlainStormEvidence || (measured_ && !measured_->is_clear);
-  }
+  // At the start of each epoch.
+  void tell(const std::optional<MeasuredIonosphere>& measured) { measured_ = measured; }
+  bool is_shown() const { return evidence_ >= kPlainStormEvidence || (measured_ && !measured_->is_clear); }
   // With the evidence of the last epochs, or this epoch's misfit if that says more.
   Earlier added_to(Earlier earlier, double by_misfit = kNoStorm) const;
 
  private:
   double evidence_ = 0;
-  bool is_missing_ = false;
   std::optional<MeasuredIonosphere> measured_;
 };
 

@@ -50,12 +50,6 @@ std::optional<MeasuredIonosphere> ionosphere_by(
   return !first.is_clear || first.vagueness() <= 1 ? std::optional(first) : std::nullopt;
 }
 
-bool any_holds(std::span<const std::shared_ptr<const bulletin::Item>> statements, const Reference& reference,
-               const hal::Assistance& assistance) {
-  return std::ranges::any_of(
-      statements, [&](const auto& item) { return read(*item, reference, assistance, {}).has_value(); });
-}
-
 IonosphereCorrection correction_of(const Solution& solution,
                                    const std::optional<MeasuredIonosphere>& measured) {
   constexpr double kLeastSigmas = 2;

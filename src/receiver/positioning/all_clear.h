@@ -14,9 +14,6 @@ namespace canopy::device {
 std::optional<integrity::MeasuredIonosphere> ionosphere_by(
     std::span<const std::shared_ptr<const bulletin::Item>> statements, const Reference& reference,
     const hal::Assistance& assistance, const gnss::Klobuchar& model);
-// Whether any of them holds here and now, even if it is too vague to narrow a bound.
-bool any_holds(std::span<const std::shared_ptr<const bulletin::Item>> statements, const Reference& reference,
-               const hal::Assistance& assistance);
 
 // The step that takes a measured ionosphere out of a solution's horizontal position, and that step's error.
 struct IonosphereCorrection {

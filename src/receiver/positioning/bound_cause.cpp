@@ -62,8 +62,8 @@ BoundCause cause_of_bound(const hal::Fix& fix, const Suspicions& suspicions) {
   if (is_set_by(Threat::kPeers) && suspicions.is_pool_unchecked) return kPoolUnchecked;
   if (is_set_by(Threat::kRide)) return kVehicle;
   if (is_set_by(Threat::kGeometry)) return kRanging;
-  // A storm that nothing shows adds at most a half to a bound.
-  if (is_set_by(Threat::kIonosphere) && (suspicions.is_storm_shown || fix.bound_h_m <= 1.5 * kNarrowBoundM))
+  // A storm that nothing shows at most doubles a bound.
+  if (is_set_by(Threat::kIonosphere) && (suspicions.is_storm_shown || fix.bound_h_m <= 2 * kNarrowBoundM))
     return kIonosphere;
   // In a crowd the own signal's hypothesis sets nearly every bound, even where it adds little to a wide one.
   if (fix.sound_bound_h_m > std::max(kNarrowBoundM, fix.bound_h_m / 2)) return kWeakSignal;

@@ -48,9 +48,7 @@ class Monitor {
     link::Sample sample;
   };
   // Before update(), with what holds in that epoch.
-  void tell(const std::optional<integrity::MeasuredIonosphere>& measured, bool is_missing) {
-    storm_.tell(measured, is_missing);
-  }
+  void tell(const std::optional<integrity::MeasuredIonosphere>& measured) { storm_.tell(measured); }
   // Called once in each epoch, before the fusion.
   void update(const Observation& observation);
 

@@ -28,25 +28,24 @@ void Faults::storm_from(double share, double most_m_deg) {
   if (genome_.chance("storm is behind reflections", 0.5)) reflections();
 }
 
-void Faults::storm() { storm_from(genome_.uniform("storm's phase", 0, 1), sweep::kSteepestUnwarnedMDeg); }
+void Faults::storm() { storm_from(genome_.uniform("storm's phase", 0, 1), sweep::kSteepestMDeg); }
 
 // Either the last all-clear grows old while a young storm rises, as if all later statements were withheld, or
-// warnings describe a storm that no device could bound alone. Those may reach no device.
+// warnings describe a storm that has grown. Those may reach no device.
 void Faults::all_clear() {
-  constexpr double kSteepestMDeg = 7.07;
   constexpr double kLongestYoungS = 200;
   world::BulletinSettings& bulletin = scenario_.bulletin;
   bulletin.all_clear = true;
   bulletin.reach = 1;
   if (genome_.chance("storm is grown", 0.5)) {
     if (genome_.chance("warnings are withheld", 0.4)) bulletin.reach = 0;
-    return storm_from(genome_.uniform("grown phase", 0.15, 1), kSteepestMDeg);
+    return storm_from(genome_.uniform("grown phase", 0.15, 1), sweep::kSteepestMDeg);
   }
   scenario_.duration_s = std::min(scenario_.duration_s, kLongestYoungS);
   bulletin.reach = genome_.up_to("statements' reach", 0.1, 1);
   bulletin.until_s =
       std::round(genome_.uniform("last statement", 8, std::max(scenario_.duration_s - 20, 9.0)));
-  storm_from(genome_.uniform("young phase", 0, 0.15), kSteepestMDeg);
+  storm_from(genome_.uniform("young phase", 0, 0.15), sweep::kSteepestMDeg);
   wrong_relays();
 }
 

@@ -15,7 +15,7 @@ world::IonosphereChange storm_of(double extra_m, double slope_m_deg, double bear
 
 void draw_storm(Dice& dice, world::Event& event) {
   const double extra_m = dice.uniform(-10, world::kMaxExtraM);
-  const double slope_m_deg = dice.uniform(0, kSteepestUnwarnedMDeg);
+  const double slope_m_deg = dice.uniform(0, kSteepestMDeg);
   event.ionosphere = storm_of(extra_m, slope_m_deg, dice.uniform(0, 2 * kPi));
   event.rise_s = dice.chance(0.7) ? world::kLeastStormRiseS : dice.scale(world::kLeastStormRiseS, 3000);
   event.for_s = dice.scale(20, 1000);

@@ -6,9 +6,8 @@
 
 namespace canopy::sweep {
 
-// A steeper storm can give the ranges of a calm sky at another place, which is a known issue. So a search
-// draws one only where an all-clear can warn of it.
-inline constexpr double kSteepestUnwarnedMDeg = 3.7;
+// Both parts of the slope are at their limits.
+inline constexpr double kSteepestMDeg = 7.07;
 
 // The values of a storm with this level and this slope, which rises towards `bearing_rad`. Neither of the
 // slope's parts passes what a scenario allows.

@@ -46,11 +46,11 @@ TEST(AllClear, NarrowsTheBoundsWhichAllowForAnyStormHalfAMinuteAfterItsReceiverD
   EXPECT_LT(with.median_of(&check::Second::bound_v_m, 10, 16),
             0.85 * plain.median_of(&check::Second::bound_v_m, 10, 16));
   for (const auto figure : {&check::Second::bound_h_m, &check::Second::bound_v_m}) {
-    EXPECT_NEAR(with.median_of(figure, 46, 58) / unwarned.median_of(figure, 46, 58), 1, 0.05);
-    EXPECT_GT(with.median_of(figure, 46, 58), plain.median_of(figure, 46, 58));
-    // The first seconds after the last statement's end have more noise.
-    EXPECT_NEAR(with.median_of(figure, 46, 50) / unwarned.median_of(figure, 46, 50), 1, 0.07);
-    EXPECT_GT(with.median_of(figure, 46, 50), plain.median_of(figure, 46, 50));
+    for (const Checked* without : {&unwarned, &plain}) {
+      EXPECT_NEAR(with.median_of(figure, 46, 58) / without->median_of(figure, 46, 58), 1, 0.05);
+      // The first seconds after the last statement's end have more noise.
+      EXPECT_NEAR(with.median_of(figure, 46, 50) / without->median_of(figure, 46, 50), 1, 0.07);
+    }
   }
 }
 

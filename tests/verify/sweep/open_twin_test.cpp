@@ -147,13 +147,30 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
-                         ::testing::Values("guest_hears_only_liars", "storm_that_looks_calm",
-                                           "ten_under_a_liar_meet_a_larger_crowd",
+                         ::testing::Values("guest_hears_only_liars", "ten_under_a_liar_meet_a_larger_crowd",
                                            "unlisted_fifth_breaks_a_bound"),
                          [](const auto& name) { return name.param; });
 
+// So no bound under a calm sky can be narrower than that storm's error.
+TEST(StormTwin, IsSoundAndGivesEveryDeviceTheSameInputs) {
+  const World storm(load("regressions/signal/storm_that_looks_calm"));
+  const World calm(load("twins/storm_that_looks_calm"));
+  EXPECT_EQ(objection_to_setting(storm, calm), std::nullopt);
+  int fixes = 0;
+  for (const auto& [id, seconds] : seconds_of(calm, {.signal = run::Signal::kCorrelator})) {
+    for (const auto& [epoch, second] : seconds) {
+      EXPECT_FALSE(is_wrong(second));
+      fixes += second.covered && second.fix ? 1 : 0;
+      const auto second_s = static_cast<double>(epoch - storm.first_epoch());
+      const double time_s = second_s + std::fmod(storm.device(id).started_s(second_s + 1), 1);
+      EXPECT_THAT(differences(storm, calm, id, time_s, false, true), ::testing::IsEmpty());
+    }
+  }
+  EXPECT_GE(fixes, 60);
+}
+
 TEST(StormTwin, IsSeenThroughWithoutTheReflectionThatHidesTheStorm) {
-  world::Scenario storm = load("open/storm_that_looks_calm");
+  world::Scenario storm = load("regressions/signal/storm_that_looks_calm");
   std::erase_if(storm.events,
                 [](const world::Event& event) { return event.kind == world::EventKind::kReflection; });
   EXPECT_THAT(differences(World(storm), World(load("twins/storm_that_looks_calm")), 1, 10, true, false),
