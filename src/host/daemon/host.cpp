@@ -228,6 +228,8 @@ void Host::review() {
     inputs_.note_signal_time(*epoch);
   }
   const Status present = status();
+  if (present.last && present.last->status == hal::Status::kFix && keys_.note_fix(present.last->epoch))
+    device_.set_keyring(keys_.keyring(), keys_.signers());
   // The last samples of a silent radio say nothing of the present time, and their search is dear.
   if (standalone_ && !options_.guest && !has_locked_ && !is_front_end_silent(present)) inputs_.check_time();
   diagnosis_.record(present, static_cast<double>(reviewed_ns_ - started_ns_) / kNsPerSecond);

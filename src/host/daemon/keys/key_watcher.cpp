@@ -326,6 +326,11 @@ std::string KeyWatcher::describe(const Loaded& taken) const {
         "those that have this list too, and those only by unicast",
         gnss::utc_text({listed_.front().from_second, 0}));
   }
+  if (!listed_.empty() && keeper_.record().is_put_off(listed_.front())) {
+    text +=
+        ". It puts off a roll that has taken place here, and this device does not go back to the keys that "
+        "ended. Check the operator's clock, and order a roll for an early time";
+  }
   if (!forgotten_.empty()) {
     text += fmt::format(". The new operator's key {}. Give `canopy keys reconcile` this device's record, {}",
                         forgotten_, keeper_.files()[0].string());
@@ -362,6 +367,12 @@ bool KeyWatcher::obey(std::span<const link::Notice> notices) {
   const bool was_outdated = is_outdated_;
   follow_record();
   if (is_outdated_ && !was_outdated) note_("from a neighbour, " + outdated_text());
+  return true;
+}
+
+bool KeyWatcher::note_fix(Epoch epoch) {
+  if (!keeper_.record().outlive(listed_, epoch)) return false;
+  follow_record();
   return true;
 }
 

@@ -30,6 +30,8 @@ class KeyWatcher {
   bool is_list_old() const { return is_refused_ || needs_key_file_ || is_outdated_ || !forgotten_.empty(); }
   // Takes the notices that neighbours have passed on. True if keyring() may have changed.
   bool obey(std::span<const link::Notice> notices);
+  // Takes the epoch of a fix, which no wrong clock has moved. True if keyring() may have changed.
+  bool note_fix(Epoch epoch);
   // Call at every step. True if keyring() may have changed. A disk may stall, so another thread looks at the
   // files. Files that cannot be used are reported, and the keys in use stay.
   bool poll(std::int64_t now_ns);

@@ -185,6 +185,15 @@ bool ListRecord::obey(const link::Notice& notice) {
   return true;
 }
 
+bool ListRecord::outlive(const link::Keyring& keyring, Epoch epoch) {
+  const std::size_t known = outlived.size();
+  for (const link::Credentials& keys : keyring) {
+    if (epoch > std::int64_t{keys.until_second} + link::kGraceS)
+      outlived.emplace(keys.number, keys.until_second);
+  }
+  return outlived.size() > known;
+}
+
 void ListRecord::merge(const ListRecord& other) {
   if (other.last && last && other.last->signer.key == last->signer.key) {
     const Authority signer = fuller(last->signer, other.last->signer);
@@ -199,6 +208,7 @@ void ListRecord::merge(const ListRecord& other) {
   }
   revoked = united(revoked, other.revoked);
   left_behind = united(left_behind, other.left_behind);
+  outlived.insert(other.outlived.begin(), other.outlived.end());
   for (const auto& [issuer, end] : other.ends) learn_end(issuer, end);
 }
 
@@ -226,6 +236,11 @@ std::uint32_t ListRecord::end_of(const link::Credentials& keys) const {
   return std::min(keys.until_second, told == ends.end() ? link::kNever : told->second.second);
 }
 
+bool ListRecord::is_put_off(const link::Credentials& keys) const {
+  const auto ended = outlived.find(keys.number);
+  return ended != outlived.end() && ended->second < keys.until_second;
+}
+
 bool ListRecord::ends_early(const link::Keyring& keyring) const {
   return !keyring.empty() && end_of(keyring.back()) < keyring.back().until_second;
 }
@@ -234,7 +249,10 @@ link::Keyring ListRecord::applied_to(link::Keyring keyring, DeviceId self) const
   CANOPY_INVARIANT(!last || std::ranges::includes(revoked, last->revoked));
   if (std::ranges::binary_search(revoked, self)) return {};
   const auto banned = std::make_shared<const Ids>(revoked);
+  // The next generation then starts early.
+  while (keyring.size() > 1 && is_put_off(keyring.front())) keyring.erase(keyring.begin());
   for (link::Credentials& keys : keyring) {
+    if (is_put_off(keys)) keys.until_second = outlived.at(keys.number);
     keys.until_second = end_of(keys);
     keys.revoked = banned;
     keys.public_key_of = [banned, listed = std::move(keys.public_key_of)](DeviceId id) {

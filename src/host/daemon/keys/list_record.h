@@ -65,6 +65,8 @@ struct ListRecord {
   std::map<link::PublicKey, End> ends;
   // The generations that the lists of earlier terms had left behind, in increasing order.
   std::vector<std::uint32_t> left_behind{};
+  // The generations that had ended by the time of a fix, and when. They stay ended under any later list.
+  std::map<std::uint32_t, std::uint32_t> outlived{};
 
   // Learns the offer's revocations, unless its signer has been replaced. Returns why it is refused, to follow
   // the file's name, or nothing if it is taken.
@@ -72,6 +74,9 @@ struct ListRecord {
   // Learns a notice that has come from a neighbour, or in a list that its issuer has not signed. True if it
   // is news.
   bool obey(const link::Notice& notice);
+  // Learns which generations of this keyring, as a list gives it, are over by a fix's epoch. True if it is
+  // news.
+  bool outlive(const link::Keyring& keyring, Epoch epoch);
   // Adds all that another copy knows. Of two lists that have no order, this one's stands.
   void merge(const ListRecord& other);
 
@@ -82,10 +87,12 @@ struct ListRecord {
   bool is_revived_by(const link::Membership& list) const;
   // The revoked ids that the last list does not have as such.
   Ids unlisted_revocations() const;
+  // Whether a list gives these keys a later end than the one that they have had.
+  bool is_put_off(const link::Credentials& keys) const;
   // Whether a notice has told of an end that this keyring, as a list gives it, lacks.
   bool ends_early(const link::Keyring& keyring) const;
-  // The keyring without any revoked device, and ending when its issuers are known to. Empty if `self` is
-  // revoked.
+  // The keyring without any revoked device or outlived generation, and ending when its issuers are known to.
+  // Empty if `self` is revoked.
   link::Keyring applied_to(link::Keyring keyring, DeviceId self) const;
 
   friend bool operator==(const ListRecord&, const ListRecord&) = default;

@@ -100,6 +100,8 @@ ListRecord record_in(const json& object) {
   ListRecord record;
   record.revoked = ids_of(object, "revoked");
   record.left_behind = ids_of(object, "left_behind");
+  for (const json& ended : array_in(object, "outlived"))
+    record.outlived[number_in(ended.at(0))] = number_in(ended.at(1));
   if (object.contains("last")) {
     record.last = summary_in(object.at("last"));
     require(std::ranges::includes(record.revoked, record.last->revoked));
@@ -197,6 +199,7 @@ ListRecord record_of_format_1(const json& object, std::span<const Authority> aut
 std::string record_text(const ListRecord& record) {
   json object{{"format", kFormat}, {"revoked", record.revoked}};
   if (!record.left_behind.empty()) object["left_behind"] = record.left_behind;
+  if (!record.outlived.empty()) object["outlived"] = record.outlived;
   if (record.last) object["last"] = json_of(*record.last);
   if (record.outgoing) object["outgoing"] = json_of(*record.outgoing);
   for (const auto& [key, end] : record.ends)

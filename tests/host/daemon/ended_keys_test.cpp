@@ -1,0 +1,64 @@
+// Keys that a device has seen end stay ended, whatever the operator's clock says.
+#include <csignal>
+
+#include "keys_fixture.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+using EndedKeys = Keys;
+
+constexpr std::uint32_t kNow = 1'300'000'000;  // before any recording
+constexpr std::uint32_t kRoll = kNow + 10;
+constexpr std::uint32_t kLater = 2'000'000'000;
+
+TEST_F(EndedKeys, StayEndedWhenARollIsPutOffTooLate) {
+  for (const bool has_new_operator_key : {false, true}) {
+    for (const fs::path& folder : {folder_, data_of(1), data_of(2)}) fs::remove_all(folder);
+    keys("certify", {"1-2"});
+    at(kNow).roll(kRoll, has_new_operator_key);
+    {
+      KeyWatcher device = watcher(1);
+      EXPECT_FALSE(device.note_fix(kRoll + link::kGraceS));
+      EXPECT_TRUE(device.note_fix(kRoll + link::kGraceS + 1));
+      EXPECT_EQ(device.keyring().size(), 2);
+      at(kNow + 5).roll(kLater, false);
+      EXPECT_THAT(next_note(device), HasSubstr("Check the operator's clock"));
+      EXPECT_NE(device.keyring().at(0).number, 0);
+    }
+    fs::remove_all(data_of(1));
+    const link::Keyring restarted = watcher(1).keyring();
+    ASSERT_EQ(restarted.size(), 1);
+    EXPECT_EQ(restarted[0].group_key, watcher(2).keyring().at(1).group_key);
+  }
+}
+
+TEST_F(EndedKeys, StayEndedOnADeviceThatLacksItsNewKeyFile) {
+  keys("certify", {"1"});
+  const std::string old_key = testing::read_text(key_of(1));
+  at(kNow).roll(kRoll, true);
+  dir_.write(key_of(1), old_key);
+  watcher(1).note_fix(kRoll + 3600);
+  at(kNow + 5).roll(kLater, false);
+  dir_.write(key_of(1), old_key);
+  EXPECT_EQ(watcher(1).keyring().at(0).until_second, kRoll);
+}
+
+TEST_F(EndedKeys, AreLearntFromADaemonsFixes) {
+  generate(1, 20, 42);
+  keys("certify", {"1"});
+  at(kNow).roll(kRoll, false);
+  Running daemon(playing(1) +
+                 Words{"--key", key_of(1), "--members", members_, "--peers", "2=" + own_address(4702)});
+  EXPECT_TRUE(eventually([&] {
+    return testing::read_text(data_of(1) / "members.revision").find("outlived") != std::string::npos;
+  }));
+  daemon.signal(SIGTERM);
+  ASSERT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
+  at(kNow + 5).roll(kLater, false);
+  EXPECT_NE(watcher(1).keyring().at(0).number, 0);
+}
+
+}  // namespace
+}  // namespace canopy::daemon
