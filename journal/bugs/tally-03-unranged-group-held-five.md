@@ -11,3 +11,5 @@
 **Test:** `FiveApart.AGroupBeyondTheOwnRanges…` and `WideRepeater.TwoHuddles…`. Twelve beside five went from no good fix to 69% and 68% of all seconds, on two seeds.
 
 **Cost:** None was seen. Like all chains, these take their reporters' word.
+
+**Undone:** This fix [broke bounds](assessor-01-stale-chain-hides-a-repeater.md), so the bug is open again, as `WideRepeater.OpenTwoHuddles…`.

@@ -26,10 +26,6 @@ bool is_firm(const RangedPlace& place) {
 }
 
 void tie(RangedPlace& a, RangedPlace& b, double chain_m) {
-  if (chain_m < kApartM && !a.layout_m && !b.layout_m) {
-    a.tied.push_back(b.device);
-    b.tied.push_back(a.device);
-  }
   if (chain_m < kApartM || are_laid_apart(a, b)) return;
   a.untied.push_back(b.device);
   b.untied.push_back(a.device);
@@ -42,7 +38,6 @@ bool are_laid_apart(const RangedPlace& a, const RangedPlace& b) {
 bool are_spread(const RangedPlace& a, const RangedPlace& b) { return most_horizontal_m(a, b) >= kApartM; }
 
 bool may_stand_apart(const RangedPlace& a, const RangedPlace& b) {
-  if (std::ranges::find(a.tied, b.device) != a.tied.end()) return false;
   return are_laid_apart(a, b) || std::ranges::find(a.untied, b.device) != a.untied.end();
 }
 

@@ -18,7 +18,6 @@ struct RangedPlace {
   double reach_m = std::numeric_limits<double>::infinity();  // from this device at most, failing a layout
   double layout_sigma_m = 0;
   std::vector<DeviceId> untied{};  // those who seem near it, though no chain of ranges shows that
-  std::vector<DeviceId> tied{};    // those whom a chain holds near it, though the layout has neither
 };
 
 // Whether the ranges place a device so well that a signal elsewhere speaks against the signal.

@@ -13,21 +13,21 @@ constexpr double kPartingMS = 4;  // two that walk apart
 constexpr int kMostPasses = 3;    // over the ranges, each of which adds at least a hop to the paths
 constexpr float kFarM = 1e9;
 
-// The row of each member in a matrix of them, and -1 for the others.
-BySlot<int> rows_of(const SlotSet& members) {
+// The row of each connected device in a matrix of them, and -1 for the others.
+BySlot<int> rows_of(const RangeGraph& graph) {
   BySlot<int> rows{};
-  for (int slot = 0, size = 0; slot < kSlots; ++slot) rows[slot] = members[slot] ? size++ : -1;
+  for (int slot = 0, size = 0; slot < kSlots; ++slot) rows[slot] = graph.connected()[slot] ? size++ : -1;
   return rows;
 }
 
 template <typename Length>
 Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& rows, const Length& length_m) {
-  const int size = std::ranges::max(rows) + 1;
+  const auto size = static_cast<int>(graph.connected().count());
   Eigen::MatrixXf paths_m =
       Eigen::MatrixXf::Constant((size + kPathLanes - 1) / kPathLanes * Eigen::Index{kPathLanes}, size, kFarM);
   paths_m.diagonal().setZero();
   for (const Range& range : graph.ranges()) {
-    if (rows[range.from] < 0) continue;
+    if (!graph.connected()[range.from]) continue;
     const int a = rows[range.from];
     const int b = rows[range.to];
     paths_m(a, b) = paths_m(b, a) = std::min(paths_m(a, b), static_cast<float>(length_m(range)));
@@ -60,7 +60,7 @@ Eigen::MatrixXf leading_axes(const Eigen::MatrixXf& gram, int count) {
 // Classical scaling. The axes beyond `dimensions`, and the places of unconnected devices, are zero.
 template <typename Length>
 BySlot<Vec3> scale_paths(const RangeGraph& graph, int dimensions, const Length& length_m) {
-  const BySlot<int> rows = rows_of(graph.connected());
+  const BySlot<int> rows = rows_of(graph);
   Eigen::MatrixXf gram = -0.5F * shortest_paths_m(graph, rows, length_m).array().square();
   gram.rowwise() -= gram.colwise().mean().eval();
   gram.colwise() -= gram.rowwise().mean().eval();
@@ -86,9 +86,7 @@ BySlot<Vec3> embed_in_space(const RangeGraph& graph) {
 }
 
 Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots) {
-  SlotSet ranged = graph.connected();
-  for (const Range& range : graph.ranges()) ranged.set(range.from).set(range.to);
-  const BySlot<int> rows = rows_of(ranged);
+  const BySlot<int> rows = rows_of(graph);
   const Eigen::MatrixXf paths_m = shortest_paths_m(graph, rows, [](const Range& range) {
     return std::max(range.range_m + range.short_by_m, 0.0) + range.step_m.norm();
   });
