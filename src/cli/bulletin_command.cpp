@@ -8,6 +8,7 @@
 #include "bulletin/shelf.h"
 #include "cli/commands.h"
 #include "daemon/input_monitor.h"
+#include "daemon/keys/key_end.h"
 #include "daemon/keys/key_file.h"
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
@@ -150,8 +151,7 @@ bulletin::Venues read_venues(const Arguments& arguments) {
   return venues;
 }
 
-void warn_of_missing_keys(const Arguments& arguments, const link::SigningKey& key, std::uint32_t issued) {
-  const link::MemberList list = daemon::read_signers_list(arguments.key, arguments.members);
+void warn_of_missing_keys(const link::MemberList& list, const link::SigningKey& key, std::uint32_t issued) {
   const auto& generations = list.membership().generations;
   const auto first = std::ranges::find(generations, key.identities.front().first, &link::Generation::number);
   if (first == generations.begin() || first->from_second <= issued) return;
@@ -167,13 +167,19 @@ void sign(const Arguments& arguments) {
   const gnss::NavigationData navigation = gnss::read_navigation(arguments.navigation);
   gnss::require_coverage(gnss::vetted(navigation), {issued, 0}, arguments.navigation, gnss::SystemSet::all());
   const bulletin::Venues venues = arguments.venues.empty() ? bulletin::Venues() : read_venues(arguments);
-  const auto expires = static_cast<std::uint32_t>(issued + std::lround(3600 * arguments.hours));
+  auto expires = static_cast<std::uint32_t>(issued + std::lround(3600 * arguments.hours));
+  const link::MemberList list = daemon::read_signers_list(arguments.key, arguments.members);
+  if (const std::optional<daemon::KeyEnd> end = daemon::end_of(key, list.membership())) {
+    end->require_valid_at(issued);
+    expires = std::min(expires, end->second);
+    fmt::print(stderr, "canopy: {}\n", end->in_words());
+  }
   const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));
   for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);
   if (const std::string left_out = gnss::describe_left_out(navigation, {issued, 0}); !left_out.empty())
     fmt::print("{}: {}\n", arguments.navigation.string(), left_out);
-  warn_of_missing_keys(arguments, key, issued);
+  warn_of_missing_keys(list, key, issued);
 }
 
 void show(const Arguments& arguments) {

@@ -57,15 +57,16 @@ void AllClearWriter::read_key() {
   const link::Membership list = read_signers_list(options_.signing_key, options_.members).membership();
   if (list.generations.back().issuer == issuer_ && list.revision < revision_)
     throw InputError(fmt::format("the member list is older than revision {}, which is in use", revision_));
+  const std::optional<KeyEnd> end = end_of(key, list);
+  if (end && !key_end_) note(end->in_words());
+  key_end_ = end;
+  is_list_old_ = end.has_value();
   key_ = std::move(key);
   revision_ = list.revision;
   issuer_ = list.generations.back().issuer;
 }
 
-void AllClearWriter::renew_key() try {
-  read_key();
-  is_list_old_ = false;
-} catch (const InputError& error) {
+void AllClearWriter::renew_key() try { read_key(); } catch (const InputError& error) {
   if (!is_list_old_.exchange(true)) note(fmt::format("{}. The key in use stays", error.what()));
 }
 
@@ -91,6 +92,7 @@ void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData
   }
   if (!statement)
     return report("signing no all-clear: that takes a fix from enough satellites under the open sky");
+  if (key_end_) key_end_->require_valid_at(output.epoch);
   const Bytes item = surveyed::sign_statement(*statement, output.epoch, key_);
   os::replace_file(options_.all_clear, std::string(item.begin(), item.end()));
   ++statements_;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <future>
 
+#include "daemon/keys/key_end.h"
 #include "daemon/options.h"
 #include "surveyed/signer.h"
 
@@ -38,6 +39,7 @@ class AllClearWriter final : public hal::OutputSink {
   std::function<Navigation()> navigation_;
   hal::OutputSink& sink_;
   link::SigningKey key_;
+  std::optional<KeyEnd> key_end_;
   Epoch key_read_in_ = 0;
   std::uint32_t revision_ = 0;
   link::PublicKey issuer_{};  // of that revision

@@ -228,7 +228,7 @@ void Host::review() {
     inputs_.note_signal_time(*epoch);
   }
   const Status present = status();
-  if (present.last && present.last->status == hal::Status::kFix && keys_.note_fix(present.last->epoch))
+  if (present.last && present.last->reason == hal::Reason::kNone && keys_.note_fix(present.last->epoch))
     device_.set_keyring(keys_.keyring(), keys_.signers());
   // The last samples of a silent radio say nothing of the present time, and their search is dear.
   if (standalone_ && !options_.guest && !has_locked_ && !is_front_end_silent(present)) inputs_.check_time();

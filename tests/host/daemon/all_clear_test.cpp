@@ -1,4 +1,5 @@
 // A surveyed receiver and a rider's daemon, both started by hand.
+#include "daemon/keys/key_folder.h"
 #include "support.h"
 
 namespace canopy::daemon {
@@ -88,6 +89,19 @@ TEST_F(SurveyedDaemon, SignsWithTheKeyThatItHasWhileItsListIsDamaged) {
   EXPECT_TRUE(eventually([&] { return std::filesystem::exists(dir_ / "all-clear"); }));
   EXPECT_THAT(status(2)["problems"].dump(),
               ::testing::AllOf(HasSubstr("members_old"), ::testing::Not(HasSubstr("not_signing"))));
+}
+
+TEST_F(SurveyedDaemon, AsksForItsNewKeyFileAndSignsNothingUnderEndedKeys) {
+  prepare(24);
+  const auto old_key = dir_ / "old.key";
+  std::filesystem::copy(key(2), old_key);
+  constexpr std::uint32_t kLongAgo = 1'300'000'000;
+  KeyFolder(dir_ / "metro", KeyFolder::Open::kExisting, kLongAgo).roll(kLongAgo, true);
+  const Running surveyed(roof(old_key, dir_ / "all-clear"));
+  ASSERT_TRUE(surveyed.prints("signing no all-clear: this signer needs its new key file"))
+      << surveyed.printed();
+  EXPECT_THAT(status(2)["problems"].dump(), HasSubstr("members_old"));
+  EXPECT_FALSE(std::filesystem::exists(dir_ / "all-clear"));
 }
 
 TEST_F(SurveyedDaemon, RefusesARidersKeyAndAFileOfAnotherKind) {

@@ -1,6 +1,7 @@
 // Keys that a device has seen end stay ended, whatever the operator's clock says.
 #include <csignal>
 
+#include "gnss/time.h"
 #include "keys_fixture.h"
 
 namespace canopy::daemon {
@@ -58,6 +59,24 @@ TEST_F(EndedKeys, AreLearntFromADaemonsFixes) {
   ASSERT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
   at(kNow + 5).roll(kLater, false);
   EXPECT_NE(watcher(1).keyring().at(0).number, 0);
+}
+
+TEST_F(EndedKeys, SignNoBulletinAndShortenTheLifeOfTheLastOnes) {
+  generate(1, 1);
+  keys("certify", {"9", "--role", "bulletin"});
+  fs::copy(key_of(9), dir_ / "old.key");
+  at(kNow).roll(gnss::parse_utc("2024-03-01T08:00:00Z").seconds, true);
+  const auto sign = [&](const fs::path& key, const char* time) {
+    return testing::run_canopy({"bulletin", "sign", dir_ / "bulletin", "--key", key, "--members", members_,
+                                "--navigation", file(1, ".rnx"), "--at", time});
+  };
+  const testing::Outcome before = sign(dir_ / "old.key", "2024-03-01T07:50:00Z");
+  EXPECT_THAT(before.out, HasSubstr("08:10:00"));
+  EXPECT_THAT(before.err, HasSubstr("needs its new key file"));
+  const testing::Outcome after = sign(dir_ / "old.key", "2024-03-01T08:10:00Z");
+  EXPECT_EQ(after.status, 2);
+  EXPECT_THAT(after.err, HasSubstr("needs its new key file"));
+  EXPECT_EQ(sign(key_of(9), "2024-03-01T08:10:00Z").err, "");
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+# A second roll under a slow clock brought ended keys back
+
+**Found by:** the authors of the terms, models. It is K23 of the known faults.
+
+**How it showed:** By the operator's slow clock a roll had not started, so a second one put it off. Devices that had long changed over went back to the old keys, even to those of a stolen operator's key.
+
+**Cause:** Only the operator's clock said whether a roll had started. A device knew better, but its record held no time.
+
+**Fix:** The daemon tells its record the epoch of its fixes, which no clock moves. A generation whose ten minutes of grace are over by then stays ended under any later list, in both copies of the record. The device uses the next generation early, and says why.
+
+**Test:** `EndedKeys.StayEnded…` and `EndedKeys.AreLearnt…`. `Keys.OpenARollUnderASlowClock…` keeps what is left: a device that has had no fix since the roll.
+
+**Cost:** A rightful postponement that reaches a device over ten minutes late leaves it with unicast alone until the new time.
+
+**What failed:** Two cures at the operator's were rejected on paper. Never putting a roll off ends a documented use, and an earlier time by default can leave minutes to hand out a list. The device's wall clock was not used, since one fast reading would end the keys in force.
