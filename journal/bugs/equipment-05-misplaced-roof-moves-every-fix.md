@@ -12,4 +12,4 @@
 
 **Cost:** Devices then have the wider bounds of a missing statement.
 
-**What failed:** A height that is up to 15 m off still passes for a level of the ionosphere, since one second's ranges tell the two apart only to 8 m. A mean over minutes was not tried.
+**What failed:** A height that is up to 15 m off still passes for a level of the ionosphere, since one second's ranges tell the two apart only to 8 m. [An all-clear now holds in spite of it](all-clear-from-a-wrong-height.md).

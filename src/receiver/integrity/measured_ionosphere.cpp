@@ -31,10 +31,11 @@ MeasuredIonosphere MeasuredIonosphere::after(double age_s, double distance_m) co
   return later;
 }
 
-// The storm's hypothesis holds 3.7 of its deviations, and a device's own ranges take away two thirds of that.
+// The storm's hypothesis holds 7.1 m a degree, and a device's own ranges take away two thirds of that. The
+// level does not count, since an all-clear's is about as vague as the model's.
 double MeasuredIonosphere::vagueness() const {
-  constexpr double kOpenSigmas = 1.3;
-  return (bias + lasting_sigmas() * sigma).cwiseQuotient(gnss::storm_sigmas()).maxCoeff() / kOpenSigmas;
+  constexpr double kOpenMDeg = 2.5;
+  return (bias + lasting_sigmas() * sigma).tail<2>().maxCoeff() / kOpenMDeg;
 }
 
 double MeasuredIonosphere::most_error_m(const Vec3& direction, const Vec3& other) const {

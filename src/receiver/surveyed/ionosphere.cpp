@@ -85,6 +85,8 @@ bool is_calm(const Subset& subset) {
 struct Move {
   bool is_shown = false;
   bool explains_all = false;  // without a storm
+  Vec3 by_m = Vec3::Zero();
+  Mat3 covariance_m2 = Mat3::Zero();
 };
 
 // A wrong survey mostly passes for a level and slopes, and the chi-square hardly shows the rest. A fit that
@@ -103,7 +105,8 @@ Move move_of(std::span<const Excess> excesses) {
   return {
       (move.array().square() > square(kMostSigmas) * covariance.diagonal().array()).any(),
       fits(moved, kExcludedSigmas) && plane_of(moved).tail<2>().norm() <=
-                                          kCalmSigmas * gnss::storm_sigmas()[1] + kMostSigmas * slope_sigma};
+                                          kCalmSigmas * gnss::storm_sigmas()[1] + kMostSigmas * slope_sigma,
+      kFreeM * move, square(kFreeM) * covariance};
 }
 
 // The fewest satellites, up to `wrong`, without which the sky is calm.
@@ -150,6 +153,18 @@ void state_errors(const Downdates& fit, int wrong, bulletin::AllClear& statement
   statement.sigma = (2 * variances).cwiseSqrt();
 }
 
+// What each metre of a wrong survey, to the east, to the north and up, adds to the plane.
+Mat3 survey_gains(std::span<const Excess> excesses) {
+  Mat3 gains;
+  for (Eigen::Index axis = 0; axis < 3; ++axis) {
+    std::vector<Pseudorange> delays;
+    for (const Excess& excess : excesses)
+      delays.emplace_back(as_range(excess)).advance_m = excess.direction[axis];
+    gains.col(axis) = plane_of(fit_of(delays).all());
+  }
+  return gains;
+}
+
 // A steeper plane is of a wrong survey that too few satellites show, or that a storm hides.
 bool is_possible(const bulletin::AllClear& statement) {
   const Vec3 least = statement.plane.cwiseAbs() - statement.bias - kExcludedSigmas * statement.sigma;
@@ -184,22 +199,45 @@ std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesse
   return is_possible(statement) ? std::optional(statement) : std::nullopt;
 }
 
+bulletin::AllClear for_any_survey(bulletin::AllClear statement, std::span<const Excess> excesses,
+                                  double usual_level_m) {
+  // One calm day in 80 has a level that is not usual.
+  constexpr double kUsualSigmas = 2.5;
+  const double level_sigma_m = std::hypot(usual_level_m, statement.sigma[0]);
+  if (std::abs(statement.plane[0]) > kUsualSigmas * level_sigma_m) statement.is_clear = false;
+  if (!statement.is_clear) return statement;
+
+  // Each metre of a wrong height passes for half a metre of level, and no ranges tell the two apart. So the
+  // measured level only rules out a storm. It is taken out, with its share of the slopes, and leaves the
+  // model's.
+  const Mat3 gains = survey_gains(excesses);
+  const Vec3 with_level = gains.col(2) / gains(0, 2);
+  const double level_m = statement.plane[0];
+  statement.plane -= level_m * with_level;
+  statement.bias.tail<2>() += statement.bias[0] * with_level.tail<2>().cwiseAbs();
+  statement.sigma[0] = 0;
+  Vec3 variances = statement.sigma.cwiseAbs2() + (level_sigma_m * with_level).cwiseAbs2();
+
+  // The ranges do measure a move across, to a metre or two.
+  const Move move = move_of(excesses);
+  const Eigen::Matrix<double, 3, 2> across = (gains - with_level * gains.row(0)).leftCols<2>();
+  statement.bias += (across * move.by_m.head<2>()).cwiseAbs();
+  variances += (across * move.covariance_m2.topLeftCorner<2, 2>() * across.transpose()).diagonal();
+  statement.sigma = variances.cwiseSqrt();
+  return statement;
+}
+
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
                                                      const gnss::NavigationData& navigation) {
   if (output.status != hal::Status::kFix || output.fix.peers > 0) return std::nullopt;
   const gnss::GpsTime time{output.epoch + 1, 0};
-  std::optional<bulletin::AllClear> statement =
-      fit_ionosphere(excesses_of(output.fix, time, place, navigation), output.fix.excluded.empty());
+  const std::vector<Excess> excesses = excesses_of(output.fix, time, place, navigation);
+  std::optional<bulletin::AllClear> statement = fit_ionosphere(excesses, output.fix.excluded.empty());
   if (!statement) return std::nullopt;
   statement->place = place;
   statement->radius_m = kRegionM;
-  // Each metre by which the surveyed height is wrong passes for half a metre of level, so an all-clear needs
-  // a level that is usual for the place and the hour. One calm day in 80 is not, and 20 m give over 3
-  // deviations.
-  constexpr double kUsualSigmas = 2.5;
-  const double usual_m = gnss::ionosphere_errors_m(navigation.ionosphere, place, Vec3::UnitZ(), time)[0];
-  if (std::abs(statement->plane[0]) > kUsualSigmas * std::hypot(usual_m, statement->sigma[0]))
-    statement->is_clear = false;
+  statement = for_any_survey(*statement, excesses,
+                             gnss::ionosphere_errors_m(navigation.ionosphere, place, Vec3::UnitZ(), time)[0]);
   statement->plane += gnss::model_plane(navigation.ionosphere, place, time);
   return statement;
 }

@@ -22,6 +22,11 @@ struct Excess {
 // has left out a satellite. Nothing if too few remain to fit a plane without any that may be wrong.
 std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesses, bool has_all);
 
+// An all-clear of fit_ionosphere(), made to hold even if the place is surveyed wrongly. It becomes a warning
+// if its level is far beyond `usual_level_m`, the model's deviation. No bound rests on a warning alone.
+bulletin::AllClear for_any_survey(bulletin::AllClear statement, std::span<const Excess> excesses,
+                                  double usual_level_m);
+
 // Nothing unless the output is a fix from the receiver's own signal, with enough strong satellites.
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
                                                      const gnss::NavigationData& navigation);

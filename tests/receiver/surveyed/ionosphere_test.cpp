@@ -5,7 +5,6 @@
 #include <random>
 
 #include "gnss/atmosphere.h"
-#include "support/expected_failure.h"
 
 namespace canopy::surveyed {
 namespace {
@@ -85,11 +84,42 @@ TEST(SurveyedReceiver, GivesNoAllClearWithoutAllSatellitesAndNoStatementFromTooF
   EXPECT_FALSE(fit_ionosphere(under(Vec3::Zero(), 5), true));
 }
 
-TEST(SurveyedReceiver, OpenAHeightThatIsTenMetresOffGivesNoAllClear) {
-  std::vector<Excess> excesses = under(Vec3::Zero());
-  for (Excess& excess : excesses) excess.metres += 10 * excess.direction.z();
-  testing::expect_failure("all-clear",
-                          [&] { EXPECT_NE(kind_of(fit_ionosphere(excesses, true)), "all-clear"); });
+constexpr double kUsualLevelM = 5;
+
+std::optional<bulletin::AllClear> surveyed_off(const Vec3& wrong_m, const Vec3& plane, unsigned seed = 1) {
+  std::vector<Excess> excesses = under(plane, 27, seed);
+  for (Excess& excess : excesses) excess.metres += excess.direction.dot(wrong_m);
+  const std::optional<bulletin::AllClear> fitted = fit_ionosphere(excesses, true);
+  return fitted ? std::optional(for_any_survey(*fitted, excesses, kUsualLevelM)) : std::nullopt;
+}
+
+TEST(SurveyedReceiver, AnAllClearDoesNotDependOnTheSurveyedHeight) {
+  const bulletin::AllClear right = surveyed_off(Vec3::Zero(), Vec3::Zero()).value();
+  for (const double wrong_m : {-15, -10, 10, 15}) {
+    const bulletin::AllClear wrong = surveyed_off({0, 0, wrong_m}, Vec3::Zero()).value();
+    EXPECT_TRUE(wrong.is_clear);
+    EXPECT_LT((wrong.plane - right.plane).norm(), 1e-6) << wrong_m;
+  }
+}
+
+TEST(SurveyedReceiver, EveryAllClearHoldsWhateverTheSurveyAndTheLevelThatHidesIt) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<> either_way(-1, 1);
+  int clear = 0;
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    const Vec3 wrong_m{8 * either_way(random), 8 * either_way(random), 40 * either_way(random)};
+    const Vec3 plane(9 + 9 * either_way(random), 0, 0);
+    const std::optional<bulletin::AllClear> statement = surveyed_off(wrong_m, plane, seed);
+    if (kind_of(statement) != "all-clear") continue;
+    ++clear;
+    ASSERT_TRUE(holds(*statement, plane)) << wrong_m.transpose();
+  }
+  EXPECT_GT(clear, 50);
+}
+
+TEST(SurveyedReceiver, WarnsOfALevelThatIsNotUsual) {
+  EXPECT_FALSE(
+      for_any_survey(fit_ionosphere(under({10, 0, 0}), true).value(), under({10, 0, 0}), 2).is_clear);
 }
 
 TEST(SurveyedReceiver, SignsNothingFromAPlaceThatIsSurveyedWrongly) {
