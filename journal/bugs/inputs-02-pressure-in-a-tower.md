@@ -13,3 +13,11 @@
 **Cost:** A shaft of cold air now needs `temperature_c`. Each 3 °C is 1% of the height over the reference.
 
 **What failed:** Nothing in two pressures shows the temperature, so no default serves both. The tester's control has the standard atmosphere indoors, and now names the floor above.
+
+The same two pressures come from a lower floor in colder air, so that control needs `temperature_c`. `SensorLine.NamesTheFloorOfATower…` holds both kinds of air.
+
+## The other forms of the line
+
+The tester `assessor`, a model, found the same wrong floors with `reference_error_m`, and with a `height_m` beside the reference's pressure. Only two pressures were corrected.
+Every line with `reference_height_m` now is. A pressure whose reference has no height cannot be corrected, so that reference is not used.
+`SensorLine.EveryFormOfAReferenceGivesTheSameHeight` tests it.

@@ -112,11 +112,13 @@ double reference_error_m(Object object, double own_m) {
   constexpr double kRoomC = 22;
   const double air_k =
       273.15 + (has(object, "temperature_c") ? number(object, "temperature_c", -60.0, 60.0) : kRoomC);
-  const double reference_m = pressure_height_m(object, "reference_pressure_pa");
+  const double surveyed_m = number(object, "reference_height_m", -kMaxHeightM, kMaxHeightM);
+  const double reference_m = has(object, "reference_error_m") && !has(object, "reference_pressure_pa")
+                                 ? surveyed_m + number(object, "reference_error_m", -kMaxHeightM, kMaxHeightM)
+                                 : pressure_height_m(object, "reference_pressure_pa");
   const double standard_k = 288.15 - 0.0065 * (own_m + reference_m) / 2;
-  const double stretch = has(object, "pressure_pa") ? air_k / standard_k : 1;
-  return own_m - stretch * (own_m - reference_m) -
-         number(object, "reference_height_m", -kMaxHeightM, kMaxHeightM);
+  const double stretch = air_k / standard_k;
+  return own_m - stretch * (own_m - reference_m) - surveyed_m;
 }
 
 hal::BarometerSample parse_barometer(Object object, LocalNs at) {
@@ -124,9 +126,10 @@ hal::BarometerSample parse_barometer(Object object, LocalNs at) {
                                       ? pressure_height_m(object, "pressure_pa")
                                       : number(object, "height_m", -kMaxHeightM, kMaxHeightM)};
   sample.is_pressure_height = has(object, "pressure_pa");
+  // A pressure's error grows with the height over the reference, so it needs that reference's height.
   if (has(object, "reference_pressure_pa") || has(object, "reference_height_m")) {
     sample.reference_error_m = reference_error_m(object, sample.height_m);
-  } else if (has(object, "reference_error_m")) {
+  } else if (has(object, "reference_error_m") && !sample.is_pressure_height) {
     sample.reference_error_m = number(object, "reference_error_m", -kMaxHeightM, kMaxHeightM);
   }
   return sample;

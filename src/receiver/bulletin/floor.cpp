@@ -1,8 +1,11 @@
 #include "bulletin/floor.h"
 
+#include <map>
+
 namespace canopy::bulletin {
 namespace {
 
+constexpr double kLeastChance = 0.95;
 // What a rough place and radius, and stairs between floors, add to the fix's own error.
 constexpr double kEdgeSigmaM = 5;
 constexpr double kLevelSigmaM = 1.5;
@@ -10,72 +13,85 @@ constexpr double kMostDeviations = 4;
 
 // Of the own barometer and the reference together.
 constexpr double kBiasSigmaM = 1.1;
-constexpr double kBiasStepM = 0.2;
-// A height that is less sure than this rests on the satellites, and its error is no steady bias. With a
-// reference barometer a fix states about 3 m.
-constexpr double kMostSigmaM = 6;
+constexpr double kMostBiasM = 4;
 // Of a reading, and of where the device is held.
 constexpr double kNoiseM = 0.6;
 // How likely a height far from every floor is, as on stairs, beside one on a floor.
 constexpr double kOffFloor = 0.1;
+// With this in place of that noise, a device on stairs names no floor within about 0.6 m of their middle.
+constexpr double kStairsSigmaM = 0.9;
 constexpr double kMemoryEpochs = 120;
 
 struct Spot {
   const Venue* venue = nullptr;
   const Floor* floor = nullptr;
+  double above_m = 0;
+  // In squared deviations.
+  double plane_misfit = 0;
+  double misfit = 0;
 };
 
-Spot best_spot(const Venues& venues, const gnss::Geodetic& position, const Vec3& sigma_enu_m, double bias_m) {
-  const Vec3 ecef = gnss::to_ecef(position);
-  const double plane_m2 = sigma_enu_m.head<2>().squaredNorm() / 2 + square(kEdgeSigmaM);
-  const double up_m2 = square(sigma_enu_m.z()) + square(kLevelSigmaM);
-  const double feet_m = position.height_m - bias_m - kCarriedAtM;
-  Spot best;
-  double least_misfit = square(kMostDeviations);
+// Every floor of the venues that the fix may be in. None if it is far from them all.
+std::vector<Spot> spots_near(const Venues& venues, const FloorClues& fix) {
+  const Vec3 ecef = gnss::to_ecef(fix.position);
+  const double plane_m2 = fix.sigma_enu_m.head<2>().squaredNorm() / 2 + square(kEdgeSigmaM);
+  const double up_m2 = square(fix.sigma_enu_m.z()) + square(kLevelSigmaM);
+  std::vector<Spot> spots;
   for (const Venue& venue : venues) {
-    const Vec3 middle = gnss::to_ecef({venue.place.lat_deg, venue.place.lon_deg, position.height_m});
-    const double outside_m = std::max((ecef - middle).norm() - venue.radius_m, 0.0);
+    const Vec3 middle = gnss::to_ecef({venue.place.lat_deg, venue.place.lon_deg, fix.position.height_m});
+    const double plane_misfit = square(std::max((ecef - middle).norm() - venue.radius_m, 0.0)) / plane_m2;
+    if (!(plane_misfit < square(kMostDeviations))) continue;
     for (const Floor& floor : venue.floors) {
-      const double misfit = square(outside_m) / plane_m2 + square(feet_m - floor.height_m) / up_m2;
-      if (!(misfit < least_misfit)) continue;
-      least_misfit = misfit;
-      best = {&venue, &floor};
+      const double above_m = fix.position.height_m - kCarriedAtM - floor.height_m;
+      spots.push_back({&venue, &floor, above_m, plane_misfit, plane_misfit + square(above_m) / up_m2});
     }
   }
-  return best;
+  if (std::ranges::none_of(spots, [](const Spot& spot) { return spot.misfit < square(kMostDeviations); }))
+    spots.clear();
+  return spots;
 }
 
 }  // namespace
 
-std::string FloorFinder::likely_floor(const Venues& venues, const gnss::Geodetic& position,
-                                      const Vec3& sigma_enu_m) const {
-  const Spot spot = best_spot(venues, position, sigma_enu_m, sigma_enu_m.z() < kMostSigmaM ? bias_m_ : 0);
-  return spot.floor != nullptr ? spot.floor->name : "";
+FloorFinder::ByBias FloorFinder::fit_by_bias(double above_m, double sigma_m) {
+  return (-((above_m - ByBias::LinSpaced(-kMostBiasM, kMostBiasM)) / sigma_m).square() / 2).exp();
 }
 
 // On one floor, two biases that differ by a storey fit alike however long the device stays, and the prior
 // must decide. So the evidence is averaged and not summed, or the rounding of those two to a step would
 // decide.
-void FloorFinder::learn(const Venues& venues, const gnss::Geodetic& position, const Vec3& sigma_enu_m) {
-  constexpr double kMostEpochsOfEvidence = 20;
-  const Venue* const venue = best_spot(venues, position, sigma_enu_m, bias_m_).venue;
-  if (venue == nullptr || !(sigma_enu_m.z() < kMostSigmaM)) return;
-  double best = -std::numeric_limits<double>::infinity();
-  int step = -static_cast<int>(log_likelihoods_.size() / 2);
-  for (double& sum : log_likelihoods_) {
-    const double bias_m = kBiasStepM * step++;
-    double likelihood = kOffFloor;
-    for (const Floor& floor : venue->floors)
-      likelihood = std::max(
-          likelihood,
-          std::exp(-square((position.height_m - bias_m - kCarriedAtM - floor.height_m) / kNoiseM) / 2));
-    sum += std::log(likelihood) - sum / kMemoryEpochs;
-    const double score =
-        sum * std::min(kMostEpochsOfEvidence / (epochs_ + 1), 1.0) - square(bias_m / kBiasSigmaM) / 2;
-    if (score <= best) continue;
-    best = score;
-    bias_m_ = bias_m;
+FloorFinder::ByBias FloorFinder::bias_weights() const {
+  constexpr double kMostEpochsOfEvidence = 40;
+  return fit_by_bias(0, kBiasSigmaM) *
+         (log_likelihoods_ / std::max(epochs_ / kMostEpochsOfEvidence, 1.0)).exp();
+}
+
+std::string FloorFinder::likely_floor(const Venues& venues, const FloorClues& fix) const {
+  const ByBias weights = bias_weights();
+  std::map<std::string_view, double> by_name;
+  double total = 0;
+  for (const Spot& spot : spots_near(venues, fix)) {
+    // Echoes give a height by the satellites long tails, like Student's with three degrees of freedom.
+    const double by_height = fix.is_referenced ? (weights * fit_by_bias(spot.above_m, kStairsSigmaM)).sum()
+                                               : 1 / square(1 + (spot.misfit - spot.plane_misfit) / 3);
+    const double weight = std::exp(-spot.plane_misfit / 2) * by_height;
+    by_name[spot.floor->name] += weight;
+    total += weight;
   }
+  for (const auto& [name, weight] : by_name)
+    if (weight > kLeastChance * total) return std::string(name);
+  return "";
+}
+
+void FloorFinder::learn(const Venues& venues, const FloorClues& fix) {
+  if (!fix.is_referenced) return;
+  const std::vector<Spot> spots = spots_near(venues, fix);
+  if (spots.empty()) return;
+  const Venue* const venue = std::ranges::min(spots, {}, &Spot::misfit).venue;
+  ByBias likelihoods = ByBias::Constant(kOffFloor);
+  for (const Spot& spot : spots)
+    if (spot.venue == venue) likelihoods = likelihoods.max(fit_by_bias(spot.above_m, kNoiseM));
+  log_likelihoods_ += likelihoods.log() - log_likelihoods_ / kMemoryEpochs;
   epochs_ += 1 - epochs_ / kMemoryEpochs;
 }
 

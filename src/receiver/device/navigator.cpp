@@ -48,6 +48,12 @@ std::vector<Vec2> shown_velocities_m_s(const Inbox& inbox) {
   return velocities_m_s;
 }
 
+bulletin::FloorClues floor_clues(const hal::Fix& fix, const relative_nav::OwnMotion& motion) {
+  // The satellites never give a barometer's bias this well.
+  constexpr double kReferencedSigmaM = 2;
+  return {fix.position, fix.sigma_enu_m, motion.height_m && motion.height_sigma_m < kReferencedSigmaM};
+}
+
 }  // namespace
 
 Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood,
@@ -341,7 +347,8 @@ Navigator::Answer Navigator::answer(hal::Reason unlogged) const {
   const auto give = [&](Fusion& fusion) {
     answer.output = {settings_.id, epoch_, hal::Status::kFix, "", *fusion.fix};
     if (const auto venues = held_.venues_in(epoch_))
-      answer.output.fix.floor = floors_.likely_floor(*venues, fusion.fix->position, fusion.fix->sigma_enu_m);
+      answer.output.fix.floor =
+          floors_.likely_floor(*venues, floor_clues(*fusion.fix, neighbourhood_.own_motion()));
     answer.alignment = std::move(fusion.alignment);
   };
   const hal::Reason reason = objection(answer.view.fusion, *answer.view.tracker);
@@ -362,7 +369,7 @@ void Navigator::commit(Answer& answer) {
   steering_.adopt(answer.view);
   fusion_ = std::move(answer.view.fusion);
   if (const auto venues = held_.venues_in(epoch_); venues && answer.output.status == hal::Status::kFix)
-    floors_.learn(*venues, answer.output.fix.position, answer.output.fix.sigma_enu_m);
+    floors_.learn(*venues, floor_clues(answer.output.fix, neighbourhood_.own_motion()));
   grids_gated_ += fusion_.gated;
   duty_cycle_.observe({fusion_, answer.is_of_view, grids_, own_ != nullptr ? &own_->grid : nullptr,
                        own_ride_.older.evidence});

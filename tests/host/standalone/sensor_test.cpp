@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "bulletin/floor.h"
 #include "frontend/receiver.h"
 #include "relative_nav/measurements/survey.h"
 #include "standalone/sensor_feed.h"
@@ -40,6 +41,47 @@ TEST(SensorLine, GivesTheHeightOverAReferenceInIndoorAir) {
                 83500 * std::exp(-9.80665 * 400 / (287.05 * (273.15 + air_c))), stated))
             .reading);
     EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 2000, 0.2);
+  }
+}
+
+TEST(SensorLine, EveryFormOfAReferenceGivesTheSameHeight) {
+  const auto read = [](const std::string& members) {
+    return std::get<hal::BarometerSample>(
+        parse_sensor_line(R"({"at_ns":5,"kind":"barometer",)" + members + "}").reading);
+  };
+  const std::string pressure =
+      fmt::format(R"("pressure_pa":{})", 83500 * std::exp(-9.80665 * 400 / (287.05 * 295.15)));
+  const std::string error =
+      fmt::format(R"("reference_error_m":{})", read(R"("pressure_pa":83500)").height_m - 1500);
+  for (const std::string& own : {pressure, fmt::format(R"("height_m":{})", read(pressure).height_m)}) {
+    for (const std::string& reference : {error, std::string(R"("reference_pressure_pa":83500)")}) {
+      const hal::BarometerSample sample =
+          read(fmt::format(R"({},{},"reference_height_m":1500)", own, reference));
+      EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 1900, 0.2) << own << reference;
+    }
+  }
+  EXPECT_FALSE(read(pressure + "," + error).reference_error_m);
+}
+
+TEST(SensorLine, NamesTheFloorOfATowerInRoomAirAndInTheStandardAtmosphere) {
+  const auto standard_pa = [](double height_m) { return 101325 * std::pow(1 - height_m / 44330.8, 5.25588); };
+  for (const auto& [lobby_m, floor] : {std::pair(1601.0, 25), {21.0, 45}}) {
+    bulletin::Venues venues{{"Tower", {47.6, -122.34, lobby_m}, 40}};
+    for (int k = 0; k <= 50; ++k) venues[0].floors.push_back({std::to_string(k), lobby_m - 1 + 4 * k});
+    const double up_m = 4.0 * floor;
+    for (const std::string& own :
+         {fmt::format("{}", standard_pa(lobby_m) * std::exp(-9.80665 * up_m / (287.05 * 295.15))),
+          fmt::format(R"({},"temperature_c":{})", standard_pa(lobby_m + up_m),
+                      15 - 0.0065 * (lobby_m + up_m / 2))}) {
+      const std::string line = fmt::format(
+          R"({{"at_ns":5,"kind":"barometer","pressure_pa":{},"reference_pressure_pa":{},"reference_height_m":{}}})",
+          own, standard_pa(lobby_m), lobby_m);
+      const auto sample = std::get<hal::BarometerSample>(parse_sensor_line(line).reading);
+      const double height_m = sample.height_m - sample.reference_error_m.value_or(0);
+      EXPECT_EQ(bulletin::FloorFinder().likely_floor(venues, {{47.6, -122.34, height_m}, {3, 3, 4}, true}),
+                std::to_string(floor))
+          << line;
+    }
   }
 }
 

@@ -112,15 +112,21 @@ TEST(Floors, AreNamedOnlyInOrNearTheirVenue) {
               "v.toml")))
           .value();
   const auto floor_at = [&](double lat_deg, double height_m, double sigma_up_m = 1) {
-    return FloorFinder().likely_floor(venues, {lat_deg, -122.34, height_m}, {3, 3, sigma_up_m});
+    return FloorFinder().likely_floor(venues,
+                                      {{lat_deg, -122.34, height_m}, {3, 3, sigma_up_m}, sigma_up_m == 1});
   };
-  EXPECT_EQ(floor_at(47.6, 3.4), "Quai é");
-  EXPECT_EQ(floor_at(47.6, 3.6), "Hall");
+  EXPECT_EQ(floor_at(47.6, 2), "Quai é");
+  EXPECT_EQ(floor_at(47.6, 3.4), "");
+  EXPECT_EQ(floor_at(47.6, 3.6), "");
+  EXPECT_EQ(floor_at(47.6, 5), "Hall");
   EXPECT_EQ(floor_at(47.602, 1), "Mezzanine");
   EXPECT_EQ(floor_at(47.599, 6), "Hall");
   EXPECT_EQ(floor_at(47.598, 6), "");
   EXPECT_EQ(floor_at(47.6, 25), "");
-  EXPECT_EQ(floor_at(47.6, 25, 10), "Hall");
+  // Without a reference, only a venue's one floor is sure.
+  EXPECT_EQ(floor_at(47.6, 6, 4), "");
+  EXPECT_EQ(floor_at(47.6, 25, 10), "");
+  EXPECT_EQ(floor_at(47.602, 25, 10), "Mezzanine");
 }
 
 TEST(Floors, ShowTheBarometersOwnBias) {
@@ -128,23 +134,37 @@ TEST(Floors, ShowTheBarometersOwnBias) {
   const Vec3 sigma_m(3, 3, 4);  // the most that fixes state beside a reference barometer
   FloorFinder finder;
   const auto stay = [&](double reading_m, int seconds) {
-    for (int k = 0; k < seconds; ++k) finder.learn(venues, {47.6, -122.34, reading_m}, sigma_m);
-    return finder.likely_floor(venues, {47.6, -122.34, reading_m}, sigma_m);
+    for (int k = 0; k < seconds; ++k) finder.learn(venues, {{47.6, -122.34, reading_m}, sigma_m, true});
+    return finder.likely_floor(venues, {{47.6, -122.34, reading_m}, sigma_m, true});
   };
   // It reads 2.8 m too high, which only a change of floor can tell from 2.2 m too low.
-  EXPECT_EQ(stay(2.8, 30), "high");
+  EXPECT_EQ(stay(2.8, 30), "");
   EXPECT_EQ(stay(7.8, 10), "high");
-  EXPECT_EQ(stay(4.8, 1), "low");
+  EXPECT_EQ(stay(4.8, 1), "");
+  EXPECT_EQ(stay(4.4, 1), "low");
   EXPECT_EQ(stay(2.8, 60), "low");
 }
 
-TEST(Floors, OpenOneIsRightThoughTheBarometerIsOverHalfAStoreyOff) {
+std::string named_on_the_lower_floor(double bias_m) {
   const Venues venues{{"Central", {47.6, -122.34, 0}, 100, {{"low", -1}, {"high", 4}}}};
+  const FloorClues fix{{47.6, -122.34, bias_m}, {3, 3, 4}, true};
   FloorFinder finder;
-  for (int second = 0; second < 600; ++second) finder.learn(venues, {47.6, -122.34, 2.8}, {3, 3, 4});
-  testing::expect_failure("high", [&] {
-    EXPECT_EQ(finder.likely_floor(venues, {47.6, -122.34, 2.8}, {3, 3, 4}), "low");
-  });
+  for (int second = 0; second < 600; ++second) finder.learn(venues, fix);
+  return finder.likely_floor(venues, fix);
+}
+
+TEST(Floors, NoneIsNamedWhileTheBarometerMayBeHalfAStoreyOffEitherWay) {
+  EXPECT_EQ(named_on_the_lower_floor(1.6), "low");
+  for (const double bias_m : {2.2, 2.5, 2.8, 3.1}) EXPECT_EQ(named_on_the_lower_floor(bias_m), "") << bias_m;
+}
+
+// An exact barometer on the upper floor gives the same inputs.
+TEST(Floors, OpenNoneIsWrongThoughTheBarometerIsAStoreyOff) {
+  testing::expect_failure("high", [&] { EXPECT_NE(named_on_the_lower_floor(5), "high"); });
+}
+
+TEST(Floors, OpenOneIsRightThoughTheBarometerIsOverHalfAStoreyOff) {
+  testing::expect_failure("low", [&] { EXPECT_EQ(named_on_the_lower_floor(2.8), "low"); });
 }
 
 TEST(VenueFile, NamesTheLineAndTheKeyOfASlip) {
