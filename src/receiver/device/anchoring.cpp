@@ -89,7 +89,7 @@ void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
   round_.clear();
   turns_ = saved_turns_ = 0;
   is_crowd_ = radio.peers >= integrity::kEnvelope.sound_neighbours;
-  const bool is_needed = stands_alone() || wide_epochs_ > 0;
+  const bool is_needed = needs_every_round() || wide_epochs_ > 0;
   if (listed_.empty() || (had_fix && !is_needed && ++epochs_since_round_ < kWatchEpochs)) return;
   epochs_since_round_ = 0;
 
@@ -105,14 +105,14 @@ void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
   const int turns = must_save ? least : static_cast<int>(share);
   const int places = assistance_.ranging_partners;
   round_ = choice_.choose(
-      listed_,
-      {.clues = {likely_ecef(), gnss::to_ecef(assistance_.position), assistance_.position_limit_m},
-       .turns = turns,
-       .search_turns =
-           peers == 0 ? turns : std::clamp(turns / 2, 1, is_crowd_ && !stands_alone() ? 1 : kSearchTurns),
-       .sessions = std::max(places - std::min(peers, places / 2), std::min(least, places - 1)),
-       .only_watches = had_fix ? !is_needed : is_crowd_,
-       .spares_turns = is_crowd_});
+      listed_, {.clues = {likely_ecef(), gnss::to_ecef(assistance_.position), assistance_.position_limit_m},
+                .turns = turns,
+                .search_turns = peers == 0 ? turns
+                                           : std::clamp(turns / 2, 1,
+                                                        is_crowd_ && !needs_every_round() ? 1 : kSearchTurns),
+                .sessions = std::max(places - std::min(peers, places / 2), std::min(least, places - 1)),
+                .only_watches = had_fix ? !is_needed : is_crowd_,
+                .spares_turns = is_crowd_});
   if (must_save) {
     saved_turns_ = least;
     // One request to a peer would leave the hardware too few for this round.
@@ -145,13 +145,18 @@ void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_plac
   if (has_own_place) own_place_fixes_ = kOwnPlaceFixes;
   may_miss_crowd_ =
       solo_ || (witnesses.is_discovered && (witnesses.heard() < crowd || own_place_fixes_ == 0));
+  // The plain bound allows for an unheard crowd, if the device has links and a place of its own. It still
+  // misses a wide repeater while the last one or two of those who would show it are unheard.
+  const bool may_miss_repeater =
+      witnesses.heard() + 2 >= static_cast<double>(integrity::kEnvelope.repeater_devices);
+  may_be_wrong_unseen_ = may_miss_crowd_ && (solo_ || own_place_fixes_ == 0 || may_miss_repeater);
   speed_.feel(epoch_, felt);
 }
 
 AnchorEvidence Anchoring::evidence(LocalNs fix_at, double doubt_s) const {
   AnchorEvidence evidence = ranges_.evidence(listed_, {fix_at, doubt_s, speed_.most_m_s()});
   if (evidence.discs.empty() && !listed_.empty()) evidence = exposure_.round().value_or(evidence);
-  evidence.stands_alone = stands_alone();
+  evidence.stands_alone = may_be_wrong_unseen_ || is_disputed();
   return evidence;
 }
 

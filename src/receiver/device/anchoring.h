@@ -48,7 +48,8 @@ class Anchoring {
   std::uint64_t dropped_results() const { return dropped_results_; }
 
  private:
-  bool stands_alone() const { return may_miss_crowd_ || disputed_epochs_ > 0 || exposure_.round(); }
+  bool is_disputed() const { return disputed_epochs_ > 0 || exposure_.round(); }
+  bool needs_every_round() const { return may_miss_crowd_ || is_disputed(); }
   bool save_turns(int round, double share);
   Vec3 likely_ecef() const;
 
@@ -70,6 +71,7 @@ class Anchoring {
   std::uint64_t results_ = 0;
   std::uint64_t dropped_results_ = 0;
   bool may_miss_crowd_ = solo_;
+  bool may_be_wrong_unseen_ = solo_;          // within the envelope
   AnchorState state_ = AnchorState::kTooFew;  // at the last fix
   std::optional<Vec3> fix_ecef_;
   int epochs_since_fix_ = 0;

@@ -4,6 +4,7 @@
 
 #include "check/verdict.h"
 #include "device/anchoring.h"
+#include "support/expected_failure.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -84,6 +85,33 @@ TEST(Anchors, NarrowASmallGroupsBoundAfterATunnelUntilTheyDie) {
               ::testing::Each(::testing::Field(&check::Second::hypothesis, "anchors")));
   EXPECT_EQ(outcome.fixes(34, 37).size(), 9);
   EXPECT_GT(outcome.median_bound_m(34), 10'000);
+}
+
+// The median bound of two sound devices that beacons list, over what it is without anchors.
+double widening_by_three_anchors(bool solo) {
+  world::Scenario scenario = hall(2, 30, "link = {multicast = true, listed = false}");
+  scenario.venues.front().anchors = 0;
+  const double plain_m = run(scenario, solo).median_bound_m(20);
+  EXPECT_LT(plain_m, 100);
+  scenario.venues.front().anchors = 3;
+  return run(scenario, solo).median_bound_m(20) / plain_m;
+}
+
+TEST(Anchors, TooFewDoNotWidenThePairsBound) { EXPECT_LT(widening_by_three_anchors(false), 1.03); }
+
+// A solo device that a liar has moved within the anchors' region, in a crowd, has the same inputs.
+TEST(Anchors, OpenTooFewDoNotWidenASoloDevicesBound) {
+  const double widening = widening_by_three_anchors(true);
+  testing::expect_failure("widening", [&] { EXPECT_LT(widening, 1.03); });
+}
+
+TEST(Anchors, ThreeStillHoldAPairThatIsSpoofedOutOfTheirRegion) {
+  world::Scenario scenario = hall(2, 24, R"(link = {multicast = true, listed = false}
+      event = [{kind = "liar", at_s = 0, for_s = 99, offset_m = 200}])");
+  scenario.venues.front().anchors = 3;
+  const std::vector<check::Second> fixes = run(scenario).fixes();
+  EXPECT_GT(fixes.size(), 30);
+  for (const check::Second& fix : fixes) EXPECT_LT(fix.error_h_m, fix.bound_h_m);
 }
 
 TEST(Anchors, CountForNothingOnceTheirListHasExpired) {
