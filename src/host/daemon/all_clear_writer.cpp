@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "bulletin/item.h"
+#include "daemon/drafts.h"
 #include "daemon/keys/key_file.h"
 #include "daemon/note.h"
 #include "os/file.h"
@@ -45,6 +46,7 @@ AllClearWriter::AllClearWriter(const Options& options, std::function<Navigation(
   if (!options.surveyed) return;
   read_key();
   require_statement_or_nothing(options.all_clear);
+  remove_drafts_of(options.all_clear);
 }
 
 void AllClearWriter::read_key() {

@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "daemon/drafts.h"
 #include "os/file.h"
 
 namespace canopy::daemon {
@@ -34,6 +35,7 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
       heads_(read({heads})),
       looking_(dropped.size()) {
   for (const std::filesystem::path& path : dropped) dropped_.push_back(read({path}));
+  for (const File* file : {&kept_, &heads_}) remove_drafts_of(file->path);
   if (os::has_content(kept_.path)) kept_ = read(kept_);
   device_.bulletins().set_keyring(signers);
   device_.bulletins().set_present(gnss::gps_from_unix(static_cast<double>(std::time(nullptr))).seconds,

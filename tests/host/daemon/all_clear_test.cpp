@@ -104,6 +104,15 @@ TEST_F(SurveyedDaemon, AsksForItsNewKeyFileAndSignsNothingUnderEndedKeys) {
   EXPECT_FALSE(std::filesystem::exists(dir_ / "all-clear"));
 }
 
+TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
+  prepare(1);
+  const auto draft = dir_.write("all-clear.123.part", "x");
+  const auto other = dir_.write("all-clear.mine.part", "x");
+  Running(roof(key(2), dir_ / "all-clear")).ending();
+  EXPECT_FALSE(std::filesystem::exists(draft));
+  EXPECT_TRUE(std::filesystem::exists(other));
+}
+
 TEST_F(SurveyedDaemon, RefusesARidersKeyAndAFileOfAnotherKind) {
   prepare(1);
   Running wrong_key(roof(key(1), dir_ / "all-clear"));
