@@ -114,7 +114,8 @@ std::uint32_t time_of_issue(const Arguments& arguments) {
   if (arguments.at.empty() && last < now + kMostAheadS) issued = std::max(issued, last + 1);
   if (issued > last) return static_cast<std::uint32_t>(issued);
   throw InputError(fmt::format(
-      "{} was issued at {}, and devices that have it take only a later one. Look at the clock and at --at",
+      "{} was issued at {}, and once that time has come, devices that have it take only a later one. Look at "
+      "the clock and at --at. If that date is the wrong one, delete the file and sign again",
       arguments.file.string(), gnss::utc_text({last, 0})));
 }
 

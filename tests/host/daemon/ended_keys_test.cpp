@@ -3,6 +3,7 @@
 
 #include "gnss/time.h"
 #include "keys_fixture.h"
+#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -44,6 +45,58 @@ TEST_F(EndedKeys, StayEndedOnADeviceThatLacksItsNewKeyFile) {
   at(kNow + 5).roll(kLater, false);
   dir_.write(key_of(1), old_key);
   EXPECT_EQ(watcher(1).keyring().at(0).until_second, kRoll);
+}
+
+// Device 2 is switched off through a roll, and the operator then loses the key in force.
+TEST_F(EndedKeys, DoNotStandInForALostGenerationThatCameAfterThem) {
+  for (const bool misses_operator_key : {true, false}) {
+    for (const fs::path& folder : {folder_, data_of(1), data_of(2)}) fs::remove_all(folder);
+    keys("certify", {"1-2"});
+    const auto backup = folder_content();
+    watcher(2);
+    at(kNow).roll(kRoll, true);
+    if (!misses_operator_key) watcher(2);
+    at(kRoll + 3600).roll(kRoll + 3610, false);
+    watcher(1);
+    for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+    reconcile(kRoll + 90'000, kLater);
+    EXPECT_EQ(watcher(1).keyring().size(), 3);
+    for (int start = 0; start < 2; ++start) EXPECT_EQ(watcher(2).keyring().at(0).from_second, kLater);
+  }
+}
+
+TEST_F(EndedKeys, OfAThiefsRollGiveWayToThoseOfALaterOperatorsKey) {
+  keys("certify", {"1-2"});
+  const std::string true_list = testing::read_text(members_);
+  at(kNow).roll(kRoll, false);
+  watcher(2);
+  dir_.write(members_, true_list);
+  at(kRoll + 3600).roll(kRoll + 3610, true);
+  at(kRoll + 90'000).roll(kLater, true);
+  for (int start = 0; start < 2; ++start)
+    EXPECT_EQ(watcher(2).keyring().at(0).number, watcher(1).keyring().at(0).number);
+}
+
+TEST_F(EndedKeys, AKilledRollCanBeRepeatedLongAfterItsTime) {
+  keys("certify", {"1"});
+  at(kNow).roll(kRoll, false);
+  const std::string list = testing::read_text(members_);
+  EXPECT_THROW(at(kRoll + 300).roll(kRoll - 3600, false), InputError);
+  at(kRoll + 300).roll(kRoll, false);
+  EXPECT_EQ(testing::read_text(members_), list);
+}
+
+TEST_F(EndedKeys, OpenALostGenerationOutlastsAnEmptiedDataFolder) {
+  keys("certify", {"1"});
+  const auto backup = folder_content();
+  at(kNow).roll(kRoll, true);
+  watcher(1);
+  for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+  reconcile(kRoll + 90'000, kLater);
+  ASSERT_LT(watcher(1).keyring().at(0).from_second, kLater);
+  fs::remove_all(data_of(1));
+  const link::Keyring keyring = watcher(1).keyring();
+  testing::expect_failure("kLater", [&] { EXPECT_LT(keyring.at(0).from_second, kLater); });
 }
 
 TEST_F(EndedKeys, AreLearntFromADaemonsFixes) {

@@ -330,12 +330,13 @@ void KeyFolder::roll(std::optional<std::uint32_t> from_second, bool new_operator
   const link::Generation last = membership_.generations.back();
   const std::uint32_t second = from_second.value_or(
       std::min(now_second_ + kRollLeadS, has_pending_operator_key() ? last.from_second : link::kNever));
-  require_not_past(second);
   // A run that was killed has ordered this very roll. Another would drop the keys that every device still
   // uses.
-  const bool is_repeated = is_roll_last_ && second <= last.from_second && !has_pending_roll() &&
+  const bool is_repeated = is_roll_last_ && second <= last.from_second &&
+                           last.from_second - second <= kTypingS && !has_pending_roll() &&
                            (changes_operator_key() || !new_operator_key);
   if (is_repeated) return admit(changes_operator_key() ? membership_.members : Ids());
+  require_not_past(second);
   // Devices that have seen the pending key's signature take no list without it.
   order_roll(current_generation(), second,
              new_operator_key && !has_pending_operator_key() ? make_operator_key() : last.issuer);

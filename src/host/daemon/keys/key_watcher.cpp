@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "daemon/keys/succession.h"
 #include "gnss/time.h"
 #include "os/file.h"
 
@@ -53,6 +54,18 @@ std::optional<std::uint32_t> last_disputed(std::span<const link::Generation> hel
     if (std::ranges::binary_search(list.disputed, generation.number)) found = generation.number;
   }
   return found;
+}
+
+// Whether the generation in force has come after all that the device holds, so that those have ended.
+bool is_behind(std::span<const link::Generation> held, const link::Membership& list) {
+  const link::Generation& first = list.generations.front();
+  const std::uint32_t first_term = term_in(list.terms, first.issuer);
+  // A list that does not know what is in force begins with a key that has no term.
+  if (held.empty() || first_term == 0 ||
+      std::ranges::count(held, first.number, &link::Generation::number) > 0)
+    return false;
+  const std::uint32_t held_term = term_in(list.terms, held.back().issuer);
+  return list.knows_generation(held.back().number) || (held_term != 0 && held_term < first_term);
 }
 
 link::Keyring only_generation(link::Keyring held, std::uint32_t number) {
@@ -282,8 +295,11 @@ void KeyWatcher::use(const Loaded& taken) {
     disputed = last_disputed(record.outgoing->generations, taken.offer.membership);
     if (!disputed) disputed = last_disputed(earlier_.generations, taken.offer.membership);
   }
+  const bool is_revived = record.is_revived_by(taken.offer.membership);
+  const bool has_ended = !disputed && !is_revived && is_behind(earlier_.generations, taken.offer.membership);
+  if (has_ended) earlier_.keyring.clear();
   const bool lacks_keys_in_force =
-      forgotten.roll || generations.front().is_lost || record.is_revived_by(taken.offer.membership);
+      (forgotten.roll && !has_ended) || generations.front().is_lost || is_revived;
   if (disputed) {
     const bool is_left = std::ranges::binary_search(record.left_behind, *disputed);
     listed_ = with_keys_before_roll(is_left ? link::Keyring() : only_generation(earlier_.keyring, *disputed),
