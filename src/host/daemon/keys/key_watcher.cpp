@@ -296,10 +296,9 @@ void KeyWatcher::use(const Loaded& taken) {
     if (!disputed) disputed = last_disputed(earlier_.generations, taken.offer.membership);
   }
   const bool is_revived = record.is_revived_by(taken.offer.membership);
-  const bool has_ended = !disputed && !is_revived && is_behind(earlier_.generations, taken.offer.membership);
-  if (has_ended) earlier_.keyring.clear();
-  const bool lacks_keys_in_force =
-      (forgotten.roll && !has_ended) || generations.front().is_lost || is_revived;
+  if (!disputed && !is_revived && is_behind(earlier_.generations, taken.offer.membership))
+    earlier_.keyring.clear();
+  const bool lacks_keys_in_force = forgotten.roll || generations.front().is_lost || is_revived;
   if (disputed) {
     const bool is_left = std::ranges::binary_search(record.left_behind, *disputed);
     listed_ = with_keys_before_roll(is_left ? link::Keyring() : only_generation(earlier_.keyring, *disputed),

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "daemon/keys/succession.h"
 
 namespace canopy::daemon {
 namespace {
@@ -220,7 +221,10 @@ Forgotten ListRecord::forgotten_by(const link::Membership& list) const {
   const std::uint32_t held = outgoing->generations.empty() ? 0 : outgoing->generations.back().number;
   const bool is_dated_earlier =
       outgoing->signer.key == last->signer.key && first.number < held && held < link::kLeastDrawnNumber;
-  if (first.issuer == last->signer.key && !is_dated_earlier) return {forgotten.revocations, {}, false};
+  const bool is_of_later_key = first.issuer == last->signer.key ||
+                               (outgoing->signer.term != 0 && first.issuer != outgoing->signer.key &&
+                                term_in(list.terms, first.issuer) > outgoing->signer.term);
+  if (is_of_later_key && !is_dated_earlier) return {forgotten.revocations, {}, false};
   return forgotten;
 }
 
