@@ -167,8 +167,10 @@ void GuestDesk::review(const Link& link, LocalNs now) {
   free_rangings_ = std::max(supply - held_rangings, 0);
 
   // Requests beyond twice their part are a flood, which must not take the room of the peers' grids.
-  const double requests_load = std::min<double>(exchanged_.since(now - 2 * kNsPerSecond) / 2.0,
-                                                2 * kRequestsPart * kPassesShare * end_.budget.capacity());
+  const double exchanged_load = exchanged_.since(now - 2 * kNsPerSecond) / 2.0;
+  const double requests_load =
+      std::min<double>(exchanged_load, 2 * kRequestsPart * kPassesShare * end_.budget.capacity());
+  surplus_load_ = static_cast<int>(exchanged_load - requests_load);
   passes_load_ = static_cast<int>(requests_load) + load_of_rangings(std::min(held_rangings, 2 * supply));
   messages_load_ =
       static_cast<int>(std::min({turns_load, std::max(share - passes_load_, 0.0),

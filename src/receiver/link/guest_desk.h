@@ -33,6 +33,8 @@ class GuestDesk {
   void publish(ByteView body, const LinkTime& now);
 
   int load() const { return passes_load_ + messages_load_; }
+  // Requests that load() leaves out. Only parcels to guests give way to them.
+  int surplus_load() const { return surplus_load_; }
   bool has_guests() const { return !guests_.empty(); }
   // As of the last review, sorted by id.
   std::span<const DeviceId> guests() const { return ids_; }
@@ -70,6 +72,7 @@ class GuestDesk {
   bool sends_predictions_ = false;
 
   int passes_load_ = 0;  // requests, passes, and the ranging of the guests that hear multicasts
+  int surplus_load_ = 0;
   int allowed_ = 0;
 };
 

@@ -127,8 +127,12 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
   if (chosen_at_ == kLongAgo) requests_.set(std::uniform_real_distribution<double>()(random_));
   if (now.local - chosen_at_ >= kNsPerSecond / 2) choose_hosts(link, now.local);
   // In a crowd that starts at once, all guests would ask the few receivers that have spoken.
-  if (end_.knows_few(now.local)) return;
-  requests_.refill(now.local, requests_per_second(), 2);
+  // Nor does a guest save up requests meanwhile, or all would have full buckets and ask in step ever after.
+  const bool waits = end_.knows_few(now.local);
+  const bool has_hosts =
+      std::ranges::any_of(hosts_, [](const auto& entry) { return entry.second.is_chosen; });
+  requests_.refill(now.local, has_hosts && !waits ? requests_per_second() : 0, 2);
+  if (waits) return;
 
   std::size_t senders = 0;
   std::vector<std::pair<LocalNs, DeviceId>> due;

@@ -84,7 +84,7 @@ void Parcels::charge_arrival(Account account, int bytes) {
   end_.counters.parcel_bytes += bytes;
   if (meter(account).since(now_.local - kWindowSeconds * kNsPerSecond) >
       kWindowSeconds * rate() + kExchangeBytes)
-    return;
+    return uncharged_.add(now_.local, bytes);
   meter(account).add(now_.local, bytes);
   end_.budget.charge(now_.local, bytes);
 }
@@ -94,6 +94,12 @@ bool Parcels::send(Account account, DeviceId to, ByteView body) {
   if (end_.is_guest && account == Account::kService) return false;
   const int bytes = wire_bytes(body.size());
   if (bytes > room(account) || to_s(air_free_at_ - now_.local) > 1) return false;
+  // A flood takes no room from receivers, but a crowd of sound guests can be one, and pays for it itself.
+  if (end_.sealer.role_of(to) == Role::kGuest &&
+      bytes + kWindowSeconds * guests_surplus_ +
+              uncharged_.since(now_.local - kWindowSeconds * kNsPerSecond) >
+          end_.budget.room(now_.local, window_start(now_)))
+    return false;
   const Bytes sealed = end_.sealer.seal_parcel(to, body, stamp(now_));
   if (sealed.empty() || !bulk_.send(to, bulk_datagram(SectionType::kParcel, sealed), now_)) return false;
   meter(account).add(now_.local, bytes);

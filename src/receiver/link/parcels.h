@@ -18,6 +18,8 @@ class Parcels final : public ParcelPort {
   void update(const LinkTime& now, std::span<const DeviceId> peers, int rangings_per_second, int peers_load);
   // The bytes a second that are set aside, both directions together.
   int load() const;
+  // What guests send beyond the budget's account, in bytes a second.
+  void set_guests_surplus(int bytes_s) { guests_surplus_ = bytes_s; }
 
   std::vector<Parcel> take() override { return std::exchange(arrived_, {}); }
   std::span<const DeviceId> partners() const override { return partners_; }
@@ -43,6 +45,8 @@ class Parcels final : public ParcelPort {
   double pace_ = 0;
   double share_ = 0;
   int spare_bytes_s_ = 0;
+  int guests_surplus_ = 0;
+  ByteMeter<96> uncharged_;
   LocalNs air_free_at_ = kLongAgo;  // when their share of a shared channel has paid for those that were sent
   std::array<ByteMeter<64>, 2> meters_;
 };

@@ -264,6 +264,7 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
     herald.set_guests(desk.guests());
   }
   herald.tell(now);
+  parcels.set_guests_surplus(desk.surplus_load());
   parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load() + desk.load());
   if (end.counters.sent != sent_before) end.network.flush();
 }

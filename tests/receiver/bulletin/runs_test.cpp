@@ -4,6 +4,7 @@
 #include "check/promises.h"
 #include "check/rules/floor_rule.h"
 #include "check/verdict.h"
+#include "support/expected_failure.h"
 #include "sweep/checked_run.h"
 
 namespace canopy::bulletin {
@@ -73,6 +74,34 @@ TEST(Guests, GetBulletinsFromReceiversByListAndByMulticast) {
     EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
     EXPECT_GT(served, 0);
   }
+}
+
+// The broken promises of three hosts and their guests.
+std::vector<std::string> broken_among(int guests, int kbit_s, double reach) {
+  world::Scenario scenario = world::parse_scenario(
+      R"(duration_s = 35
+      systems = ["G"]
+      venue = [{devices = 3, radius_m = 40, cn0_dbhz = [30, 35], churn_per_min = 0, guests = )" +
+      std::to_string(guests) +
+      "}]\nlink = {multicast = true, listed = false, kbit_s = " + std::to_string(kbit_s) + "}");
+  scenario.bulletin.reach = reach;
+  const check::Tally tally =
+      check::conclude(sweep::simulate_and_check(world::World(scenario), {.signal = run::Signal::kCorrelator}))
+          .tally;
+  EXPECT_GT(tally.fixes, 30);
+  return check::broken_lines(tally);
+}
+
+TEST(Guests, ManyKeepTheBudgetOfFewHosts) {
+  EXPECT_THAT(broken_among(100, 30, 0.5), ::testing::IsEmpty());
+  EXPECT_THAT(broken_among(160, 30, 0), ::testing::IsEmpty());
+}
+
+TEST(Guests, OpenYetMoreKeepItOnTheThinnestLinkWithBulletins) {
+  const std::vector<std::string> broken = broken_among(160, 30, 0.5);
+  testing::expect_failure("kbit", [&] {
+    for (const std::string& line : broken) ADD_FAILURE() << line;
+  });
 }
 
 TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
