@@ -193,9 +193,10 @@ int main(int argc, char** argv) {
   const int trials = argc > 1 ? std::atoi(argv[1]) : 20'000;
   fmt::print("{} skies each, without reflections and with them\n", trials);
   fmt::print("satellites systems mask excess noise{0}{0}\n", " | calm <= 75 m  wrong  visible  worst");
-  const std::array cases{Case{11, 1, 7, 3, 2},   Case{9, 1, 15, 1, 3}, Case{7, 1, 25, 1, 3},
-                         Case{10, 1, 10, 3, 10}, Case{28, 3, 7, 3, 3}, Case{28, 3, 7, 10, 3},
-                         Case{22, 3, 15, 3, 3},  Case{16, 3, 30, 3, 3}};
+  const std::array cases{Case{11, 1, 7, 3, 2},   Case{9, 1, 15, 1, 3},  Case{7, 1, 25, 1, 3},
+                         Case{10, 1, 10, 3, 10}, Case{28, 3, 7, 3, 3},  Case{28, 3, 7, 10, 3},
+                         Case{22, 3, 15, 3, 3},  Case{16, 3, 30, 3, 3}, Case{14, 2, 7, 3, 10},
+                         Case{14, 2, 7, 3, 2},   Case{18, 2, 7, 10, 3}, Case{36, 3, 5, 10, 3}};
   for (const Case& conditions : cases) canopy::device::report(conditions, trials);
   fmt::print("satellites systems mask excess noise | wrong: without  worst | with statement  worst\n");
   for (const Case& conditions : cases) canopy::device::report_watched(conditions, trials);

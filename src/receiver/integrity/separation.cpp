@@ -22,9 +22,11 @@ constexpr double kLeastStormEvidence = 1;
 constexpr double kMostSteepness = 2;
 // How far such a storm lies off its plane, for each degree to a pierce point.
 constexpr double kBendMDeg = kBendShare * 7;
-// A storm that is bent by more than this share of that shows in the ranges. `storm_bench` tests it.
+// The share of that bend which can hide in the ranges of one system, and of several. `storm_bench` tests
+// them.
 constexpr double kHiddenBend = 0.5;
-// A device whose own ranges give these odds covers a storm in spite of an all-clear. A front can reach it
+constexpr double kHiddenBendOfSeveral = 0.2;  // A device whose own ranges give these odds covers a storm in
+                                              // spite of an all-clear. A front can reach it
 // before it reaches the surveyed receiver.
 constexpr double kSureStormEvidence = 7;
 // A misfit begins to count as a storm at so many deviations, and is a plain one at one more. The envelope's
@@ -228,7 +230,8 @@ void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const
   // The bend only adds delay, so it raises the level of the plane that fits.
   const double bent = std::min(std::max(kHiddenBend, beyond_plain), 1.0);
   std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
-  add_bend(off_plane, bent * kBendMDeg, venue.expected_share);
+  const double hidden = question.wrong_satellites > 1 ? kHiddenBendOfSeveral : kHiddenBend;
+  add_bend(off_plane, std::min(std::max(hidden, beyond_plain), 1.0) * kBendMDeg, venue.expected_share);
   cover_storm(off_plane, {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm, question, venue,
               separation);
 }

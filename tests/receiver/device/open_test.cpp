@@ -51,7 +51,7 @@ TEST(Open, RidersWhoseListsMayLagNarrowTheirBoundsAfterATunnel) {
 TEST(Open, FiveRidersWhoseListsMayLagHaveMostlyGoodFixes) {
   const check::Tally tally =
       run("duration_s = 90\nvenue = [{name = 'five-riders', devices = 5, radius_m = 50}]");
-  EXPECT_GT(tally.good.value(), 0.05);
+  EXPECT_GT(tally.good.value(), 0.2);
   EXPECT_GT(tally.available.value(), 0.9);
   for (const double least : {0.5, 0.85})
     testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), least); });
@@ -75,9 +75,9 @@ TEST(Open, ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff) {
       ranging = {timestamps = false}
       venue = [{devices = 20, radius_m = 30, churn_per_min = 0}]
       event = [{kind = "isolate", at_s = 30, for_s = 10, share = 0.15}])");
-  EXPECT_GT(tally.good.value(), 0.07);
+  EXPECT_GT(tally.good.value(), 0.15);
   EXPECT_GT(tally.available.value(), 0.6);
-  for (const double least : {0.15, 0.6, 0.83})
+  for (const double least : {0.6, 0.83})
     testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), least); });
 }
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
-#include "support/expected_failure.h"
 #include "sweep/checked_run.h"
 
 namespace canopy::device {
@@ -52,9 +51,7 @@ venue = [{devices = 26, radius_m = 35, churn_per_min = 0}])"));
   const check::Verdict verdict =
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
-  EXPECT_GT(verdict.tally.good.value(), 0.72);
-  // The allowance for a storm costs the rest.
-  testing::expect_failure("tally.good", [&] { EXPECT_GT(verdict.tally.good.value(), 0.88); });
+  EXPECT_GT(verdict.tally.good.value(), 0.88);
 }
 
 // All four companions may be the wrong fifth of the crowd that has gone, but not while they are all sound.
@@ -69,9 +66,7 @@ event = [{kind = "crowd", at_s = 0, for_s = 9, devices = 18}])"));
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   EXPECT_GT(verdict.tally.claims.at("sound_lever").checked, 100);
-  EXPECT_GT(verdict.tally.riders.sound.value(), 0.4);
-  // The allowance for a storm costs the rest.
-  testing::expect_failure("riders.sound", [&] { EXPECT_GT(verdict.tally.riders.sound.value(), 0.53); });
+  EXPECT_GT(verdict.tally.riders.sound.value(), 0.53);
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "integrity/bound.h"
 #include "integrity/subsets.h"
 #include "integrity/venue_noise.h"
-#include "support/expected_failure.h"
 
 namespace canopy::integrity {
 namespace {
@@ -275,11 +274,8 @@ TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
   for (int epoch = 0; epoch < 60; ++epoch) harshness.learn(ranges, 0);
   const Earlier earlier = harshness.earlier(ranges);
   EXPECT_NEAR(earlier.misfit.freedom, misfit_of(ranges, 0).freedom, 1.5);
-  const double narrowed = separate_at_fit(ranges, 2, earlier).levels.horizontal.metres /
-                          separate_at_fit(ranges, 2).levels.horizontal.metres;
-  EXPECT_LT(narrowed, 0.98);
-  // No residuals narrow the allowance for a storm.
-  testing::expect_failure("narrowed", [&] { EXPECT_LT(narrowed, 0.9); });
+  EXPECT_LT(separate_at_fit(ranges, 2, earlier).levels.horizontal.metres,
+            0.9 * separate_at_fit(ranges, 2).levels.horizontal.metres);
 }
 
 TEST(VenueNoise, NoiseThatEarlierEpochsHaveAveragedNeedsLessRoomThanLastingErrors) {
