@@ -6,19 +6,19 @@
 
 **Cause:** Guests saved up requests while they waited for hosts, and then all asked in step. A host also counted only a part of their requests, and spent the rest of its budget on their bulletins.
 
-**Fix:** A waiting guest keeps its random phase. What guests send beyond the host's account comes out of the parcels that it sends to guests, and out of nothing that a receiver needs.
+**Fix:** A waiting guest saves up only a second's requests, and so keeps its random phase. What guests send beyond the host's account comes out of the parcels that it sends to guests, and out of nothing that a receiver needs.
 
 | Guests and link, on four seeds | Busiest 5 s before | Now |
 |---|---|---|
-| 100 at 30 kbit/s | 35.5 | 29.8 |
-| 160 at 60 kbit/s | 62.6 | 48.3 |
-| 160 at 30 kbit/s, without bulletins | 34.2 | 27.6 |
-| 160 at 30 kbit/s | 38.8 | 33.7 |
-| 300 at 30 kbit/s | 52.6 | 40.6 |
+| 100 at 30 kbit/s | 35.5 | 31.0 |
+| 160 at 60 kbit/s | 62.6 | 48.6 |
+| 160 at 30 kbit/s, without bulletins | 34.2 | 27.9 |
+| 160 at 30 kbit/s | 38.8 | 33.6 |
+| 300 at 30 kbit/s | 52.6 | 40.5 |
 
-**Test:** `Guests.ManyKeepTheBudgetOfFewHosts`. The tester's own case is still open, as `Guests.OpenYetMore…`.
+**Test:** `Guests.ManyKeepTheBudgetOfFewHosts`. The tester's own case is still open, as `Guests.OpenMany…`.
 
-**Cost:** In the first 35 s, such a crowd has a fifth to a third fewer fixes. Ten guests, or a link of 300 kbit/s, lose none.
+**Cost:** In the first 35 s, such a crowd has a fifth to a half fewer fixes. Ten guests at 30 kbit/s have 6% fewer.
 
 **What failed:** Three earlier changes, each on top of the last, on two seeds at 30 kbit/s. None was kept.
 
@@ -31,3 +31,4 @@
 The first alone held 160 guests within 60 kbit/s. Without bulletins the second still gave 31.6. A host that multicasts how often guests may ask is the next thing to try, and needs a new field on the wire.
 
 On top of the fix, a guest that fell to a third of its pace after an unanswered request gave 31.8. It took a third of ten guests' fixes on a link with 30% loss, and was not kept.
+A guest that saved up nothing started later on wide links too, and failed `Guests.AmongADozenReceivers…`.

@@ -124,14 +124,19 @@ int GuestLink::wished_rangings(DeviceId id, LocalNs now) const {
 }
 
 void GuestLink::ask(const Link& link, const LinkTime& now) {
-  if (chosen_at_ == kLongAgo) requests_.set(std::uniform_real_distribution<double>()(random_));
+  if (chosen_at_ == kLongAgo) {
+    phase_ = std::uniform_real_distribution<double>()(random_);
+    requests_.set(phase_);
+  }
   if (now.local - chosen_at_ >= kNsPerSecond / 2) choose_hosts(link, now.local);
   // In a crowd that starts at once, all guests would ask the few receivers that have spoken.
-  // Nor does a guest save up requests meanwhile, or all would have full buckets and ask in step ever after.
+  // A guest saves up only a second's requests meanwhile. On a thin link, all would otherwise have full
+  // buckets, and ask in step ever after.
   const bool waits = end_.knows_few(now.local);
   const bool has_hosts =
       std::ranges::any_of(hosts_, [](const auto& entry) { return entry.second.is_chosen; });
-  requests_.refill(now.local, has_hosts && !waits ? requests_per_second() : 0, 2);
+  const double rate = requests_per_second();
+  requests_.refill(now.local, rate, has_hosts && !waits ? 2 : std::min(phase_ + rate, 2.0));
   if (waits) return;
 
   std::size_t senders = 0;

@@ -81,6 +81,7 @@ class GuestLink {
   std::vector<HostTime> times_;
   std::vector<DeviceId> favourites_;
   TokenBucket requests_;
+  double phase_ = 0;  // the share of a request that it starts with
   LocalNs chosen_at_ = kLongAgo;
   std::size_t places_ = 0;
   bool wants_messages_ = false;

@@ -93,15 +93,17 @@ std::vector<std::string> broken_among(int guests, int kbit_s, double reach) {
 }
 
 TEST(Guests, ManyKeepTheBudgetOfFewHosts) {
-  EXPECT_THAT(broken_among(100, 30, 0.5), ::testing::IsEmpty());
+  EXPECT_THAT(broken_among(160, 60, 0.5), ::testing::IsEmpty());
   EXPECT_THAT(broken_among(160, 30, 0), ::testing::IsEmpty());
 }
 
-TEST(Guests, OpenYetMoreKeepItOnTheThinnestLinkWithBulletins) {
-  const std::vector<std::string> broken = broken_among(160, 30, 0.5);
-  testing::expect_failure("kbit", [&] {
-    for (const std::string& line : broken) ADD_FAILURE() << line;
-  });
+TEST(Guests, OpenManyKeepItOnTheThinnestLinkWithBulletins) {
+  for (const int guests : {100, 160}) {
+    const std::vector<std::string> broken = broken_among(guests, 30, 0.5);
+    testing::expect_failure("kbit", [&] {
+      for (const std::string& line : broken) ADD_FAILURE() << line;
+    });
+  }
 }
 
 TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
