@@ -28,3 +28,12 @@ process runs. `Gpsd.ForgetsTheFixOfAStoppedServiceWithoutASupervisor` fails with
 supervisor, or a gpsd that ages its sources, ends it. A third process would only move the case to three, and a linked timeout of io_uring is cancelled with its process.
 
 **Checked later:** Each of the three tests fails with its part undone: the retraction, the daemon's stand-in, and the feeding of the watchdog.
+
+## A third process
+
+The argument against it was wrong for the usual cases. Both processes die together because they share a name, a program and a command line, which `pkill` and `killall` go by.
+`LastWords` starts a shell that shares none of these. It waits for a pipe from the NMEA process to close, and then writes invalid sentences to a connected socket.
+
+**Test:** `Gpsd.ForgetsTheFixOnceTheDaemonAndItsPortAreKilled`, which is the former expected failure. The open test now kills the shell too, as the end of a cgroup does.
+
+**Cost:** One sleeping shell for a daemon that sends NMEA by UDP. Its socket keeps the source address that it had at the start.

@@ -106,11 +106,20 @@ TEST_F(Gpsd, ForgetsTheFixOfAStoppedServiceWithoutASupervisor) {
   EXPECT_TRUE(eventually([&] { return !has_position(); }));
 }
 
+// Nor does the daemon stand in, so it is as good as killed too.
+TEST_F(Gpsd, ForgetsTheFixOnceTheDaemonAndItsPortAreKilled) {
+  NmeaPort port("udp://" + own_address(10110));
+  send_fixes_by(port, 100'000);
+  ASSERT_TRUE(has_position());
+  ::kill(port.process(), SIGKILL);
+  EXPECT_TRUE(eventually([&] { return !has_position(); }, 5));
+}
+
 // gpsd never ages the fix of a source of datagrams, and no process is left that could speak.
 TEST_F(Gpsd, OpenForgetsTheFixOfAKilledServiceWithoutASupervisor) {
   NmeaPort port("udp://" + own_address(10110));
   send_fixes_by(port, 100'000);
-  ::kill(port.process(), SIGKILL);
+  ::killpg(port.process(), SIGKILL);
   ASSERT_TRUE(has_position());
   std::this_thread::sleep_for(std::chrono::seconds(5));
   testing::expect_failure("\"lat\\\":47.",

@@ -152,6 +152,20 @@ TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatWasKilled) {
   EXPECT_THAT(drain(datagrams_), HasSubstr(",V,"));
 }
 
+TEST_F(Publishing, DaemonReplacesAnNmeaPortThatWasKilled) {
+  NmeaPort nmea(udp_);
+  start(&nmea);
+  const pid_t killed = nmea.process();
+  ::kill(killed, SIGKILL);
+  ASSERT_TRUE(eventually([&] {
+    nmea.forward("finds the port dead");
+    nmea.stand_in(os::monotonic_ns());
+    return nmea.process() != killed;
+  }));
+  emit(some_fix(kSomeEpoch));
+  EXPECT_THAT(await_datagram(",A,4736"), HasSubstr(",A,4736"));
+}
+
 TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatIsFrozen) {
   NmeaPort nmea(udp_);
   start(&nmea);

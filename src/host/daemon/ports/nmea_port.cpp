@@ -9,6 +9,7 @@
 
 #include "client/json.h"
 #include "client/sequencer.h"
+#include "daemon/ports/last_words.h"
 #include "daemon/ports/poller.h"
 #include "daemon/ports/watchdog.h"
 #include "formats/nmea.h"
@@ -37,9 +38,13 @@ std::string undated_sentences(Epoch count) {
   return text;
 }
 
+std::optional<os::UdpAddress> reader_of_datagrams(const std::string& address) {
+  if (!address.starts_with(kUdp)) return std::nullopt;
+  return os::parse_udp_address(address.substr(kUdp.size()));
+}
+
 Broadcaster open_port(const std::string& address, const Admission& admission) {
-  if (address.starts_with(kUdp))
-    return Broadcaster(os::parse_udp_address(address.substr(kUdp.size())), undated_sentences(0));
+  if (const auto reader = reader_of_datagrams(address)) return Broadcaster(*reader, undated_sentences(0));
   Door door{admission};
   formats::append_nmea_error(door.refusal, "REFUSED - THIS USER IS NOT IN THE READERS GROUP OF CANOPYD");
   return Broadcaster(os::Endpoint(address), std::move(door));
@@ -142,9 +147,16 @@ class Relay {
 
 }  // namespace
 
-NmeaPort::NmeaPort(const std::string& address, const Admission& admission, formats::StatedBound bound)
-    : shared_(os::memory_file("canopy-nmea", sizeof(Shared)), sizeof(Shared)) {
-  Broadcaster port = open_port(address, admission);
+NmeaPort::NmeaPort(std::string address, Admission admission, formats::StatedBound bound)
+    : address_(std::move(address)),
+      admission_(std::move(admission)),
+      bound_(bound),
+      shared_(os::memory_file("canopy-nmea", sizeof(Shared)), sizeof(Shared)) {
+  start();
+}
+
+void NmeaPort::start() {
+  Broadcaster port = open_port(address_, admission_);
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     os::fail("cannot open the NMEA port");
@@ -152,21 +164,23 @@ NmeaPort::NmeaPort(const std::string& address, const Admission& admission, forma
   channel_ = os::Descriptor(ends[0]);
   const os::Descriptor far_end(ends[1]);
   shared().turned_ns = os::monotonic_ns();
-  process_ = ::fork();
-  if (process_ < 0) os::fail("cannot start the NMEA port's process");
-  if (process_ == 0) serve(port, far_end, bound);
+  const pid_t process = ::fork();
+  if (process < 0) os::fail("cannot start the NMEA port's process");
+  if (process == 0) serve(port, far_end);
+  process_ = process;
   if (!port.listens()) datagrams_ = std::move(port);
 }
 
 NmeaPort::~NmeaPort() {
   channel_ = {};
+  if (process_ == 0) return;
   ::kill(process_, SIGCONT);
   int ending = 0;
   ::waitpid(process_, &ending, 0);
   if (ending != 0 && datagrams_) datagrams_->send(undated_sentences(0));
 }
 
-void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon, formats::StatedBound bound) {
+void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
   // Out of the daemon's process group, which a terminal's Ctrl-Z pauses as one.
   ::setsid();
   ::prctl(PR_SET_NAME, "canopy-nmea");
@@ -174,13 +188,18 @@ void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon, formats::S
   resume_when_stopped();
   try {
     const Watchdog watchdog;
-    for (Relay relay(port, daemon, bound); relay.turn();) {
+    std::optional<LastWords> last_words;
+    if (const auto reader = reader_of_datagrams(address_))
+      last_words.emplace(*reader, undated_sentences(0)).arm();
+    for (Relay relay(port, daemon, bound_); relay.turn();) {
+      if (last_words) last_words->arm();
       watchdog.feed();
       shared().turned_ns = os::monotonic_ns();
       shared().connected = port.counts().connected;
       shared().dropped = port.counts().dropped;
       shared().send_errors = port.counts().send_errors;
     }
+    if (last_words) last_words->disarm();
   } catch (const std::exception&) {
     ::_exit(1);
   }
@@ -189,14 +208,22 @@ void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon, formats::S
 
 void NmeaPort::forward(std::string_view json_line) {
   if (::send(channel_.get(), json_line.data(), json_line.size(), MSG_NOSIGNAL) >= 0) return;
-  if (errno == EPIPE || errno == ECONNRESET) throw std::runtime_error("the NMEA port's process has ended");
+  if (errno == EPIPE || errno == ECONNRESET) shared().turned_ns = 0;
 }
 
 void NmeaPort::stand_in(std::int64_t monotonic_ns) {
-  if (!datagrams_ || monotonic_ns - shared().turned_ns <= kFrozenNs || monotonic_ns < stand_in_due_ns_)
-    return;
+  if (monotonic_ns - shared().turned_ns <= kFrozenNs || monotonic_ns < stand_in_due_ns_) return;
   stand_in_due_ns_ = monotonic_ns + kNsPerSecond;
-  datagrams_->send(undated_sentences(stood_in_++));
+  if (datagrams_) datagrams_->send(undated_sentences(stood_in_++));
+  if (process_ != 0 && ::waitpid(process_, nullptr, WNOHANG) == 0) return;
+  process_ = 0;
+  shared().connected = 0;
+  try {
+    start();
+  } catch (const InputError&) {
+    // Another program has the port, or the machine has no process to spare. Either may pass.
+    ++shared().send_errors;
+  }
 }
 
 ClientCounts NmeaPort::counts() const { return {shared().connected, shared().dropped, shared().send_errors}; }

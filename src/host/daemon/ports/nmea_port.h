@@ -16,18 +16,18 @@ class NmeaPort {
  public:
   // `address` is an os::Endpoint to listen at, or "udp://" and an address to send to. It forks, so call it
   // before any thread starts. Throws InputError.
-  explicit NmeaPort(const std::string& address, const Admission& admission = {},
+  explicit NmeaPort(std::string address, Admission admission = {},
                     formats::StatedBound bound = formats::StatedBound::kStrict);
   NmeaPort(const NmeaPort&) = delete;
   NmeaPort& operator=(const NmeaPort&) = delete;
   // The readers are told that the next epoch has no fix, as they are if either process dies.
   ~NmeaPort();
 
-  // One line as the JSON port sends it, with its deadline. Never waits. Throws if the port's process has
-  // ended.
+  // One line as the JSON port sends it, with its deadline. Never waits.
   void forward(std::string_view json_line);
   // Call at every step. While the port's process is frozen, this tells a reader of datagrams once a second
-  // that there is no fix.
+  // that there is no fix. It replaces one that has died, so that process must need no lock of the daemon's
+  // threads but those of malloc, which fork() frees.
   void stand_in(std::int64_t monotonic_ns);
   ClientCounts counts() const;
   pid_t process() const { return process_; }
@@ -40,9 +40,13 @@ class NmeaPort {
     std::atomic<std::int64_t> turned_ns;  // os::monotonic_ns
   };
 
-  [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon, formats::StatedBound bound);
+  void start();
+  [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon);
   Shared& shared() const { return *static_cast<Shared*>(shared_.data()); }
 
+  std::string address_;
+  Admission admission_;
+  formats::StatedBound bound_;
   os::SharedMapping shared_;
   std::optional<Broadcaster> datagrams_;  // to speak for a port's process that is killed or frozen
   os::Descriptor channel_;
