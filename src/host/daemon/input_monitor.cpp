@@ -14,13 +14,15 @@ namespace {
 // Any sample source holds these. After a longer pause of this process, older frames say nothing of the radio.
 constexpr std::int64_t kMostFramesChecked = 300;
 
+bool is_usable_delay(double delay_s) { return delay_s >= 0 && delay_s <= hal::kMostSampleDelayS; }
+
 void require_sample_delay(const std::optional<double>& delay_s) {
   if (!delay_s) {
     throw InputError(
         "the front end's driver does not state how late its samples are, so no deadline is sure. Give "
         "--sample-delay-s: the most seconds by which they lag the antenna, like 0.1");
   }
-  if (!(*delay_s >= 0 && *delay_s <= hal::kMostSampleDelayS)) {
+  if (!is_usable_delay(*delay_s)) {
     throw InputError(fmt::format("the front end's driver states a sample_delay_s of {}. It must be 0 to {}",
                                  *delay_s, hal::kMostSampleDelayS));
   }
@@ -48,7 +50,10 @@ hal::Readings InputMonitor::poll() {
     if (is_bad) readings.assistance.reset();
   }
   if (readings.assistance) {
-    require_sample_delay(readings.assistance->sample_delay_s);
+    std::optional<double>& delay_s = readings.assistance->sample_delay_s;
+    if (!assistance_) require_sample_delay(delay_s);
+    // A driver that has stated a usable delay may do so again. The device waits for that.
+    if (!is_usable_delay(delay_s.value_or(0))) delay_s.reset();
     assistance_ = readings.assistance;
   }
   if (readings.navigation) {

@@ -172,6 +172,36 @@ TEST_F(Daemons, RunsBehindADriverOnlyIfItOrTheUserLimitsTheDelayOfItsSamples) {
   EXPECT_TRUE(eventually([&] { return status(1).value("state", "") == "searching"; })) << daemon.printed();
 }
 
+TEST_F(Daemons, WaitsForADriverWhoseDelayIsTooLongForAWhile) {
+  frontend::Feeder feeder(2048, dir_ / "block");
+  feeder.set_clock(os::monotonic_ns(), 0);
+  Running daemon(behind_driver(1, dir_ / "block"));
+  hal::Assistance assistance;
+  assistance.time = gnss::parse_utc("2024-03-01T08:00:00Z");
+  for (const double delay_s : {0.1, 0.6, -1.0, 0.1}) {
+    assistance.sample_delay_s = delay_s;
+    feeder.set_assistance(assistance);
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    ASSERT_FALSE(daemon.has_ended()) << daemon.printed();
+    ASSERT_TRUE(eventually([&] { return status(1).value("state", "") == "searching"; })) << daemon.printed();
+  }
+}
+
+TEST_F(Daemons, HasTheGeoidInMemoryBeforeItsFirstFix) {
+  frontend::Feeder feeder(2048, dir_ / "block");
+  feeder.set_clock(os::monotonic_ns(), 0);
+  const Running daemon(behind_driver(1, dir_ / "block"));
+  ASSERT_TRUE(eventually([&] { return !status(1).empty(); }));
+  const os::Descriptor port = os::connect_stream(os::Endpoint(file(1, ".socket")));
+  ucred process{};
+  socklen_t size = sizeof process;
+  ASSERT_EQ(::getsockopt(port.get(), SOL_SOCKET, SO_PEERCRED, &process, &size), 0);
+  const std::string memory = testing::read_text(fmt::format("/proc/{}/smaps", process.pid));
+  const std::size_t resident = memory.find("Rss:", memory.find("egm96_15.gtx"));
+  ASSERT_NE(resident, std::string::npos);
+  EXPECT_GE(std::stoi(memory.substr(resident + 4)), 4056);  // KiB
+}
+
 TEST_F(Daemons, EmbeddingExampleGetsTheTruePlace) {
   generate(1, 16, 35);
   const testing::Outcome outcome =
