@@ -23,3 +23,18 @@ where a stalled Linux reader's window fell by 3 to 4 kB with each line after the
   spoilt lines and the newest whole. But a reader that keeps urgent data in line found every line spoilt, as it would behind a firewall that clears the flag. And each
   line came in two reads. That breaks readers which work today, so it was dropped.
 - *A connection for each epoch, or a required answer.* Either bounds the old lines, and breaks every NMEA reader. Not built.
+
+## The offered window, built
+
+`OfferedWindow` sees a window that has fallen by more than the last line and a segment. The reader then gets `missed`, and is not dropped, since a sound reader's kernel may also lower its window for a while.
+The line is padded to the length of the one that it replaces, because a short one does not move a rounded window.
+
+| Lines, at an MTU of 1,500 | A stalled Linux reader's window in KiB, line by line | A prompt one's |
+|---|---|---|
+| 4,200 bytes, on a new connection | 71, 79, 88, 93, 89, 86, 82 | 71, 79, 88, 96, 103, 103, 103 |
+| 4,200 bytes, after 100 lines | 103, 99, 96, 93 | 103 |
+| 900 bytes, on either | 66, for all of 36 lines | 66 |
+
+**Test:** `RemoteReaders.OneThatStallsOnLongLines…` found 12 old fixes without the rule, and finds at most 4.
+
+**Cost:** A reader that only peeks loses its fixes. NMEA and UDP stay open, and so do the first few lines of any stall.

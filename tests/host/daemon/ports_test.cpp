@@ -219,7 +219,7 @@ class RemoteReaders : public ::testing::Test {
       if (::unshare(CLONE_NEWNET) != 0) return;
       set_second_address("192.0.2.10");
       const os::Endpoint endpoint("192.0.2.10:10110");
-      port_.emplace(endpoint, Door{}, [&] { return now_ns_; });
+      port_.emplace(endpoint, Door{.allows_padding = true}, [&] { return now_ns_; });
       stalled_ = os::connect_stream(endpoint);
       prompt_ = os::connect_stream(endpoint);
       EXPECT_TRUE(eventually([&] { return port_->accept(), port_->counts().connected == 2; }));
@@ -256,6 +256,24 @@ class RemoteReaders : public ::testing::Test {
   os::Descriptor stalled_;
   os::Descriptor prompt_;
 };
+
+TEST_F(RemoteReaders, OneThatStallsOnLongLinesGetsNoMoreFixesUntilItHasReadThem) {
+  const std::string fix = "F" + std::string(4200, '.') + "\n";
+  const auto send_fixes = [&](int count) {
+    for (int k = 0; k < count; ++k) {
+      now_ns_ += kNsPerSecond;
+      port_->send_by(os::boottime_ns() + 100 * kNsPerSecond, fix, "missed\n");
+      std::this_thread::sleep_for(std::chrono::milliseconds(250));  // past any delayed acknowledgement
+      EXPECT_EQ(drain(prompt_), fix);
+    }
+    return drain(stalled_);
+  };
+  const std::string found = send_fixes(12);
+  EXPECT_LE(std::ranges::count(found, 'F'), 4);
+  EXPECT_EQ(std::ranges::count(found, '\n'), 12);
+  send_fixes(1);
+  EXPECT_EQ(send_fixes(1), fix);
+}
 
 TEST_F(RemoteReaders, OpenOneThatStallsIsDroppedWithTwoEpochsAtMost) {
   for (const char* epoch : {"1", "2", "3", "4"}) send(epoch);

@@ -25,6 +25,13 @@ bool send_after(const os::Descriptor& socket, std::string& unsent, std::string_v
   return unsent.size() <= kMostUnsentBytes;
 }
 
+// A short line would not move the reader's window, and so would not show whether the stall goes on.
+std::string padded(std::string_view line, std::size_t size) {
+  std::string text(line);
+  if (text.ends_with('\n') && size > text.size()) text.insert(text.size() - 1, size - text.size(), ' ');
+  return text;
+}
+
 }  // namespace
 
 Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<std::int64_t()> now_ns)
@@ -120,6 +127,10 @@ bool Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
   bool any_sent = false;
   serve([&](Client& client) {
     if (!send_after(client.socket, client.unsent, "")) return false;
+    if (is_public_ && client.window.shows_backlog(client.socket)) {
+      return send_after(client.socket, client.unsent,
+                        padded(late_text, door_.allows_padding ? text.size() : 0));
+    }
     // `text` cannot wait here, where nothing would hold it to its deadline.
     const ssize_t sent = client.unsent.empty() ? message.send(client.socket) : 0;
     const bool none_sent = sent == 0 || (sent < 0 && errno == EAGAIN);

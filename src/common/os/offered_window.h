@@ -1,0 +1,24 @@
+// What the window of a TCP connection shows of a reader on another machine.
+#pragma once
+
+#include <cstdint>
+
+#include "os/descriptor.h"
+
+namespace canopy::os {
+
+// The reader's kernel acknowledges text that its program has not read, but offers that much less room. Linux
+// does so only once it has no spare room left, which short texts take long to fill.
+class OfferedWindow {
+ public:
+  // Call before each sending. Whether the last text found an earlier one unread.
+  bool shows_backlog(const Descriptor& socket);
+
+ private:
+  std::int64_t acknowledged_ = 0;
+  std::int64_t window_ = 0;
+  std::int64_t fallen_ = 0;  // over the latest texts that each took room
+  bool shows_backlog_ = false;
+};
+
+}  // namespace canopy::os
