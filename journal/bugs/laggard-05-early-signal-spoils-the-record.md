@@ -11,3 +11,5 @@
 **Test:** `Keeping.SamplesThatWaitedThroughARestart…` has both cases.
 
 **Cost:** Up to 2,000 s without fixes for each second of lead, unless `deadline.txt` is deleted.
+
+**With a time service** the twins differ. A record that is earlier than both the signal and [a synchronised clock](open-samples-late-from-the-start.md) is dropped at once: `Keeping.ASynchronisedClockEndsTheRefusal…`.

@@ -1,4 +1,4 @@
-# A driver's jitter within its stated delay costs fixes (open)
+# A driver's jitter within its stated delay costs fixes
 
 **Found by:** the tester `socket`, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause:** Read, not traced: each `set_clock` is taken as exact, so the jitter is a step of the oscillator in every second. Only the built-in front end filters its arrivals.
 
-**Fix:** None yet. The next thing to try is the earliest origin of the last several readings.
+**Fix:** `EarliestReading` takes the earliest origin of the last 5.5 s. One that is later by more than the stated delay counts at once.
 
-**Test:** `LiveHostBehindADriver.OpenKeepsItsFixesThroughJitter…`, an expected failure with 32 fixes of 40.
+**Test:** `LiveHostBehindADriver.KeepsItsFixesThroughJitter…` had 32 fixes of 40, and has at least 38. `LiveHosts.StateNoLateDeadlineUnderLossesThatPassForADriversJitter` holds deadlines and bounds under real losses.
 
-**Cost:** None.
+**Cost:** The host's clock shows a loss that is smaller than the stated delay 5.5 s late. Deadlines are early meanwhile.

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "client/geoid.h"
 #include "daemon/all_clear_writer.h"
 #include "daemon/bulletin_files.h"
 #include "daemon/deadline_record.h"
@@ -155,6 +156,7 @@ Host::Host(const Options& options)
       note(error.what());
     }
   });
+  if (!standalone_) front_end_.expect_jitter();
   if (const auto held = deadline_.read()) front_end_.recall_deadline(*held);
   front_end_.announce(network_.address());
   poller_.watch(signals_.fd(), [this] { take_signal(); });
@@ -269,6 +271,7 @@ Status Host::status() {
 
 void run_device(const Options& options) {
   if (options.retract) return retract_nmea(options.data, options.nmea);
+  client::load_geoid();
   std::make_unique<Host>(options)->run();
 }
 

@@ -33,6 +33,11 @@ int checked_samples_per_frame(const os::Descriptor& file, const std::string& pat
   throw InputError(path + " is not a front end of this release. For a file of samples, use --samples");
 }
 
+// A driver may state any number, or none.
+std::int64_t limit_ns(double limit_s) {
+  return std::llround(std::fmax(std::fmin(limit_s * 1e9, kMostBacklogNs), 0));
+}
+
 }  // namespace
 
 Receiver::Receiver(const std::string& path, HostNow host_now, HostNow suspended, HostNow slewed)
@@ -63,8 +68,10 @@ bool Receiver::is_replaced() const {
 
 LocalNs Receiver::now() {
   ClockReading fresh{};
-  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; }))
-    keeper_.follow(fresh, host_now_());
+  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; })) {
+    const std::int64_t now_ns = host_now_();
+    keeper_.follow(earliest_ ? earliest_->take(fresh, now_ns, most_delay_ns_) : fresh, now_ns);
+  }
   return clock_seen_ == 0 ? 0 : keeper_.local(host_now_());
 }
 
@@ -74,6 +81,12 @@ void Receiver::watch_host() {
   keeper_.note_overdue(layout_.overdue_frames * kNsPerMs);
   const std::int64_t suspended_ns = suspended_();
   keeper_.watch({host_now_(), suspended_ns, slewed_()});
+}
+
+void Receiver::note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns) {
+  if (gps_zero_ns)
+    gps_zero_ns = {gps_zero_ns->least_ns - time_limit_ns_, gps_zero_ns->most_ns + time_limit_ns_};
+  keeper_.note_synchronised(gps_zero_ns);
 }
 
 Deadline Receiver::deadline(const hal::Output& output, LocalNs due) {
@@ -104,6 +117,8 @@ hal::Readings Receiver::poll() {
     if (sample_delay_s_) fresh = with_sample_delay(fresh, *sample_delay_s_);
     readings.assistance = fresh;
     keeper_.set_dated_by_arrival(fresh.sample_delay_s != 0.0 || fresh.time_covers_present);
+    most_delay_ns_ = limit_ns(fresh.sample_delay_s.value_or(0));
+    time_limit_ns_ = limit_ns(fresh.time_limit_s);
   }
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.acceleration = take_due(layout_.acceleration, acceleration_, time);

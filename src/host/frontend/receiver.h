@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 
+#include "frontend/earliest_reading.h"
 #include "frontend/layout.h"
 
 namespace canopy::frontend {
@@ -38,6 +39,10 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   void recall_deadline(const TimeKeeper::Held& held) { keeper_.recall(held); }
   // The user's limit on the delay of the samples. Call it before poll().
   void limit_sample_delay(std::optional<double> delay_s) { sample_delay_s_ = delay_s; }
+  // The driver may set its clock by any buffer's arrival, if it has a delay at all.
+  void expect_jitter() { earliest_.emplace(); }
+  // As TimeKeeper takes it, but that the assistance's limit on its time is added.
+  void note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns);
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
@@ -74,6 +79,9 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   TimeKeeper keeper_{{host_now_(), suspended_(), slewed_()}};
   std::optional<double> sample_delay_s_;
+  std::optional<EarliestReading> earliest_;
+  std::int64_t most_delay_ns_ = 0;
+  std::int64_t time_limit_ns_ = kMostBacklogNs;
   LocalNs started_ = 0;
   std::int64_t skipped_seen_ = layout_.skipped_frames;
   std::int64_t suspended_told_ns_ = keeper_.suspended_ns();

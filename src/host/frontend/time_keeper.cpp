@@ -126,6 +126,15 @@ void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {
   is_vouched_ = held->due.most_ns - held->due.least_ns < kMostBacklogNs;
 }
 
+// Nothing if no backlog explains the difference, as for a recording that is played into a pipe.
+std::optional<TimeKeeper::Interval> TimeKeeper::by_wall_clock(Epoch epoch, const Interval& shown) const {
+  if (!gps_zero_ns_ || !is_dated_by_arrival_) return std::nullopt;
+  const std::int64_t due_ns = epoch * kNsPerSecond + kWindowToDeadlineNs;
+  const Interval due{gps_zero_ns_->least_ns + due_ns, gps_zero_ns_->most_ns + due_ns};
+  if (shown.least_ns - kMostBacklogNs > due.most_ns || shown.most_ns < due.least_ns) return std::nullopt;
+  return due;
+}
+
 // A time service may have slewed the host's clock towards the truth or away from it.
 TimeKeeper::Interval TimeKeeper::counted_on(const Held& held, Epoch epoch) const {
   const Epoch seconds = epoch - held.epoch;
@@ -162,8 +171,12 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   const bool slept_through = wake_ && monotonic_ns_at(due) - kWindowToDeadlineNs < wake_->monotonic_ns;
   const auto is_of_older_generation = [&] { return held_ && held_->host.suspended_ns != host_.suspended_ns; };
   // A device that has been told of the suspend gives no fix until it has allowed for it.
-  if (wake_ && is_of_older_generation() && !slept_through &&
-      (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local)) {
+  const bool has_woken = wake_ && is_of_older_generation() && !slept_through &&
+                         (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local);
+  const std::optional<Interval> wall = by_wall_clock(output.epoch, shown);
+  const bool was_false =
+      wall && held_ && counted_on(*held_, output.epoch).most_ns < std::min(wall->least_ns, shown.least_ns);
+  if (has_woken || was_false) {
     held_.reset();
     is_placed_ = is_vouched_ = false;
   }
@@ -176,6 +189,10 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
     stated = old;
     why = hal::Reason::kSamplesLate;
+  } else if (wall && shown.least_ns > wall->most_ns) {
+    stated = *wall;
+    why = hal::Reason::kSamplesLate;
+    is_placed_ = false;
   } else if (is_catching_up() && (!is_vouched_ || gained_ns() > output.due_doubt_ns + kUnseenLossNs)) {
     // No fix vouches for the stated delay, or the gain refutes it. The old interval may then be as late.
     stated =

@@ -26,6 +26,9 @@
 // earlier shows such a backlog as it drains, and the first interval then reaches back by the longest one. A
 // backlog that stays shows only against the old interval, so a run takes that over from the run before.
 //
+// A wall clock that a time service keeps gives a third interval, which no backlog can move. It narrows
+// nothing, but it shows samples that have been late from the start, and an old interval from a false signal.
+//
 // The class is pure, so the daemon and the simulations run the same code.
 #pragma once
 
@@ -94,6 +97,8 @@ class TimeKeeper {
   // The driver suspects that it has lost so many samples, which its readings do not show yet.
   void note_overdue(std::int64_t overdue_ns) { overdue_ns_ = overdue_ns; }
   void set_dated_by_arrival(bool is_so) { is_dated_by_arrival_ = is_so; }
+  // When GPS time was zero on CLOCK_BOOTTIME, by a synchronised wall clock. Call it before deadline().
+  void note_synchronised(std::optional<Interval> gps_zero_ns) { gps_zero_ns_ = gps_zero_ns; }
 
   // The count. After a step back it stands still until it has caught up.
   LocalNs local(std::int64_t monotonic_ns);
@@ -136,6 +141,7 @@ class TimeKeeper {
   // The most by which the origin has moved earlier in the seconds that are remembered.
   std::int64_t gained_ns() const;
   void take_recalled(Epoch epoch, const Interval& shown);
+  std::optional<Interval> by_wall_clock(Epoch epoch, const Interval& shown) const;
   Interval counted_on(const Held& held, Epoch epoch) const;
   // The intersection, which it then holds.
   Interval narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,
@@ -152,6 +158,7 @@ class TimeKeeper {
   std::deque<Second> seconds_;
   std::optional<Held> held_;
   std::optional<Held> recalled_;
+  std::optional<Interval> gps_zero_ns_;
   bool is_placed_ = false;   // the last deadline
   bool is_vouched_ = false;  // a fix came while no backlog drained
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "os/descriptor.h"
+#include "support/expected_failure.h"
 
 namespace canopy::frontend {
 namespace {
@@ -173,6 +174,43 @@ TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
     keeper_.follow({10 * kS, 0, 0}, 10 * kS);
     keeper_.watch({21200 * kMs + late_ns, suspended_ns});
     EXPECT_EQ(fix(20, 11250 * kMs + late_ns).why_missed, why);
+  }
+}
+
+TEST_F(Keeping, ASynchronisedClockShowsSamplesThatAreLateFromTheStart) {
+  keeper_.set_dated_by_arrival(true);
+  keeper_.note_synchronised({{-200 * kMs, 200 * kMs}});
+  keeper_.watch({2200 * kMs});
+  const Deadline deadline = fix(0, 2250 * kMs);
+  EXPECT_EQ(deadline.why_missed, hal::Reason::kSamplesLate);
+  EXPECT_EQ(deadline.monotonic_ns, 1050 * kMs);
+  EXPECT_EQ(fix(2, 3250 * kMs).why_missed, hal::Reason::kNone);
+}
+
+// Its twin has prompt samples, on a machine that was started a second sooner.
+TEST_F(Keeping, OpenSamplesThatAreLateFromTheStartGiveNoLateDeadlineWithoutATimeService) {
+  keeper_.set_dated_by_arrival(true);
+  const std::int64_t stated_ns = fix(0, 2250 * kMs).monotonic_ns;
+  testing::expect_failure("stated_ns", [&] { EXPECT_LE(stated_ns, 1250 * kMs); });
+}
+
+TEST_F(Keeping, ASynchronisedClockEndsTheRefusalAfterASignalThatWasAhead) {
+  keeper_.set_dated_by_arrival(true);
+  fix(3, 1250 * kMs);
+  keeper_.watch({11200 * kMs});
+  EXPECT_EQ(fix(10, 11250 * kMs).why_missed, hal::Reason::kSamplesLate);
+  keeper_.note_synchronised({{-200 * kMs, 200 * kMs}});
+  EXPECT_EQ(fix(11, 12250 * kMs).why_missed, hal::Reason::kNone);
+}
+
+TEST_F(Keeping, ASynchronisedClockOfAnotherDayThanTheSignalChangesNothing) {
+  for (const std::int64_t zero_ns : {-86400 * kS, 86400 * kS}) {
+    keeper_ = TimeKeeper();
+    keeper_.set_dated_by_arrival(true);
+    keeper_.note_synchronised({{zero_ns, zero_ns}});
+    EXPECT_EQ(fix(0, 1250 * kMs).why_missed, hal::Reason::kNone);
+    keeper_.watch({4200 * kMs});
+    EXPECT_EQ(fix(1, 4250 * kMs).why_missed, hal::Reason::kSamplesLate);
   }
 }
 

@@ -69,6 +69,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   void stall(double seconds) { due_s_ = now_s_ + seconds; }
   void pause(double seconds) { step_ns_ = monotonic_ns() + to_ns(seconds); }
   void step_wall_clock(double error_s) { wall_error_s_ = error_s; }
+  void synchronise() { is_synchronised_ = true; }
   void slew(double rate) { slew_ = rate; }
   // As by a driver that sets the clock once a second, by whichever buffer has just come.
   void jitter_clock(double seconds) {
@@ -147,6 +148,7 @@ class LiveHost : hal::Network, hal::OutputSink {
     receiver_.emplace(
         feeder_.path(), [this] { return monotonic_ns(); }, [this] { return suspended_ns_; },
         [this] { return to_ns(slewed_s_); });
+    if (clock_jitter_s_ > 0) receiver_->expect_jitter();
     correlator_.emplace(*receiver_);
     device_.emplace(
         device::Settings{.id = 1, .entropy = random_(), .solo = true, .systems = world_.scenario().systems},
@@ -162,6 +164,11 @@ class LiveHost : hal::Network, hal::OutputSink {
   }
 
   void emit(const hal::Output& output, LocalNs due) override {
+    if (is_synchronised_) {
+      const std::int64_t zero_ns =
+          boottime_ns() - world_.first_epoch() * kNsPerSecond - to_ns(now_s_ + wall_error_s_);
+      receiver_->note_synchronised({{zero_ns, zero_ns}});
+    }
     const frontend::Deadline deadline = receiver_->deadline(output, due);
     if (!deadline.is_placed) return;
     const bool goes_out = output.status == hal::Status::kMissed || deadline.why_missed == hal::Reason::kNone;
@@ -222,6 +229,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   double slew_ = 0;
   double slewed_s_ = 0;
   std::int64_t suspended_ns_ = 0;
+  bool is_synchronised_ = false;
   double wall_error_s_ = draw(-0.15, 0.15);
 
   // The daemon.
@@ -365,15 +373,32 @@ TEST(LiveHostWithGpsAlone, OpenKeepsItsTimeThroughSmallLosses) {
   testing::expect_failure("finding_time", [&] { EXPECT_LE(finding_time, kLosses) << host.story(); });
 }
 
-TEST(LiveHostBehindADriver, OpenKeepsItsFixesThroughJitterWithinTheStatedDelay) {
+TEST(LiveHostBehindADriver, KeepsItsFixesThroughJitterWithinTheStatedDelay) {
   LiveHost host(1);
   host.jitter_clock(0.08);
   ASSERT_TRUE(host.recovers());
   const int before = host.count(hal::Reason::kNone);
   host.run(40);
   const int fixes = host.count(hal::Reason::kNone) - before;
-  EXPECT_GE(fixes, 15);
-  testing::expect_failure("fixes", [&] { EXPECT_GE(fixes, 38) << host.story(); });
+  EXPECT_GE(fixes, 38) << host.story();
+}
+
+TEST_P(LiveHosts, StateNoLateDeadlineUnderLossesThatPassForADriversJitter) {
+  host_.jitter_clock(0.08);
+  ASSERT_TRUE(host_.recovers());
+  for (const double lost_s : {0.02, 0.06, host_.draw(0.001, 0.1), 0.3}) {
+    host_.lose(lost_s);
+    host_.run(8);
+    ASSERT_TRUE(host_.recovers());
+  }
+}
+
+TEST_P(LiveHosts, StateNoLateDeadlineForSamplesThatAreLateFromTheStartUnderASynchronisedClock) {
+  host_.synchronise();
+  host_.lag(host_.draw(0.8, 2));
+  host_.run(30);
+  host_.lag(0);
+  EXPECT_TRUE(host_.recovers());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "daemon/ports/nmea_port.h"
 #include "daemon/ports/poller.h"
 #include "daemon/status.h"
+#include "daemon/synchronised_clock.h"
 #include "frontend/receiver.h"
 #include "hal/output.h"
 
@@ -45,6 +46,7 @@ class Publisher final : public hal::OutputSink {
   void publish(const hal::Output& output, const Deadline& deadline);
 
   frontend::Receiver& clock_;
+  SynchronisedClock wall_clock_;
   hal::Reason clock_went_back_;
   Broadcaster json_port_;
   std::string missed_lines_;
