@@ -26,6 +26,9 @@ struct OwnReach {
   double apart_m = 0;                       // between the fix's travel and the way of the window's reference
   double felt_m = integrity::kUnbounded;    // from a steady way, by the accelerometer
   double jolt_m = 0;                        // as in FeltRide
+
+  // Of a ride that began in the window, by the window and the accelerometer.
+  double unseen_m() const { return std::min(within_m, reach_m); }
 };
 
 // Where the pool's grids lie about this device, as means by their shares.

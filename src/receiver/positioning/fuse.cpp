@@ -253,13 +253,17 @@ PoolCheck check_pool(const FusionInput& input, std::span<const Contribution> con
   sighting.solved.velocity_m_s = setting.velocity_m_s + solution.velocity_m_s;
   const auto own =
       std::ranges::find(contributions, input.self, [](const Contribution& each) { return each.id.device; });
-  if (own != contributions.end()) sighting.own = {*own, pool, setting.sky};
+  sighting.unseen_m = setting.own_ride.unseen_m();
+  const auto look_at = [&](const Contribution& grid) {
+    sighting.own = {grid, pool, setting.sky};
+    sighting.window_m_s = -grid.alignment.velocity_m_s - solution.velocity_m_s;
+  };
+  if (own != contributions.end()) look_at(*own);
   PoolCheck check = input.monitor.pool_check_after(sighting);
   input.monitor.doubt_pool(setting, solution, check);
   if (input.unlogged == nullptr || own != contributions.end()) return check;
   // A grid that the fix cannot name counts only from the next epoch on.
-  for (const Contribution& unlogged : shift_unlogged(input, setting))
-    sighting.own = {unlogged, pool, setting.sky};
+  for (const Contribution& unlogged : shift_unlogged(input, setting)) look_at(unlogged);
   return input.monitor.pool_check_after(sighting);
 }
 

@@ -200,8 +200,38 @@ std::optional<OwnOffset> OwnPower::offset() const {
   while (cells[first].sum < least_sum) ++first;
   std::size_t last = cells.size() - 1;
   while (cells[last].sum < least_sum) --last;
-  return OwnOffset{first > 0 ? edge_m(first, first - 1) : 0, best.place_m.norm(),
-                   last + 1 < cells.size() ? edge_m(last, last + 1) : integrity::kUnbounded, all.level_hz()};
+  return OwnOffset{first > 0 ? edge_m(first, first - 1) : 0,
+                   best.place_m.norm(),
+                   last + 1 < cells.size() ? edge_m(last, last + 1) : integrity::kUnbounded,
+                   all.level_hz(),
+                   best.place_m,
+                   (best.clock - kClocks / 2.0) * kStepM};
+}
+
+double OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const {
+  // All satellites fade or swell by this factor from one epoch to the next, and one alone by the other.
+  constexpr double kFading = 2;
+  constexpr double kMostOverMean = 6;
+  constexpr double kNoiseSigmas = 3;
+  double sum = 0;
+  double per_hz = 1e-12;
+  double all_per_hz = 1e-12;
+  double variance = 1e-12;
+  for (const Profile& each : profiles_) {
+    all_per_hz += each.per_hz;
+    variance += each.variance + each.variance_per_hz * known.level_hz;
+    const double steps = kReachSteps + (each.direction.dot(place_m) + known.clock_m) / kStepM;
+    if (!(steps >= 0 && steps < 2 * kReachSteps)) continue;
+    const auto below = static_cast<int>(steps);
+    const double power = each.sums[below] + (steps - below) * (each.sums[below + 1] - each.sums[below]);
+    const double turn = kPi * gnss::kBitS * each.direction.dot(velocity_m_s) / gnss::kWavelengthM;
+    const double kept = std::abs(turn) > 1e-3 ? square(std::sin(turn) / turn) : 1;
+    sum += kept * std::min(power, kMostOverMean * known.level_hz * each.per_hz +
+                                      kNoiseSigmas * std::sqrt(each.variance));
+    per_hz += square(kept) * each.per_hz;
+  }
+  const double level_hz = std::clamp(sum / per_hz, known.level_hz / kFading, known.level_hz * kFading);
+  return level_hz * (sum - level_hz * per_hz / 2) * all_per_hz / variance;
 }
 
 bool OwnPower::lacks(double level_hz, double within_m) const {

@@ -10,8 +10,10 @@ namespace canopy::device {
 struct OwnOffset {
   double least_m = 0;
   double likeliest_m = 0;
-  double most_m = 0;    // infinite if the slices do not reach far enough to limit it
-  double level_hz = 0;  // the signal's C/N0 there
+  double most_m = 0;            // infinite if the slices do not reach far enough to limit it
+  double level_hz = 0;          // the signal's C/N0 there
+  Vec2 place_m = Vec2::Zero();  // the likeliest
+  double clock_m = 0;           // which advances all satellites there
 };
 
 class OwnPower {
@@ -26,6 +28,10 @@ class OwnPower {
   std::optional<OwnOffset> offset() const;
   // Whether a signal of this C/N0 has clearly gone from the places within this distance of the pool's.
   bool lacks(double level_hz, double within_m) const;
+
+  // Of one epoch: the log-likelihood that the signal of `known` is at this place, and moves so against the
+  // window's reference.
+  double fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const;
 
   static constexpr double kStepM = 8;
   static constexpr int kReachSteps = 36;

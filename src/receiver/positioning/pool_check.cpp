@@ -1,5 +1,7 @@
 #include "positioning/pool_check.h"
 
+#include <utility>
+
 namespace canopy::device {
 namespace {
 
@@ -20,34 +22,37 @@ constexpr double kAfterDenialM = 2 * kSettledM;
 }  // namespace
 
 void PoolCheck::add(const Sighting& sighting) {
-  follow(sighting);
+  const Vec2 step_m = follow(sighting);
   sound_m_ = kSigmas * std::hypot(sighting.sigma_m, sighting.echo_sigma_m);
   for (std::size_t i = 0; i < kKept.size(); ++i) memories_[i].add(sighting.own, kKept[i]);
-  judge();
+  judge({sighting.own, sighting.window_m_s, step_m, std::exchange(last_unseen_m_, sighting.unseen_m)});
 }
 
 void PoolCheck::contradict() {
   memories_ = {};
   confirmed_.reset();
+  shown_.reset();
   agreed_epochs_ = 0;
 }
 
 // What the own signal has confirmed is one track of the pool, and a step begins another.
-void PoolCheck::follow(const Sighting& sighting) {
+Vec2 PoolCheck::follow(const Sighting& sighting) {
   const Reference& now = sighting.solved;
+  Vec2 step_m = Vec2::Zero();
   if (last_) {
     const double passed_s = last_->since_middle_s(now.middle);
-    const Vec2 step_m =
-        last_->offset_to(now).head<2>() - passed_s * (last_->velocity_m_s + now.velocity_m_s) / 2;
+    step_m = last_->offset_to(now).head<2>() - passed_s * (last_->velocity_m_s + now.velocity_m_s) / 2;
     if (std::abs(passed_s) > kMostGapS ||
         step_m.norm() > kUnsteadyM + kSigmas * std::hypot(last_sigma_m_, sighting.sigma_m))
       contradict();
   }
   last_ = now;
   last_sigma_m_ = sighting.sigma_m;
+  return step_m;
 }
 
-void PoolCheck::judge() {
+void PoolCheck::judge(const Departures::Epoch& epoch) {
+  double now_within_m = integrity::kUnbounded;
   std::optional<OwnOffset> sharpest;
   for (const OwnPower& memory : memories_) {
     const std::optional<OwnOffset> offset = memory.offset();
@@ -58,9 +63,16 @@ void PoolCheck::judge() {
       return contradict();
     }
     if (!offset) continue;
+    if (&memory == &memories_.front()) now_within_m = offset->most_m;
     if (!sharpest || offset->most_m < sharpest->most_m) sharpest = offset;
     if (sharpest->most_m <= kSettledM / 2) break;
   }
+  if (sharpest) {
+    if (!shown_) departures_.scatter();
+    departures_.add(epoch, shown_.value_or(*sharpest));
+    departures_.keep_within(now_within_m);
+  }
+  shown_ = sharpest;
   if (++agreed_epochs_ <= needed_epochs_) return;
   if (is_denied_ && !(sharpest && sharpest->most_m <= kAfterDenialM)) return;
   is_denied_ = false;
@@ -72,9 +84,13 @@ void PoolCheck::judge() {
 
 double PoolCheck::reach_m() const {
   if (!confirmed_) return integrity::kUnbounded;
-  return confirmed_->likeliest_m + std::hypot(confirmed_->most_m - confirmed_->likeliest_m, sound_m_);
+  const double most_m = std::max(confirmed_->most_m, departures_.furthest_m());
+  return confirmed_->likeliest_m +
+         std::hypot(std::max(most_m - confirmed_->likeliest_m, last_unseen_m_), sound_m_);
 }
 
-bool PoolCheck::is_settled() const { return confirmed_ && confirmed_->most_m <= kSettledM; }
+bool PoolCheck::is_settled() const {
+  return confirmed_ && confirmed_->most_m <= kSettledM && std::isfinite(departures_.furthest_m());
+}
 
 }  // namespace canopy::device

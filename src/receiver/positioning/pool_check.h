@@ -3,7 +3,7 @@
 // that. Their pool therefore narrows a bound only as far as the own signal has confirmed it.
 #pragma once
 
-#include "positioning/own_offset.h"
+#include "positioning/departures.h"
 
 namespace canopy::device {
 
@@ -15,6 +15,8 @@ class PoolCheck {
     double sigma_m = 0;       // of that place on its worse axis, with the geometry's error
     double echo_sigma_m = 0;  // what the own echoes add to an offset from it
     OwnPower own{};
+    Vec2 window_m_s = Vec2::Zero();  // at which the own window looked, less the pool's velocity
+    double unseen_m = 0;             // how far a ride within that window can have gone
   };
   void add(const Sighting& sighting);
 
@@ -28,8 +30,8 @@ class PoolCheck {
   bool has_begun() const { return last_.has_value(); }
 
  private:
-  void follow(const Sighting& sighting);
-  void judge();
+  Vec2 follow(const Sighting& sighting);
+  void judge(const Departures::Epoch& epoch);
 
   // The share that each memory keeps in an epoch. The short ones show a change, and the long ones a faint
   // signal.
@@ -37,6 +39,9 @@ class PoolCheck {
   std::array<OwnPower, kKept.size()> memories_;
   std::optional<Reference> last_;
   double last_sigma_m_ = 0;
+  double last_unseen_m_ = 0;
+  std::optional<OwnOffset> shown_;  // by the sharpest memory of the last epoch
+  Departures departures_;
   double sound_m_ = 0;  // the offset that a sound pool may have in this epoch
   // It lasts while the own signal goes on showing, and the pool moves only as its Doppler shifts say.
   std::optional<OwnOffset> confirmed_;
