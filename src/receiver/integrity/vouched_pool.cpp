@@ -49,8 +49,16 @@ void VouchedPool::follow(const Sighting& sighting) {
   }
 }
 
+void VouchedPool::compare(const Sighting& pool, const Levels& levels, const Place& own, bool is_crowd_there) {
+  const bool is_apart = horizontal_m(own.ecef, pool.ecef) > std::max(own.level_m, levels.level_m) / 2 ||
+                        vertical_m(own.ecef, pool.ecef) > std::max(own.vertical_m, levels.vertical_m) / 2;
+  apart_in_a_row_ = is_apart ? apart_in_a_row_ + 1 : 0;
+  // One place may stray by noise, and only a crowd can vouch again.
+  if (apart_in_a_row_ >= (is_crowd_there ? 1 : kApartInARow)) take_back();
+}
+
 void VouchedPool::vouch(const Sighting& sighting, std::size_t wrong, const Levels& levels) {
-  if (!track_ || track_->at_s != sighting.at_s) return;
+  if (!track_ || track_->at_s != sighting.at_s || apart_in_a_row_ > 0) return;
   Levels& least = by_wrong_[wrong];
   least = {std::min(least.level_m, levels.level_m), std::min(least.vertical_m, levels.vertical_m)};
 }

@@ -12,6 +12,9 @@ namespace canopy::integrity {
 
 class VouchedPool {
  public:
+  // So many findings that the own signal lies away from the pool are no noise.
+  static constexpr int kApartInARow = 3;
+
   // One epoch's solution of the pool.
   struct Sighting {
     double at_s = 0;
@@ -29,7 +32,11 @@ class VouchedPool {
 
   // Ends an epoch.
   void follow(const Sighting& sighting);
-  // After that: the sighting had these levels if `wrong` neighbours and the own signal were wrong.
+  // After that: where the own signal lies, beside a pool that has these levels. Once the crowd has gone, only
+  // that signal holds the pool, which can be led to wherever it lies.
+  void compare(const Sighting& pool, const Levels& levels, const Place& own, bool is_crowd_there);
+  void take_back() { by_wrong_.clear(); }
+  // Last: the sighting had these levels if `wrong` neighbours and the own signal were wrong.
   void vouch(const Sighting& sighting, std::size_t wrong, const Levels& levels);
 
  private:
@@ -39,6 +46,7 @@ class VouchedPool {
 
   std::optional<Sighting> track_;
   std::map<std::size_t, Levels> by_wrong_;
+  int apart_in_a_row_ = 0;  // comparisons
 };
 
 }  // namespace canopy::integrity

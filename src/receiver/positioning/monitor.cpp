@@ -1,5 +1,7 @@
 #include "positioning/monitor.h"
 
+#include <numbers>
+
 #include "base/statistics.h"
 #include "fusion/sky_position.h"
 #include "positioning/sightings.h"
@@ -233,19 +235,20 @@ void Monitor::rest_on_former_crowd(Setting& setting, const Solution& pool) const
 void Monitor::follow_pool(const Findings& findings) {
   const integrity::VouchedPool::Sighting& pool = *findings.pool;
   vouched_.follow(pool);
-  if (!findings.by_peers || findings.is_vouched) return;
+  // A faint signal has no place of its own, and only the check shows where it lies.
+  if (pool_check_.times_elsewhere() >= integrity::VouchedPool::kApartInARow) vouched_.take_back();
+  if (!findings.by_peers) return;
+  const integrity::Place& place = *findings.by_peers;
+  integrity::VouchedPool::Levels levels{integrity::horizontal_m(pool.ecef, place.ecef) + place.level_m,
+                                        integrity::vertical_m(pool.ecef, place.ecef) + place.vertical_m};
+  if (own_) vouched_.compare(pool, levels, *own_, !findings.is_vouched);
+  if (findings.is_vouched || !std::isfinite(pool_check_.reach_m())) return;
   // A list can grow while its crowd leaves. Witnesses who outnumber the wrong by far would show a few more.
   std::size_t wrong = witnesses_.allowed_fifth;
   if (witnesses_.known > 2.5 * static_cast<double>(witnesses_.wrong_peers.likely())) wrong += wrong / 4;
-  const integrity::Place& place = *findings.by_peers;
-  // Once the crowd has gone, only the own signal holds the pool, which can be led to wherever that lies.
-  if (own_ && integrity::horizontal_m(own_->ecef, pool.ecef) > std::max(own_->level_m, place.level_m) / 2) {
-    vouched_ = {};
-    return;
-  }
-  vouched_.vouch(pool, wrong,
-                 {integrity::horizontal_m(pool.ecef, place.ecef) + place.level_m,
-                  integrity::vertical_m(pool.ecef, place.ecef) + place.vertical_m});
+  // The own signal may lie so far from the pool now, and the pool as far from it later.
+  levels.level_m = std::max(levels.level_m, std::numbers::sqrt2 * pool_check_.reach_m());
+  vouched_.vouch(pool, wrong, levels);
 }
 
 PoolCheck Monitor::pool_check_after(const PoolCheck::Sighting& sighting) const {
@@ -416,8 +419,13 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
 void Monitor::learn(const Findings& findings) {
   if (findings.is_loose) recent_.forget_velocity();
   if (findings.by_peers) own_signal_.compare(*findings.by_peers);
-  if (findings.pool) follow_pool(findings);
   if (findings.pool_check) pool_check_ = *findings.pool_check;
+  if (findings.pool) {
+    follow_pool(findings);
+  } else if (own_ && sighted_m_s_) {
+    // The own signal keeps the pool's track while the links are out, and the pool must come back on it.
+    vouched_.follow({age_s_, own_->ecef, *sighted_m_s_, own_->level_m});
+  }
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);

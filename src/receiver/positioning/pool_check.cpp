@@ -60,6 +60,7 @@ void PoolCheck::judge(const Departures::Epoch& epoch) {
                : confirmed_ && memory.lacks(confirmed_->level_hz, confirmed_->likeliest_m)) {
       needed_epochs_ = std::min(2 * needed_epochs_ + 0.5, kMostNeededEpochs);
       is_denied_ = true;
+      if (offset && offset->likeliest_m > kSettledM) ++times_elsewhere_;
       return contradict();
     }
     if (!offset) continue;
@@ -76,6 +77,7 @@ void PoolCheck::judge(const Departures::Epoch& epoch) {
   if (++agreed_epochs_ <= needed_epochs_) return;
   if (is_denied_ && !(sharpest && sharpest->most_m <= kAfterDenialM)) return;
   is_denied_ = false;
+  times_elsewhere_ = 0;
   if (confirmed_) needed_epochs_ *= kForgiven;
   if (!sharpest || !confirmed_ || sharpest->most_m < confirmed_->most_m ||
       sharpest->likeliest_m > confirmed_->most_m)

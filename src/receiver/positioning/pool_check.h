@@ -27,6 +27,8 @@ class PoolCheck {
   double reach_m() const;
   // Whether no move is left that would take the device out of a crowd's usual bound.
   bool is_settled() const;
+  // How often the own signal has shown at another place, since it last confirmed the pool.
+  int times_elsewhere() const { return times_elsewhere_; }
   bool has_begun() const { return last_.has_value(); }
 
  private:
@@ -45,6 +47,7 @@ class PoolCheck {
   double sound_m_ = 0;  // the offset that a sound pool may have in this epoch
   // It lasts while the own signal goes on showing, and the pool moves only as its Doppler shifts say.
   std::optional<OwnOffset> confirmed_;
+  int times_elsewhere_ = 0;
   bool is_denied_ = false;    // by the own signal, since it last confirmed the pool
   double agreed_epochs_ = 0;  // in the memories
   double needed_epochs_ = 0;  // that must be passed before they confirm

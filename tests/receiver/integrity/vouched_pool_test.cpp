@@ -42,6 +42,34 @@ TEST(VouchedPool, EndsForGoodWithAStepButNotWithOneStrayPlace) {
   }
 }
 
+const Place kOwnBeside{at(0, 70).ecef, 60, 100};
+const Place kOwnWithin{at(0, 5).ecef, 60, 100};
+
+TEST(VouchedPool, GetsNoCreditFromAnOwnSignalThatLayAwayUntilThatAgrees) {
+  VouchedPool pool = vouched();
+  pool.compare(at(0, 0), {40, 50}, kOwnBeside, true);
+  pool.vouch(at(0, 0), 15, {40, 50});
+  EXPECT_FALSE(pool.levels(at(1, 0), 15));
+  pool.compare(at(0, 0), {40, 50}, kOwnWithin, true);
+  pool.vouch(at(0, 0), 15, {40, 50});
+  EXPECT_TRUE(pool.levels(at(1, 0), 15));
+}
+
+TEST(VouchedPool, EndsIfTheOwnSignalStaysAwayAfterTheCrowdHasGone) {
+  VouchedPool pool = vouched();
+  for (const Place& own : {kOwnBeside, kOwnBeside, kOwnWithin, kOwnBeside, kOwnBeside})
+    pool.compare(at(0, 0), {40, 50}, own, false);
+  EXPECT_TRUE(pool.levels(at(1, 0), 15));
+  pool.compare(at(0, 0), {40, 50}, kOwnBeside, false);
+  EXPECT_FALSE(pool.levels(at(1, 0), 15));
+}
+
+TEST(VouchedPool, EndsIfTheOwnSignalIsAtAnotherHeight) {
+  VouchedPool pool = vouched();
+  pool.compare(at(0, 0), {40, 50}, {gnss::to_ecef({47.6, -122.3, 120}), 60, 100}, true);
+  EXPECT_FALSE(pool.levels(at(1, 0), 15));
+}
+
 TEST(VouchedPool, EndsWithAGapThatCanHideAJump) {
   EXPECT_TRUE(vouched().levels(at(4, 0), 15));
   EXPECT_FALSE(vouched().levels(at(5, 0), 15));

@@ -52,11 +52,19 @@ TEST(PassingTrain, OpenLeavesATightPlatformItsNarrowBounds) {
   testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 100); });
 }
 
-TEST(PassingTrain, OpenLeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks) {
+TEST(PassingTrain, LeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks) {
   const Counts counts = after_the_train("{kind = 'isolate', venue = 'platform', at_s = 16, for_s = 6}");
   EXPECT_GE(counts.covered, 100);
   EXPECT_EQ(counts.wrong, 0);
-  testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 60); });
+  EXPECT_GE(counts.narrow, 60);
+}
+
+TEST(PassingTrain, VouchesForNoPlatformThatJumpsWhileItsLinksAreOut) {
+  const Counts counts = after_the_train(
+      "{kind = 'isolate', venue = 'platform', at_s = 16, for_s = 6},"
+      "{kind = 'liar', venue = 'platform', at_s = 19, for_s = 99, offset_m = 420}");
+  EXPECT_GE(counts.covered, 100);
+  EXPECT_EQ(counts.wrong, 0);
 }
 
 TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
@@ -69,8 +77,7 @@ TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
 }
 
 // The train witnesses that device 1 is under a liar. Once it has gone, the others are led to the same offset.
-TEST(PassingTrain, VouchesForNoPoolThatCanCreepToASpoofedOwnSignal) {
-  std::string creep;
+SecondsByDevice creep_after_the_train(std::string creep = "") {
   for (int k = 1; k <= 20; ++k)
     creep += fmt::format(
         "{{kind = 'liar', venue = 'platform', at_s = {}, for_s = 99, offset_m = {}, heading_deg = 90}},",
@@ -86,13 +93,37 @@ TEST(PassingTrain, VouchesForNoPoolThatCanCreepToASpoofedOwnSignal) {
       event = [{kind = "link", venue = "train", at_s = 16, for_s = 99, loss = 0.9999},
                {kind = "liar", venue = "victim", at_s = 0, for_s = 99, offset_m = 70, heading_deg = 90},)" +
                                                  creep + "]"));
-  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
+  return seconds_of(world, {.signal = run::Signal::kCorrelator});
+}
+
+void expect_true_bounds_of_the_victim(const SecondsByDevice& seconds) {
   int fixes = 0;
   for (const auto& [epoch, second] : seconds.at(1)) {
     fixes += second.covered && second.fix ? 1 : 0;
-    EXPECT_FALSE(second.covered && is_wrong(second)) << epoch - world.first_epoch();
+    EXPECT_FALSE(second.covered && is_wrong(second)) << epoch - seconds.at(1).begin()->first;
   }
   EXPECT_GE(fixes, 20);
+}
+
+TEST(PassingTrain, VouchesForNoPoolThatCanCreepToASpoofedOwnSignal) {
+  expect_true_bounds_of_the_victim(creep_after_the_train());
+}
+
+TEST(PassingTrain, VouchesForNoSuchPoolInSecondsWithoutAnOwnPlace) {
+  expect_true_bounds_of_the_victim(
+      creep_after_the_train("{kind = 'fade', venue = 'victim', at_s = 14, for_s = 6, db = 99},"));
+}
+
+TEST(PassingTrain, VouchesForNoSuchPoolIfTheOwnSignalIsTooFaintForAPlace) {
+  expect_true_bounds_of_the_victim(
+      creep_after_the_train("{kind = 'fade', venue = 'victim', at_s = 0, for_s = 99, db = 30},"));
+}
+
+// The envelope does not cover the others, since no witness has been there since their move began.
+TEST(PassingTrain, OpenLeavesNoPlatformThatCanBeLedOffInSmallSteps) {
+  const auto wrong = std::ranges::count_if(creep_after_the_train().at(2),
+                                           [](const auto& entry) { return is_wrong(entry.second); });
+  testing::expect_failure("wrong", [&] { EXPECT_EQ(wrong, 0); });
 }
 
 }  // namespace
