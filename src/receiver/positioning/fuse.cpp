@@ -318,8 +318,10 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
     fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
     fusion.findings.is_loose = !is_tied_to_pool(setting);
-    // A guest has no samples to check by.
-    if (input.monitor.witnesses().is_discovered && input.lag_s == 0) {
+    if (input.monitor.witnesses().is_discovered && input.lag_s > 0) {
+      // A guest has no samples, so nothing confirms its pool.
+      input.monitor.doubt_pool(setting, sums.pool->solution, {});
+    } else if (input.monitor.witnesses().is_discovered) {
       fusion.findings.pool_check = check_pool(input, contributions, *sums.pool, setting);
       fusion.findings.pool = input.monitor.sighting_of(setting, sums.pool->solution);
       fusion.findings.is_vouched = setting.vouched.has_value();
