@@ -65,11 +65,15 @@ Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neig
       parts_(settings.id, settings.coherent),
       monitor_(settings.id) {
   if (settings.solo) monitor_.list({}, true);
+  monitor_.allow_for_unheard_crowd(settings.solo);
 }
 
 void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
   if (readings.navigation) orbits_.set_own(readings.navigation);
-  if (readings.neighbours && !settings_.solo) {
+  if (readings.neighbours && settings_.solo) {
+    monitor_.allow_for_unheard_crowd(!readings.neighbours_are_exact ||
+                                     readings.neighbours->size() >= integrity::kEnvelope.sound_neighbours);
+  } else if (readings.neighbours) {
     neighbours_ = readings.neighbours->size();
     monitor_.list(*readings.neighbours, readings.neighbours_are_exact);
   }

@@ -297,14 +297,18 @@ std::size_t OwnSignal::wrong_peers(bool is_displaced, bool is_at_edge) const {
   return (is_displaced || has_stepped_) && is_in_pocket() ? fifth_of(most_neighbours_) : 0;
 }
 
+bool OwnSignal::may_jump_to(const Place& own) const {
+  if (track_.empty()) return is_old_enough_to_jump();
+  return track_.compare(own) == SignalTrack::Step::kLarge || track_.may_hide_jump(own);
+}
+
 OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) const {
   using Step = SignalTrack::Step;
   // A place that proves no lock is no sighting, but a fix may rest on it.
   const bool has_both = own && !track_.empty();
   const Step step = has_both ? track_.compare(*own) : Step::kStayed;
   const bool is_unwatched = has_both && track_.may_hide_jump(*own);
-  const bool may_jump_now =
-      !own || step == Step::kLarge || is_unwatched || (track_.empty() && is_old_enough_to_jump());
+  const bool may_jump_now = !own || may_jump_to(*own);
 
   Hypothesis hypothesis;
   hypothesis.left = before_shared_move();

@@ -64,6 +64,8 @@ class OwnSignal {
   };
   // `own` is the place that the own grid gives the fix, if it gives one.
   Hypothesis hypothesis(const std::optional<Place>& own) const;
+  // Whether clause (b) would cover that place as a moved signal's, if ten neighbours were in reach.
+  bool may_follow_jump(const Place& own) const { return may_have_jumped() || may_jump_to(own); }
   Latch latch() const { return latch_; }
 
   // What must outlast a restart. restore() comes before the first update, and ignores what it cannot read.
@@ -77,6 +79,7 @@ class OwnSignal {
   Stride stride_to(const Input& input);
   void note_step(const OwnSighting& sighting, SignalTrack::Step step);
   void note_break();
+  bool may_jump_to(const Place& own) const;
   bool awaits_next_sighting(const OwnSighting& sighting);
   bool may_have_jumped() const { return latch_ == Latch::kMoved; }
   // Clause (b) may cover the device under a repeater, whose signal would stand still.

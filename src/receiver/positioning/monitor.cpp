@@ -184,7 +184,7 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
   const auto region_of = [&](const integrity::Place& place) {
     return region_about(setting.reference, place);
   };
-  integrity::OwnSignal::Hypothesis moved = hypothesis(own);
+  integrity::OwnSignal::Hypothesis moved = hypothesis_for_bound(own);
   if (trusts_no_peer) moved.wrong_peers = std::max(moved.wrong_peers, witnesses_.neighbours);
   // The fix goes on from the signal's instant at its own velocity, which a repeater's signal does not share
   // with the device.
@@ -317,6 +317,15 @@ integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integri
   return moved;
 }
 
+// A device without a link has no other signal to steer by, so a crowd that it cannot hear changes only its
+// bound.
+integrity::OwnSignal::Hypothesis Monitor::hypothesis_for_bound(
+    const std::optional<integrity::Place>& own) const {
+  integrity::OwnSignal::Hypothesis moved = hypothesis(own);
+  moved.is_open = moved.is_open || may_have_jumped_unheard(own);
+  return moved;
+}
+
 std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hypothesis& moved,
                                                   const std::optional<integrity::Place>& own) const {
   std::vector<Fallback> places;
@@ -381,7 +390,7 @@ integrity::WrongPeers Monitor::wrong_peers() const {
 
 void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
   using hal::Premise;
-  for (const auto& [kind, place] : fallbacks(hypothesis(own_), own_)) {
+  for (const auto& [kind, place] : fallbacks(hypothesis_for_bound(own_), own_)) {
     const Premise premise{.own_signal = Premise::OwnSignal::kMoved};
     claims.region(kind, place.ecef, place.level_m, place.vertical_m, premise).places = {{.at_s = kMiddleS}};
   }
@@ -411,7 +420,7 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
                            .is_finding_out = is_clear && age_s_ < integrity::kEnvelope.first_inquiry_s,
                            .is_repeater_possible = repeater_.is_possible(),
                            .hears_crowd = witnesses_.is_crowd && witnesses_.heard() >= witnesses_.needed,
-                           .is_open_without_repeater = moved.is_open,
+                           .is_open_without_repeater = moved.is_open || may_have_jumped_unheard(own_),
                            .is_storm_shown = storm_.is_shown(),
                            .is_pool_unchecked = is_pool_unchecked()});
 }

@@ -25,6 +25,8 @@ class Monitor {
     census_.list(neighbours);
     list_is_exact_ = is_exact;
   }
+  // Of a device without a link: whether ten neighbours may be in reach all the same.
+  void allow_for_unheard_crowd(bool may_be_there) { may_be_in_unheard_crowd_ = may_be_there; }
   // As it comes, without the barometer's height.
   void assist(const hal::Assistance& assistance);
   void hear(const link::Received& received);
@@ -133,6 +135,10 @@ class Monitor {
   std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnSignal::Hypothesis hypothesis(const std::optional<integrity::Place>& own) const;
+  integrity::OwnSignal::Hypothesis hypothesis_for_bound(const std::optional<integrity::Place>& own) const;
+  bool may_have_jumped_unheard(const std::optional<integrity::Place>& own) const {
+    return may_be_in_unheard_crowd_ && own && own_signal_.may_follow_jump(*own);
+  }
   integrity::WrongPeers wrong_peers() const;
   integrity::Place assisted_place() const;
   // A place that holds the device even if its own signal has been moved, and that needs no pool.
@@ -159,6 +165,7 @@ class Monitor {
   double moved_by_anchors_s_ = -integrity::kUnbounded;  // the `age_s_` at which they last showed a move
   hal::Assistance assistance_;
   bool list_is_exact_ = false;
+  bool may_be_in_unheard_crowd_ = false;
   std::optional<double> last_s_;  // the last epoch, on the oscillator
   double age_s_ = 0;              // since the first one
   std::optional<integrity::Place> last_lock_;

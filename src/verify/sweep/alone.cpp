@@ -332,14 +332,28 @@ void compare_sound_bounds(OwedByVenue&& by_venue, const SecondsByDevice& solo, E
   compare(kSoundComparison, by_venue, tally);
 }
 
+// A solo device that may stand in a crowd rests on its assistance after a possible jump. That must excuse
+// nothing, so such a fix counts with its sound bounds.
+SecondsByDevice as_if_alone(SecondsByDevice solo) {
+  for (auto& [id, seconds] : solo) {
+    for (auto& [epoch, second] : seconds) {
+      if (!second.fix || second.bound_h_m < world::kMaxBadAssistM) continue;
+      second.bound_h_m = second.sound_bound_h_m;
+      second.bound_v_m = second.sound_bound_v_m;
+    }
+  }
+  return solo;
+}
+
 }  // namespace
 
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
                        check::Tally& tally) {
-  OwedByVenue by_venue = owed_by_venue(world, pooled, solo);
-  for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, solo, world.first_epoch(), kBounds);
+  const SecondsByDevice alone = as_if_alone(solo);
+  OwedByVenue by_venue = owed_by_venue(world, pooled, alone);
+  for (auto& [venue, devices] : by_venue) note_solo_bounds(devices, alone, world.first_epoch(), kBounds);
   for (const Comparison& comparison : kComparisons) compare(comparison, by_venue, tally);
-  compare_sound_bounds(std::move(by_venue), solo, world.first_epoch(), tally);
+  compare_sound_bounds(std::move(by_venue), alone, world.first_epoch(), tally);
 }
 
 void check_sound_bounds_never_worse(const world::World& world, const SecondsByDevice& pooled,

@@ -72,22 +72,19 @@ TEST(MovedSignal, ARiderFarFromItsConstantAssistanceKeepsItsFixes) {
 }
 
 // The truth counts the neighbours that a solo device cannot know of. To it, the liar's move is its own ride.
-void expect_failure_of_a_solo_run(bool assistance_follows) {
+void expect_a_solo_run_to_pass(bool assistance_follows) {
   world::Scenario scenario =
       world::load_scenario(CANOPY_SOURCE_DIR "/tests/verify/sweep/twins/solo_under_a_liar.toml");
   scenario.assist.follows = assistance_follows;
   const world::World world(scenario);
-  const check::Verdict verdict = check::conclude(sweep::simulate_and_check(
-      world, {.signal = run::Signal::kCorrelator, .solo = true, .audit = assistance_follows}));
+  const check::Verdict verdict = check::conclude(
+      sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = true, .audit = true}));
   EXPECT_GT(verdict.tally.fixes, 200U);
-  testing::expect_failure("verdict.passed()", [&] { EXPECT_TRUE(verdict.passed()); });
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
 }
 
-TEST(MovedSignal, OpenASoloRunAllowsForALiarInACrowd) { expect_failure_of_a_solo_run(false); }
-// Its bounds hold, so only an audit shows the failure.
-TEST(MovedSignal, OpenASoloRunWhoseAssistanceFollowsItMakesNoFalseClaim) {
-  expect_failure_of_a_solo_run(true);
-}
+TEST(MovedSignal, ASoloRunAllowsForALiarInACrowd) { expect_a_solo_run_to_pass(false); }
+TEST(MovedSignal, ASoloRunWhoseAssistanceFollowsItMakesNoFalseClaim) { expect_a_solo_run_to_pass(true); }
 
 // Only a refusal could keep this limit, and it would last for good.
 TEST(MovedSignal, OpenNoBoundPasses25Km) {
