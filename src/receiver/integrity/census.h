@@ -6,8 +6,8 @@
 #include "base/types.h"
 #include "integrity/draws.h"
 #include "integrity/former_crowds.h"
+#include "integrity/late_link.h"
 #include "integrity/late_spells.h"
-#include "integrity/latecomers.h"
 #include "integrity/neighbour_record.h"
 #include "integrity/past_witnesses.h"
 #include "link/sample.h"
@@ -35,7 +35,7 @@ struct Witnesses {
 
   // The neighbours that may have had a witness's link at some time in this window, heard or not. Sorted.
   std::vector<DeviceId> present{};
-  std::size_t latecomers = 0;  // unlisted, though they may have come with a neighbour that is newly heard
+  std::size_t unlisted = 0;  // more that may have come and lost every datagram, up to a repeater's five
 
   // How many of all the neighbours may be wrong: by the crowds that have been listed, and with the margin for
   // hidden ones that `wrong_peers` has.
@@ -89,7 +89,6 @@ class Census {
   Draws draws_;
   FormerCrowds former_crowds_;
   LateLink late_link_;
-  Latecomers latecomers_;
   PastWitnesses past_;
   PastWitnesses passers_by_;     // the same without the neighbours that stay
   bool was_unwatchful_ = false;  // ten may have come and gone while this device called other cells

@@ -361,7 +361,7 @@ void Monitor::test_for_repeater(const Observation& observation) {
   std::vector<integrity::Observed> devices =
       ranged_devices(self_, census_.neighbours(), exposing, observation.neighbourhood);
   add_signals(devices, grids, observation.reference, observation.sky, observation.places);
-  repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.latecomers : 0);
+  repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.unlisted : 0);
 
   follow_shown_repeater();
   if (repeater_.is_shown) own_signal_.forget_peers();

@@ -332,8 +332,8 @@ void compare_sound_bounds(OwedByVenue&& by_venue, const SecondsByDevice& solo, E
   compare(kSoundComparison, by_venue, tally);
 }
 
-// A solo device that may stand in a crowd rests on its assistance after a possible jump. That must excuse
-// nothing, so such a fix counts with its sound bounds.
+}  // namespace
+
 SecondsByDevice as_if_alone(SecondsByDevice solo) {
   for (auto& [id, seconds] : solo) {
     for (auto& [epoch, second] : seconds) {
@@ -344,8 +344,6 @@ SecondsByDevice as_if_alone(SecondsByDevice solo) {
   }
   return solo;
 }
-
-}  // namespace
 
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
                        check::Tally& tally) {

@@ -28,6 +28,10 @@ inline check::SecondsObserver keep_in(SecondsByDevice& kept) {
   return [&kept](DeviceId id, const check::Seconds& seconds) { kept[id] = seconds; };
 }
 
+// A solo device that may stand in a crowd rests on its assistance after a possible jump. That must excuse
+// nothing, so such a fix counts with its sound bounds.
+SecondsByDevice as_if_alone(SecondsByDevice solo);
+
 // Compares two runs of one world, the second with --solo, over the seconds in which the promise holds. The
 // runs draw different noise, so a shortfall counts only when chance cannot explain it.
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,

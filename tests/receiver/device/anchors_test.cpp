@@ -298,7 +298,7 @@ TEST(AnchoredTwins, NeighboursOnALateLinkAreTimelyByChance) {
 // Their ranging reaches 1 m, so that no device can be ranged. At 25 m that is still so, and anchors can be.
 TEST(AnchoredTwins, ARepeatersFifthIsUnlisted) {
   for (const auto& [seed, duration_s] : {std::pair(96, 44), {194, 32}}) {
-    world::Scenario scenario = with_anchors("open/unlisted_fifth_breaks_a_bound", 200);
+    world::Scenario scenario = with_anchors("unheard/unlisted_fifth_breaks_a_bound", 200);
     scenario.seed = seed;
     scenario.duration_s = duration_s;
     scenario.venues.front().anchor_layout = world::AnchorLayout::kFloor;

@@ -117,12 +117,18 @@ void expect_fixes_that_are_counted_apart(const std::string& link) {
 TEST(Guests, FixWithMulticast) { expect_fixes_that_are_counted_apart(kMulticast); }
 TEST(Guests, FixWithoutMulticast) { expect_fixes_that_are_counted_apart(""); }
 
+const std::string kListed = "link = {multicast = true}\n";
+
+// By beacons, receivers that stand so close together cannot exclude a repeater.
 TEST(Guests, ThatOutnumberTheReceiversAndAllForgeCostThemNeitherFixNorCover) {
-  const Outcome outcome = run(30, 28,
-                              kMulticast +
-                                  "event = [{kind = 'forge', at_s = 0, among = 'guests', offset_m = 300, "
-                                  "time_s = 2}]");
-  EXPECT_GT(outcome.share(false, 20, 28, &check::Second::good), 0.95);
+  const auto good_share = [](const std::string& link) {
+    return run(30, 28,
+               link + "event = [{kind = 'forge', at_s = 0, among = 'guests', offset_m = 300, time_s = 2}]")
+        .share(false, 20, 28, &check::Second::good);
+  };
+  EXPECT_GT(good_share(kListed), 0.95);
+  const double by_beacons = good_share(kMulticast);
+  testing::expect_failure("by_beacons", [&] { EXPECT_GT(by_beacons, 0.95); });
 }
 
 TEST(Guests, TakeNoTimeFromTheirAssistanceOrFromAFifthThatForgesIt) {
@@ -170,7 +176,9 @@ TEST(Guests, OpenSoonAfterTheirStartHaveTheirFixesBackAfterTwoSlowSeconds) {
 }
 
 TEST(Guests, AmongADozenReceiversNineFixesInTenAreGood) {
-  EXPECT_GT(run(6, 30, kMulticast).share(true, 20, 30, &check::Second::good), 0.9);
+  EXPECT_GT(run(6, 30, kListed).share(true, 20, 30, &check::Second::good), 0.9);
+  const double by_beacons = run(6, 30, kMulticast).share(true, 20, 30, &check::Second::good);
+  testing::expect_failure("by_beacons", [&] { EXPECT_GT(by_beacons, 0.9); });
 }
 
 TEST(Guests, LoseNoLaterGridsToOnePause) {

@@ -56,6 +56,11 @@ TEST(NeverWorse, MayWidenItsBoundOnlyAmongWitnesses) {
   EXPECT_FALSE(is_worse(kWitnesses, widen));
 }
 
+TEST(NeverWorse, IsNotExcusedByASoloBoundThatAllowsForACrowd) {
+  const auto widen = [](int, check::Second& second) { second.bound_h_m = 10'500; };
+  EXPECT_TRUE(is_worse(kDeafPeers, widen, widen));
+}
+
 TEST(NeverWorse, OwesItsSoundBoundToo) {
   const auto widen = [](int, check::Second& second) { second.sound_bound_h_m = 30; };
   EXPECT_TRUE(is_worse(kDeafPeers, widen));

@@ -99,8 +99,10 @@ bool pools(const check::Seconds& seconds) {
   return std::ranges::any_of(seconds, [](const auto& entry) { return entry.second.peers > 0; });
 }
 
-// Why `twin` does not show that the wrong fixes of `faulty` could not be known.
-std::set<std::string> objections(const World& faulty, const World& twin, bool solo) {
+// Why `twin` does not show that the wrong fixes of `faulty` could not be known. With `widened`, the same for
+// that device's fixes that only a wide bound keeps from being wrong.
+std::set<std::string> objections(const World& faulty, const World& twin, bool solo,
+                                 std::optional<DeviceId> widened = {}) {
   if (const auto objection = objection_to_setting(faulty, twin)) return {*objection};
   const run::Options options{.signal = run::Signal::kCorrelator, .solo = solo};
   const SecondsByDevice in_twin = seconds_of(twin, options);
@@ -113,7 +115,9 @@ std::set<std::string> objections(const World& faulty, const World& twin, bool so
     };
     std::optional<Epoch> last;
     for (const auto& [epoch, second] : seconds) {
-      if (!second.covered || !is_wrong(second)) continue;
+      const bool counts = widened ? id == *widened && second.fix && second.error_h_m > second.sound_bound_h_m
+                                  : is_wrong(second);
+      if (!second.covered || !counts) continue;
       const check::Second& sound = in_twin.at(id).at(epoch);
       if (!sound.covered || !sound.running || is_wrong(sound)) object("no right, covered answer");
       last = epoch;
@@ -146,9 +150,7 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
               ::testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
-                         ::testing::Values("guest_hears_only_liars", "ten_under_a_liar_meet_a_larger_crowd",
-                                           "unlisted_fifth_breaks_a_bound"),
+INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin, ::testing::Values("ten_under_a_liar_meet_a_larger_crowd"),
                          [](const auto& name) { return name.param; });
 
 // So no bound under a calm sky can be narrower than that storm's error.
@@ -177,8 +179,17 @@ TEST(StormTwin, IsSeenThroughWithoutTheReflectionThatHidesTheStorm) {
               Contains(HasSubstr("another signal")));
 }
 
-TEST(SoloTwin, IsSoundAndGivesTheWrongDeviceTheSameInputs) {
-  EXPECT_THAT(objections(World(load("twins/solo_under_a_liar")), World(load("twins/solo_rider")), true),
+TEST(UnheardTwins, AreSoundAndGiveTheMisledDeviceTheSameInputs) {
+  for (const auto& [name, id] : {std::pair<std::string, DeviceId>("guest_hears_only_liars", 56),
+                                 {"unlisted_fifth_breaks_a_bound", 6}}) {
+    EXPECT_THAT(objections(World(load("unheard/" + name)), World(load("twins/" + name)), false, id),
+                ::testing::IsEmpty())
+        << name;
+  }
+}
+
+TEST(SoloTwin, IsSoundAndGivesTheMisledDeviceTheSameInputs) {
+  EXPECT_THAT(objections(World(load("twins/solo_under_a_liar")), World(load("twins/solo_rider")), true, 12),
               ::testing::IsEmpty());
 }
 

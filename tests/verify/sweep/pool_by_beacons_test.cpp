@@ -27,12 +27,13 @@ struct Fixes {
   std::vector<int> wrong;
 };
 
-Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "") {
+// Peers that stand close together cannot show that they are under no repeater.
+Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "", int radius_m = 100) {
   const world::World world(world::parse_scenario(fmt::format(
       "duration_s = {0}\nlink = {{multicast = true, listed = false}}\n"
       "venue = [{{name = 'one', devices = 1, radius_m = 10, churn_per_min = 0, cn0_dbhz = [{1}, {1}]}},"
-      "{{name = 'peers', devices = 11, radius_m = 15, churn_per_min = 0, cn0_dbhz = [22, 24]}}]\n{2}",
-      duration_s, own_dbhz, more)));
+      "{{name = 'peers', devices = 11, radius_m = {3}, churn_per_min = 0, cn0_dbhz = [22, 24]}}]\n{2}",
+      duration_s, own_dbhz, more, radius_m)));
   const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
   Fixes fixes;
   for (const auto& [epoch, second] : seconds.at(1)) {
@@ -81,6 +82,21 @@ TEST(PoolByBeacons, LosesItsConfirmationByAStep) {
   EXPECT_EQ(fixes.wrong.size(), 0U);
 }
 
+TEST(PoolByBeacons, CannotCreepAwayFromAFaintSignal) {
+  std::string creep;
+  for (int k = 1; k <= 12; ++k) creep += liars(14 * k, 30 + k) + "heading_deg = 90\n";
+  const Fixes fixes = among_eleven(6, 43, creep);
+  EXPECT_GT(count_from(fixes.narrow, 25), 0);
+  EXPECT_GE(count_from(fixes.all, 31), 10);
+  EXPECT_EQ(fixes.wrong.size(), 0U);
+}
+
+TEST(PoolByBeacons, OpenATightCrowdGivesNarrowBounds) {
+  const Fixes fixes = among_eleven(8, 25, "", 15);
+  EXPECT_GE(count_from(fixes.all, 15), 8);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 15), 8); });
+}
+
 TEST(PoolByBeacons, IsConfirmedByAFaintSignalThatComesLateToACheapTuner) {
   const Fixes fixes = among_eleven(10, 75, "clock = {carrier_offset_hz = [500, 600]}\n" + no_signal(0, 40));
   EXPECT_GE(count_from(fixes.narrow, 70), 4);
@@ -96,7 +112,7 @@ TEST(PoolByBeacons, IsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
     assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2, follows = false}
     clock = {carrier_offset_hz = [-1200, 1200]}
     venue = [{name = "one", devices = 1, radius_m = 20, churn_per_min = 0, cn0_dbhz = [9, 9]},
-             {name = "strong", devices = 11, radius_m = 40, churn_per_min = 0, cn0_dbhz = [35, 37]}])"));
+             {name = "strong", devices = 11, radius_m = 100, churn_per_min = 0, cn0_dbhz = [35, 37]}])"));
   const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
   const check::Second& last = seconds.at(1).at(world.first_epoch() + 22);
   EXPECT_TRUE(last.fix);

@@ -293,10 +293,24 @@ TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
 INSTANTIATE_TEST_SUITE_P(Sweep, OwnSeedRegression, ::testing::ValuesIn(regression_files()),
                          [](const auto& run) { return name_of(run.param); });
 
-// The open scenario on a seed on which beacons list the fifth in time, and on one on which a fix without a
+#ifndef __SANITIZE_ADDRESS__
+// In each file under unheard/, beacons miss the neighbours that would show a fault. They run only as written.
+using Unheard = ::testing::TestWithParam<fs::path>;
+
+TEST_P(Unheard, FixesAndBreaksNoPromise) {
+  const check::Tally tally = run_file(GetParam(), world::load_scenario(GetParam()));
+  EXPECT_EQ(tally.breaches(), 0);
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes, least_fixes(GetParam(), kRuns.front()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sweep, Unheard, ::testing::ValuesIn(files_in(kFolder / "unheard")),
+                         [](const auto& run) { return name_of(run.param); });
+#endif
+
+// The unlisted fifth on a seed on which beacons list the fifth in time, and on one on which a fix without a
 // pool once claimed a count of the wrong peers. Most other seeds cover no fix.
 TEST(UnlistedFifth, ThatBeaconsListInTimeBreaksNoPromise) {
-  const fs::path file = kFolder / "open/unlisted_fifth_breaks_a_bound.toml";
+  const fs::path file = kFolder / "unheard/unlisted_fifth_breaks_a_bound.toml";
   world::Scenario scenario = world::load_scenario(file);
   scenario.duration_s = 32;
   for (const int seed : {48, 194}) {

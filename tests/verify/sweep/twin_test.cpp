@@ -113,6 +113,7 @@ TEST_P(Collision, LeavesNoNarrowerBoundTrue) {
   const check::Seconds in_faulty = seconds_of(faulty, false).at(id);
   SecondsByDevice solo;
   simulate_and_check(sound, {.signal = run::Signal::kCorrelator, .solo = true}, keep_in(solo));
+  solo = as_if_alone(std::move(solo));
   int needed = 0;
   for (const auto& [epoch, second] : in_faulty) {
     const check::Second& alone = solo.at(id).at(epoch);
