@@ -168,7 +168,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   const bool is_budget_wide = witnesses.is_link_wide;
   // The devices that expose a wide repeater need the links of witnesses too.
   const std::size_t late = neighbours_.size() - witnesses.present.size();
-  if (late > 0 && witnesses.neighbours < late + kEnvelope.repeater_devices) witnesses.is_link_wide = false;
+  if (!sample.is_discovered && late > 0 && witnesses.neighbours < late + kEnvelope.repeater_devices)
+    witnesses.is_link_wide = false;
   // A small group that hears several strangers may have met a crowd of any size.
   if (sample.list_is_late && witnesses.neighbours < kEnvelope.sound_neighbours) {
     witnesses.is_crowd = true;

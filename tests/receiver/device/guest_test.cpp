@@ -141,38 +141,33 @@ TEST(Guests, TakeNoTimeFromTheirAssistanceOrFromAFifthThatForgesIt) {
 }
 
 TEST(Guests, KeepTheirBoundsOnARideThatOnlyRangesShow) {
-  const Outcome outcome =
-      run(6, 34,
-          kMulticast + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
+  const Outcome outcome = run(
+      6, 34, kListed + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
   EXPECT_GT(outcome.guests_fixing(24, 30), 0.5);
 }
 
 // Every range between two riders still fits, so only the riding hosts' windows and the others' ranges show
 // it.
-// For its first 25 s, a guest cannot exclude the three hidden neighbours that allow a third wrong host.
 TEST(Guests, KeepTheirBoundsWhenMostOfTheirHostsStartToRideWithThem) {
-  const Outcome outcome =
-      run(6, 34,
-          kMulticast + "event = [{kind = 'carry', at_s = 31.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
+  const Outcome outcome = run(
+      6, 34, kListed + "event = [{kind = 'carry', at_s = 31.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
   EXPECT_GT(outcome.guests_fixing(31, 32), 0.5);
   EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
 }
 
-TEST(Guests, OpenSoonAfterTheirStartMostFixAsTheirHostsStartToRide) {
+TEST(Guests, SoonAfterTheirStartMostFixAsTheirHostsStartToRide) {
   const Outcome outcome =
       run(6, 24,
           kMulticast + "event = [{kind = 'carry', at_s = 21.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
-  EXPECT_GT(outcome.guests_fixing(21, 22), 0.1);
+  EXPECT_GT(outcome.guests_fixing(21, 22), 0.5);
   EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
-  testing::expect_failure("guests_fixing", [&] { EXPECT_GT(outcome.guests_fixing(21, 22), 0.5); });
 }
 
-TEST(Guests, OpenSoonAfterTheirStartHaveTheirFixesBackAfterTwoSlowSeconds) {
+TEST(Guests, SoonAfterTheirStartHaveTheirFixesBackAfterTwoSlowSeconds) {
   const Outcome outcome =
       run(3, 34,
           kMulticast + "event = [{kind = 'slow_cpu', at_s = 16, for_s = 2, factor = 150, among = 'guests'}]");
-  EXPECT_GT(outcome.guests_fixing(24, 34), 0.8);
-  testing::expect_failure("guests_fixing", [&] { EXPECT_GT(outcome.guests_fixing(24, 34), 0.9); });
+  EXPECT_GT(outcome.guests_fixing(24, 34), 0.9);
 }
 
 TEST(Guests, AmongADozenReceiversNineFixesInTenAreGood) {

@@ -59,7 +59,7 @@ hal::Readings SensorFeed::poll(double time_s) {
 void SensorFeed::read_neighbours(double time_s, hal::Readings& readings) const {
   const LinkSettings& link = world_.scenario().link;
   std::vector<DeviceId>& neighbours = readings.neighbours.emplace();
-  if (solo_ || !link.listed) return;
+  if (!link.listed || (solo_ && !link.fixed_list)) return;
   readings.neighbours_are_exact = link.fixed_list;
   if (link.fixed_list) {
     for (const Member& member : world_.population().members) {
