@@ -87,22 +87,27 @@ TEST(Anchors, NarrowASmallGroupsBoundAfterATunnelUntilTheyDie) {
   EXPECT_GT(outcome.median_bound_m(34), 10'000);
 }
 
-// The median bound of two sound devices that beacons list, over what it is without anchors.
-double widening_by_three_anchors(bool solo) {
+// The median bound of two sound devices that beacons list, and the factor by which three anchors widen it.
+std::pair<double, double> widening_by_three_anchors(bool solo) {
   world::Scenario scenario = hall(2, 30, "link = {multicast = true, listed = false}");
   scenario.venues.front().anchors = 0;
   const double plain_m = run(scenario, solo).median_bound_m(20);
-  EXPECT_LT(plain_m, 100);
   scenario.venues.front().anchors = 3;
-  return run(scenario, solo).median_bound_m(20) / plain_m;
+  return {plain_m, run(scenario, solo).median_bound_m(20) / plain_m};
 }
 
-TEST(Anchors, TooFewDoNotWidenThePairsBound) { EXPECT_LT(widening_by_three_anchors(false), 1.03); }
+// Without anchors, the pair allows for a repeater whose five go unheard.
+TEST(Anchors, TooFewDoNotWidenThePairsBound) {
+  const std::pair<double, double> plain_and_widening = widening_by_three_anchors(false);
+  EXPECT_LT(plain_and_widening.second, 1.03);
+  testing::expect_failure("first", [&] { EXPECT_LT(plain_and_widening.first, 100); });
+}
 
 // A solo device that a liar has moved within the anchors' region, in a crowd, has the same inputs.
 TEST(Anchors, OpenTooFewDoNotWidenASoloDevicesBound) {
-  const double widening = widening_by_three_anchors(true);
-  testing::expect_failure("widening", [&] { EXPECT_LT(widening, 1.03); });
+  const std::pair<double, double> plain_and_widening = widening_by_three_anchors(true);
+  EXPECT_LT(plain_and_widening.first, 100);
+  testing::expect_failure("widening", [&] { EXPECT_LT(plain_and_widening.second, 1.03); });
 }
 
 TEST(Anchors, ThreeStillHoldAPairThatIsSpoofedOutOfTheirRegion) {

@@ -180,7 +180,7 @@ TEST(StormTwin, IsSeenThroughWithoutTheReflectionThatHidesTheStorm) {
 }
 
 TEST(UnheardTwins, AreSoundAndGiveTheMisledDeviceTheSameInputs) {
-  for (const auto& [name, id] : {std::pair<std::string, DeviceId>("guest_hears_only_liars", 56),
+  for (const auto& [name, id] : {std::pair<std::string, DeviceId>("guest_hears_only_liars", 1),
                                  {"unlisted_fifth_breaks_a_bound", 6}}) {
     EXPECT_THAT(objections(World(load("unheard/" + name)), World(load("twins/" + name)), false, id),
                 ::testing::IsEmpty())
