@@ -121,9 +121,13 @@ void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {
       std::abs(held->host.suspended_ns - host_.suspended_ns) > os::kSuspendedSlackNs ||
       shown.least_ns - kMostBacklogNs > counted_on(*held, epoch).most_ns)
     return;
-  held->host.suspended_ns = host_.suspended_ns;
-  held_ = held;
-  is_vouched_ = held->due.most_ns - held->due.least_ns < kMostBacklogNs;
+  // No fix has renewed it for all the time down, in which the allowance for a very fast clock would hide
+  // seconds.
+  const Epoch seconds = std::abs(epoch - held->epoch);
+  const Interval due = counted_on(*held, epoch);
+  held_ = {epoch, {due.least_ns, due.most_ns - seconds * (kMostFastNs - kMostSlowNs)}, host_};
+  is_vouched_ =
+      held->due.most_ns - held->due.least_ns < kMostBacklogNs && seconds * kMostSlowNs <= kUnseenLossNs;
 }
 
 // Nothing if no backlog explains the difference, as for a recording that is played into a pipe.
@@ -185,7 +189,8 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   Interval stated = shown;
   hal::Reason why = hal::Reason::kLate;
   if (is_of_older_generation() || slept_through) {
-    if (held_ && old.least_ns < shown.least_ns) stated = {old.least_ns, old.least_ns};
+    if (held_ && old.least_ns < shown.least_ns) stated = {old.least_ns, std::min(old.most_ns, shown.most_ns)};
+    is_placed_ = false;
   } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
     stated = old;
     why = hal::Reason::kSamplesLate;

@@ -177,6 +177,36 @@ TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
   }
 }
 
+TEST_F(Keeping, ARecordShowsABacklogAfterALongTimeDown) {
+  keeper_.set_dated_by_arrival(true);
+  fix(0, 1250 * kMs);
+  const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
+  for (const auto& [down_s, late_ms, why] :
+       {std::tuple{600, 260, hal::Reason::kSamplesLate},
+        {7200, 2000, hal::Reason::kSamplesLate},
+        {7200, 700, hal::Reason::kNone}}) {  // a clock that is 97 ppm fast
+    const std::int64_t start_ns = down_s * kS + late_ms * kMs;
+    keeper_ = TimeKeeper({start_ns});
+    keeper_.recall(held);
+    keeper_.set_dated_by_arrival(true);
+    keeper_.follow({start_ns, 0, 0}, start_ns);
+    keeper_.watch({start_ns + 1200 * kMs});
+    EXPECT_EQ(fix(down_s, 1250 * kMs).why_missed, why) << down_s;
+  }
+}
+
+TEST_F(Keeping, ADeadlineThatIsCountedOnThroughANightIsTooVagueForALine) {
+  constexpr Epoch kNight = Epoch{8} * 3600;
+  keeper_.set_dated_by_arrival(true);
+  ASSERT_TRUE(fix(0, 1250 * kMs).is_placed);
+  keeper_.watch({2 * kS, kNight * kS});
+  keeper_.watch({6200 * kMs, kNight * kS});
+  const Deadline deadline = no_fix(kNight + 5, 6250 * kMs);
+  EXPECT_GE(deadline.monotonic_ns + deadline.doubt_ns, 6250 * kMs);
+  EXPECT_FALSE(deadline.is_placed);
+  EXPECT_TRUE(fix(kNight + 6, 7250 * kMs).is_placed);
+}
+
 TEST_F(Keeping, ASynchronisedClockShowsSamplesThatAreLateFromTheStart) {
   keeper_.set_dated_by_arrival(true);
   keeper_.note_synchronised({{-200 * kMs, 200 * kMs}});
@@ -237,7 +267,9 @@ TEST_F(Keeping, AfterASuspendCountsOnFromTheLastDeadlineUntilTheSignalBearsOutTh
     EXPECT_EQ(deadline.boottime_ns - deadline.monotonic_ns, 600 * kS);
     return static_cast<double>(deadline.boottime_ns + deadline.doubt_ns) * 1e-9;
   };
-  EXPECT_NEAR(seconds(no_fix(12, 12 * kS)), 12, 0.001);
+  const Deadline counted_on = no_fix(12, 12 * kS);
+  EXPECT_NEAR(counted_on.boottime_ns, 12 * kS, kMs);
+  EXPECT_NEAR(seconds(counted_on), 12.021, 0.001);  // with a loss that the last fix could not see
   EXPECT_NEAR(seconds(no_fix(613, 13 * kS)), 612.95, 0.05);
   // A recording goes on from where it was.
   EXPECT_EQ(seconds(fix(14, 14 * kS)), 614);
