@@ -89,7 +89,8 @@ void RecordedHardware::add_logged_readings() {
       pending_.barometer.push_back(*height);
     if (const auto* position = std::get_if<standalone::RoughPosition>(reading)) position_ = *position;
     if (const auto* ranging = std::get_if<hal::RangingResult>(reading))
-      pending_.ranging.push_back(stamps_.dated(*ranging, next_line_->at));
+      pending_.ranging.push_back(
+          stamps_.dated(standalone::without_token(*ranging, next_line_->at), next_line_->at));
   }
 }
 

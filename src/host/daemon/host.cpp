@@ -100,6 +100,7 @@ class Host {
   frontend::Receiver front_end_;
   InputMonitor inputs_;
   std::unique_ptr<hal::Correlator> correlator_;
+  const frontend::RemoteCorrelator* remote_ = dynamic_cast<frontend::RemoteCorrelator*>(correlator_.get());
   UdpNetwork network_;
   Publisher publisher_;
   AllClearWriter all_clear_{options_, [this] { return inputs_.navigation(); }, publisher_};
@@ -181,7 +182,7 @@ void Host::run() {
       bulletins_.offer_again();
     }
     bulletins_.poll(os::monotonic_ns());
-    inputs_.count_frames();
+    if (remote_ == nullptr || remote_->is_answering()) inputs_.count_frames();
     if (nmea_port_) nmea_port_->stand_in(os::monotonic_ns());
     review();
     sleep_until(next);
@@ -193,6 +194,10 @@ bool Host::is_over() {
   const std::int64_t end_frame = front_end_.end_frame();
   if (!standalone_ && std::exchange(end_frame_, end_frame) == end_frame && front_end_.is_replaced()) {
     note("the front end's driver has restarted, so this daemon must start again");
+    return true;
+  }
+  if (remote_ != nullptr && remote_->is_gone() && !front_end_.closed()) {
+    note("the front end's correlator has closed, so this daemon must start again");
     return true;
   }
   return stopping_ || front_end_.closed() || (standalone_ && standalone_->finished());

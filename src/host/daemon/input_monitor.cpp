@@ -7,6 +7,7 @@
 
 #include "daemon/note.h"
 #include "gnss/left_out.h"
+#include "relative_nav/measurements/report.h"
 
 namespace canopy::daemon {
 namespace {
@@ -40,7 +41,9 @@ bool has_numbers(const hal::Assistance& told) {
 
 hal::Readings InputMonitor::poll() {
   hal::Readings readings = front_end_.poll();
-  rangings_ += readings.ranging.size();
+  rangings_ += std::ranges::count_if(readings.ranging, [](const hal::RangingResult& result) {
+    return relative_nav::to_ranging(result).has_value();
+  });
   if (readings.assistance) {
     const bool is_bad = !has_numbers(*readings.assistance);
     if (!std::exchange(is_assistance_bad_, is_bad) && is_bad)

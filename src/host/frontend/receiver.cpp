@@ -166,15 +166,18 @@ void Receiver::poll_neighbours(hal::Readings& readings) {
   readings.neighbours_are_exact = is_exact;
   std::vector<DeviceId>& ids = readings.neighbours.emplace();
   for (const Neighbour& neighbour : list) ids.push_back(neighbour.id);
-  std::sort(list.begin(), list.end(), [](const Neighbour& a, const Neighbour& b) { return a.id < b.id; });
+  std::ranges::stable_sort(list, {}, &Neighbour::id);
   neighbours_ = std::move(list);
 }
 
 std::optional<os::UdpAddress> Receiver::address_of(DeviceId neighbour) const {
-  const auto found = std::partition_point(neighbours_.begin(), neighbours_.end(),
-                                          [&](const Neighbour& other) { return other.id < neighbour; });
-  if (found == neighbours_.end() || found->id != neighbour) return {};
-  return found->address;
+  const auto entries = std::ranges::equal_range(neighbours_, neighbour, {}, &Neighbour::id);
+  if (entries.empty()) return {};
+  const bool has_both_families = own_address_.ipv6 == std::array<std::uint8_t, 16>{};
+  const auto found = std::ranges::find_if(entries, [&](const Neighbour& entry) {
+    return has_both_families || entry.address.ipv6.has_value() == own_address_.ipv6.has_value();
+  });
+  return (found != entries.end() ? found : entries.begin())->address;
 }
 
 void Receiver::request_ranging(DeviceId peer, hal::RangingToken token) {
@@ -195,6 +198,7 @@ void Receiver::set_groups(std::span<const hal::GroupId> groups) {
 }
 
 void Receiver::announce(const os::UdpAddress& address) {
+  own_address_ = address;
   layout_.daemon_address = std::uint64_t{address.ip} << 16 | address.port;
 }
 

@@ -43,7 +43,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   void expect_jitter() { earliest_.emplace(); }
   // As TimeKeeper takes it, but that the assistance's limit on its time is added.
   void note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns);
-  // Of a neighbour in the last list that poll() gave.
+  // Of a neighbour in the last list that poll() gave: the first that the announced socket can send to.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
   // What the feeder last said of its radio. It offers nothing until then.
@@ -96,6 +96,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   Early<hal::BarometerSample> barometer_;
   Early<ArrivingRanging> ranging_;
   std::vector<Neighbour> neighbours_;  // sorted by id
+  os::UdpAddress own_address_;
   std::int64_t end_frame_ = 0;
   std::int64_t oldest_handed_out_ = std::numeric_limits<std::int64_t>::max();
 };

@@ -106,6 +106,8 @@ void CorrelatorServer::serve(hal::Correlator& correlator) {
       return is_sound(replica, call.header.kind, capabilities);
     };
     if (!std::ranges::all_of(replicas, sound)) continue;
+    // A correlator takes in new samples only when it is asked for their end.
+    correlator.end_sample();
     if (call.header.kind == kCorrelate) {
       std::vector<hal::BlockGrid> grids(replicas.size());
       correlator.correlate(replicas, grids);
@@ -199,7 +201,11 @@ void RemoteCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::sp
 bool RemoteCorrelator::call(std::uint32_t kind, std::span<const hal::Replica> replicas,
                             std::span<std::byte> answer, int shifts) const {
   Datagram request{{kind, ++sequence_, static_cast<std::uint32_t>(shifts)}};
-  if (!request.send(socket_, std::as_bytes(replicas))) return false;
+  is_answering_ = false;
+  if (!request.send(socket_, std::as_bytes(replicas))) {
+    is_gone_ = is_gone_ || errno == ECONNREFUSED;
+    return false;
+  }
   const std::int64_t deadline_ns = os::monotonic_ns() + kPatienceNs;
   for (std::int64_t left_ns = kPatienceNs; left_ns > 0; left_ns = deadline_ns - os::monotonic_ns()) {
     pollfd readable{socket_.get(), POLLIN, 0};
@@ -207,7 +213,7 @@ bool RemoteCorrelator::call(std::uint32_t kind, std::span<const hal::Replica> re
     Datagram reply;
     // An answer to a call that was given up on may come first.
     if (reply.receive(socket_, answer) == std::ssize(answer) && reply.header.sequence == sequence_)
-      return true;
+      return is_answering_ = true;
   }
   return false;
 }

@@ -39,6 +39,11 @@ class RemoteCorrelator final : public hal::Correlator {
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
   void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) override;
 
+  // Whether the last call had an answer.
+  bool is_answering() const { return is_answering_; }
+  // Whether the server has closed. A new one has another endpoint.
+  bool is_gone() const { return is_gone_; }
+
  private:
   bool call(std::uint32_t kind, std::span<const hal::Replica> replicas, std::span<std::byte> answer,
             int shifts = 0) const;
@@ -47,6 +52,8 @@ class RemoteCorrelator final : public hal::Correlator {
   hal::Hardware& clock_;
   mutable std::uint32_t sequence_ = 0;
   mutable std::optional<hal::Capabilities> capabilities_;
+  mutable bool is_answering_ = true;
+  mutable bool is_gone_ = false;
 };
 
 }  // namespace canopy::frontend

@@ -17,6 +17,12 @@ constexpr std::size_t kMostPeers = 4096;
 
 }  // namespace
 
+hal::RangingResult without_token(hal::RangingResult result, LocalNs arrived) {
+  if (result.token && result.distance_m && result.sent == 0) result.sent = arrived;
+  result.token.reset();
+  return result;
+}
+
 // The peer has timed its turnaround on its own crystal.
 double RecordedStamps::distance_m(const hal::RangingResult& result) {
   if (peers_.size() >= kMostPeers) peers_.clear();

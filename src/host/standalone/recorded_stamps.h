@@ -11,6 +11,9 @@
 
 namespace canopy::standalone {
 
+// For a log of a live run, whose tokens answer no request of this one.
+hal::RangingResult without_token(hal::RangingResult result, LocalNs arrived);
+
 class RecordedStamps {
  public:
   // Call in the order of arrival. Any other kind of result is returned as it is.

@@ -197,8 +197,12 @@ void SensorFeed::hand_over(const SensorLine& line) {
   if (const auto* motion = std::get_if<hal::MotionSample>(&line.reading)) feeder_.push(*motion);
   if (const auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) feeder_.push(*felt);
   if (const auto* height = std::get_if<hal::BarometerSample>(&line.reading)) feeder_.push(*height);
-  if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading))
-    feeder_.push(line.is_live() ? *ranging : stamps_.dated(*ranging, line.at), line.at);
+  if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) {
+    feeder_.push(line.is_live()
+                     ? *ranging
+                     : stamps_.dated(requests_ ? *ranging : without_token(*ranging, line.at), line.at),
+                 line.at);
+  }
   if (line.is_position()) position_line_ = line;
   if (const auto* list = std::get_if<std::vector<frontend::Neighbour>>(&line.reading))
     feeder_.set_neighbours(*list);

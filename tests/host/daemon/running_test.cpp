@@ -2,6 +2,7 @@
 #include <csignal>
 #include <deque>
 
+#include "frontend/remote_correlator.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "store/reader.h"
@@ -185,6 +186,16 @@ TEST_F(Daemons, WaitsForADriverWhoseDelayIsTooLongForAWhile) {
     ASSERT_FALSE(daemon.has_ended()) << daemon.printed();
     ASSERT_TRUE(eventually([&] { return status(1).value("state", "") == "searching"; })) << daemon.printed();
   }
+}
+
+TEST_F(Daemons, NamesACorrelatorThatHangsAndEndsWithOneThatCloses) {
+  frontend::Feeder feeder(2048, dir_ / "block");
+  feeder.set_clock(os::monotonic_ns(), 0);
+  auto server = std::make_unique<frontend::CorrelatorServer>();
+  Running daemon(behind_driver(1, dir_ / "block") + Words{"--correlator", server->endpoint()});
+  EXPECT_TRUE(daemon.prints("the front end is silent")) << daemon.printed();
+  server.reset();
+  EXPECT_EQ(daemon.ending(), "exit code 0");
 }
 
 TEST_F(Daemons, HasTheGeoidInMemoryBeforeItsFirstFix) {

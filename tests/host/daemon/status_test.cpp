@@ -269,6 +269,17 @@ TEST(InputMonitor, CountsTheFramesThatADriverLeftOut) {
   EXPECT_EQ(monitor.inputs().lost_sample_ms, 4);
 }
 
+TEST(InputMonitor, CountsNoFailedExchange) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver receiver(feeder.path(), [] { return kNsPerSecond; });
+  InputMonitor monitor(receiver, {}, true);
+  for (const double distance_m : {0.0, 12.0, -1.0})
+    feeder.push(hal::RangingResult{.peer = 2, .distance_m = distance_m}, kNsPerSecond);
+  monitor.poll();
+  EXPECT_EQ(monitor.inputs().rangings, 1);
+}
+
 TEST(InputMonitor, CountsAllOfALongGap) {
   frontend::Feeder feeder(1);
   feeder.set_clock(0, 0);

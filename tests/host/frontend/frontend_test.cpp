@@ -194,6 +194,22 @@ TEST_F(FrontEnd, RestartGetsTheLatestStateAndNoOldReadings) {
   EXPECT_FALSE(again.navigation || again.assistance || again.neighbours);
 }
 
+TEST_F(FrontEnd, ANeighbourAtSeveralAddressesHasTheFirstThatTheSocketCanSendTo) {
+  const std::array addresses{os::parse_udp_address("[2001:db8::1]:1"), os::parse_udp_address("192.0.2.1:1"),
+                             os::parse_udp_address("192.0.2.2:1")};
+  std::vector<Neighbour> list;
+  for (DeviceId id = 20; id > 0; --id) {
+    for (const os::UdpAddress& address : addresses) list.push_back({id, address});
+  }
+  feeder_.set_neighbours(list);
+  Receiver receiver = start();
+  receiver.poll();
+  for (const auto& [own, index] : {std::pair{"0.0.0.0:4710", 1}, {"[::]:4710", 0}}) {
+    receiver.announce(os::parse_udp_address(own));
+    for (DeviceId id = 1; id <= 20; ++id) ASSERT_EQ(receiver.address_of(id), addresses.at(index)) << own;
+  }
+}
+
 TEST_F(FrontEnd, FeederHearsRequestsAndTheAddress) {
   Receiver receiver = start();
   receiver.announce({0x7F000001, 4710});

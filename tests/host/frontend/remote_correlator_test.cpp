@@ -13,7 +13,8 @@ namespace {
 // Its answers name the replicas that they are for.
 struct Echo final : hal::Correlator {
   hal::Capabilities capabilities() const override { return {gnss::SystemSet::all(), hal::Band::kWide}; }
-  std::int64_t end_sample() override { return 0; }
+  std::atomic<int> looks = 0;
+  std::int64_t end_sample() override { return ++looks; }
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills) override {
     for (std::size_t r = 0; r < pilots.size(); ++r) {
@@ -93,6 +94,15 @@ TEST_F(Remote, CarriesCapabilitiesAndThePilotsCalls) {
   std::vector<hal::LagProfile> sums(50);
   remote_->scan_shifts(pilots, sums);
   for (std::size_t k = 0; k < sums.size(); ++k) EXPECT_EQ(sums[k][5], kPilots * k);
+}
+
+TEST_F(Remote, ServerLooksForNewSamplesBeforeEachCall) {
+  const std::jthread server = serve();
+  std::vector<hal::BlockGrid> grids(1);
+  for (int calls = 1; calls <= 2; ++calls) {
+    remote_->correlate(replicas(0, 1), grids);
+    EXPECT_EQ(echo_.looks, calls);
+  }
 }
 
 TEST_F(Remote, UnansweredCallIsLostSignalAndItsLateAnswerIsNotUsed) {

@@ -453,6 +453,16 @@ TEST_F(Sensors, ALineOfSpacesIsBlank) {
   EXPECT_THAT(warnings_, IsEmpty());
 }
 
+TEST_F(Sensors, ALiveRunsLogKeepsItsRangesThoughTheyHaveTokens) {
+  settings_.samples.start.emplace();
+  scratch_.write("sensors", R"({"at_ns":900000000,"kind":"ranging","peer":2,"distance_m":3,"token":"5"})"
+                            "\n");
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  const hal::RangingResult taken = at(feed, 1).ranging.at(0);
+  EXPECT_EQ(taken.token, std::nullopt);
+  EXPECT_EQ(taken.sent, 900 * kNsPerMs);
+}
+
 TEST_F(Sensors, DriverOnPipesMayComeAndGo) {
   settings_.ranging_requests = scratch_ / "requests";
   ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
