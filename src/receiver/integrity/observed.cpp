@@ -7,20 +7,35 @@
 namespace canopy::integrity {
 namespace {
 
-bool search(std::span<const Observed* const> devices, std::size_t count, Relation relation, int& steps) {
-  if (count <= 1) return devices.size() >= count;
-  if (devices.size() < count) return false;
-  Group related;
-  related.reserve(devices.size());
-  for (; devices.size() >= count; devices = devices.subspan(1)) {
-    if (--steps < 0) return true;
-    related.clear();
-    std::ranges::copy_if(devices.subspan(1), std::back_inserter(related),
-                         [&](const Observed* device) { return relation(*devices.front(), *device); });
-    if (search(related, count - 1, relation, steps)) return true;
+struct CliqueSearch {
+  using Devices = std::span<const Observed* const>;
+  static constexpr int kMostSteps = 10'000;  // about a millisecond
+
+  Relation within;
+  Relation across = nullptr;
+  int steps = kMostSteps;
+
+  static Group related_to(const Observed& device, Devices others, Relation relation) {
+    Group related;
+    related.reserve(others.size());
+    std::ranges::copy_if(others, std::back_inserter(related),
+                         [&](const Observed* other) { return other != &device && relation(device, *other); });
+    return related;
   }
-  return false;
-}
+
+  // For `count` of the devices, and then for `more` of the others.
+  bool finds(Devices devices, std::size_t count, Devices others = {}, std::size_t more = 0) {
+    if (more == 0 && count <= 1) return devices.size() >= count;
+    if (count == 0) return finds(others, more);
+    for (; devices.size() >= count && others.size() >= more; devices = devices.subspan(1)) {
+      const Observed& first = *devices.front();
+      if (--steps < 0 || finds(related_to(first, devices.subspan(1), within), count - 1,
+                               related_to(first, others, across), more))
+        return true;
+    }
+    return false;
+  }
+};
 
 }  // namespace
 
@@ -64,9 +79,15 @@ Group agreeing_with(const Group& placed, const SignalPlace& place) {
 }
 
 bool has_clique(const Group& devices, std::size_t count, Relation relation) {
-  constexpr int kMostSteps = 10'000;  // about a millisecond
-  int steps = kMostSteps;
-  return search(devices, count, relation, steps);
+  return CliqueSearch{relation}.finds(devices, count);
+}
+
+bool has_divided_clique(const Group& devices, std::size_t count, Relation within, Relation across) {
+  if (has_clique(devices, count, within)) return true;
+  for (std::size_t part = 1; 2 * part <= count; ++part) {
+    if (CliqueSearch{within, across}.finds(devices, count - part, devices, part)) return true;
+  }
+  return false;
 }
 
 }  // namespace canopy::integrity

@@ -61,6 +61,8 @@ Group agreeing_with(const Group& placed, const SignalPlace& place);
 // Whether there are `count` devices of which each two are so related. True if the search takes too long.
 using Relation = bool (*)(const Observed&, const Observed&);
 bool has_clique(const Group& devices, std::size_t count, Relation relation);
+// The same, but they may form two parts, between which the weaker relation `across` is enough.
+bool has_divided_clique(const Group& devices, std::size_t count, Relation within, Relation across);
 
 template <auto Test>
 bool by_ranges(const Observed& a, const Observed& b) {

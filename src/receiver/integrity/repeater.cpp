@@ -19,18 +19,23 @@ bool is_sharp(const Observed& device) {
   return has_firm_places(device) && device.signal->sigma_m < kEnvelope.repeater_baseline_m / 2;
 }
 
-// Two of the five stand apart and have one signal.
-bool may_both_expose(const Observed& a, const Observed& b) {
+bool may_share_signal(const Observed& a, const Observed& b) {
   const auto is_placed = [](const Observed& device) { return device.can_clear() && device.by_gps; };
   const bool are_two_signals = is_placed(a) && is_placed(b) && !agree(*a.by_gps, *b.by_gps) &&
                                (a.signal->position_m - b.signal->position_m).norm() >
                                    Vec2(a.signal->level_m, b.signal->level_m).norm();
-  return !are_two_signals && may_stand_apart(a.ranged, b.ranged);
+  return !are_two_signals;
 }
 
+// Two of the five stand apart and have one signal.
+bool may_both_expose(const Observed& a, const Observed& b) {
+  return may_share_signal(a, b) && may_stand_apart(a.ranged, b.ranged);
+}
+
+// Ranges are seconds old, and a ride may since have taken some of the five any distance from the rest.
 bool may_hold_five(const Group& devices, std::size_t unlisted) {
   const Group exposing = those_of(devices, [](const Observed& device) { return device.may_expose; });
-  return has_clique(exposing, kFive - std::min(unlisted, kFive), may_both_expose);
+  return has_divided_clique(exposing, kFive - std::min(unlisted, kFive), may_both_expose, may_share_signal);
 }
 
 // The place on which strong signals agree, although the ranges keep their devices apart. A young layout can

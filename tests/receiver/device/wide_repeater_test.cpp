@@ -79,6 +79,20 @@ TEST(WideRepeater, NoChainThroughARiderOrAForgerHoldsTwoOfTheFiveTogether) {
            "{kind='forge', venue='m', at_s=0, for_s=100, grids='honest', reports='scattered', offset_m=40}");
 }
 
+TEST(WideRepeater, IsNotExcludedByRangesFromBeforeARide) {
+  const auto ride = [](const std::string& top, const std::string& keys) {
+    expect_true_claims(top + R"(
+        duration_s = 32
+        systems = ["G"]
+        venue = [{devices=6, radius_m=130, floors=1, walking=0, churn_per_min=0, cn0_dbhz=[36, 39]}]
+        event = [{kind = "repeater", at_s = 0, for_s = 100, offset_m = 200, db = 0},
+                 {kind = "carry", share = 0.17, speed_m_s = 60, )" +
+                       keys + "}]");
+  };
+  ride("seed = 14\nranging.range_m = 130", "at_s = 20.8, for_s = 1, heading_deg = 357");
+  ride("seed = 57\nranging.range_m = 160", "at_s = 20.2, for_s = 0.74, heading_deg = 313");
+}
+
 TEST(WideRepeater, OpenTwoHuddlesBeyondEachOthersRangingHoldNoFive) {
   const world::World world(world::parse_scenario(R"(duration_s = 34
       ranging = {range_m = 40}

@@ -133,13 +133,36 @@ TEST(FiveApart, FloorsKeepThemApartButShowNoRepeater) {
   EXPECT_EQ(outcome(tower), "off_layout");
 }
 
+// Of five that stand apart, the layout puts two together.
+bool is_excluded_by_a_chain(double chain_m) {
+  Devices devices = with(Ring{.count = 6}.devices(), 1, show_nothing);
+  devices[4].ranged.layout_m = devices[2].ranged.layout_m;
+  tie(devices[2].ranged, devices[4].ranged, chain_m);
+  return is_excluded(devices);
+}
+
 TEST(FiveApart, TwoThatTheLayoutPutsTogetherAreNearOnlyByAChainOfRanges) {
+  EXPECT_FALSE(is_excluded_by_a_chain(160));
   for (const double chain_m : {160, 20}) {
-    Devices devices = with(Ring{.count = 6}.devices(), 1, show_nothing);
-    devices[4].ranged.layout_m = devices[2].ranged.layout_m;
-    tie(devices[2].ranged, devices[4].ranged, chain_m);
+    Devices devices = with_silent(Ring{.count = 4, .ranged_m = 5, .signal_m = 5}.devices(), 2);
+    tie(devices[1].ranged, devices[2].ranged, chain_m);
     EXPECT_EQ(is_excluded(devices), chain_m < 56) << chain_m;
   }
+}
+
+// One of those who stand together may have ridden off since their ranges.
+TEST(FiveApart, OpenFourPlacesHoldNoFive) {
+  testing::expect_failure("is_excluded", [] {
+    EXPECT_TRUE(is_excluded_by_a_chain(20));
+    EXPECT_TRUE(is_excluded(with_silent(Ring{.ranged_m = 5, .signal_m = 5}.devices(), 3)));
+  });
+}
+
+// Four of them have just left in four vehicles. AHuddleIsNoRepeaterAndNorAreFour has the same input.
+TEST(FiveApart, OpenSeveralRidesMayHaveSpreadAHuddle) {
+  testing::expect_failure("is_excluded", [] {
+    EXPECT_FALSE(is_excluded(Ring{.count = 30, .ranged_m = 15, .signal_m = 3}.devices()));
+  });
 }
 
 TEST(FiveApart, AShrunkenLayoutDoesNotBringThemTogether) {
@@ -158,7 +181,7 @@ TEST(FiveApart, SilentNeighboursCompleteThem) {
   const Devices five = with(Ring{.count = 5}.devices(), 1, show_nothing);
   EXPECT_TRUE(trusts_no_peer(with_silent(five, 1)));
   const Devices huddle = Ring{.ranged_m = 5, .signal_m = 5}.devices();
-  EXPECT_TRUE(is_excluded(with_silent(huddle, 3)));
+  EXPECT_TRUE(is_excluded(with_silent(huddle, 2)));
   EXPECT_TRUE(trusts_no_peer(with_silent(huddle, 4)));
 }
 
