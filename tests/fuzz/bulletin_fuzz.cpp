@@ -28,7 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   gnss::select_ephemerides(gnss::vetted(*orbits.in_force()), {kIssued, 0});
   gnss::unlisted_leap_seconds(*orbits.in_force(), {kIssued, 0});
   if (const auto venues = shelf.held().venues_in(kIssued)) {
-    bulletin::FloorFinder().learn(*venues, {47.6, -122.34, 20}, Vec3::Ones());
+    bulletin::FloorFinder().learn(*venues, {{47.6, -122.34, 20}, Vec3::Ones()});
     if (!std::ranges::equal(encode_venues(*venues), input)) std::abort();
   }
   return 0;

@@ -113,6 +113,8 @@ FiguresByVenue measure(const check::Verdict& verdict, const sweep::SecondsByDevi
                               {"link_kbit_s", tally.link_kbit_s.value},
                               {"fixes", static_cast<double>(tally.fixes)},
                               {"violations", static_cast<double>(tally.violations)},
+                              {"uncovered_fixes", static_cast<double>(tally.uncovered_fixes)},
+                              {"uncovered_violations", static_cast<double>(tally.uncovered_violations)},
                               {"breaches", static_cast<double>(tally.breaches())}});
   add_riders(tally.riders, by_venue[""]);
   if (by_venue.contains(kGuests)) {

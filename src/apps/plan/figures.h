@@ -16,7 +16,7 @@ struct Figure {
   bool of_venue;  // otherwise only the whole scenario has it
 };
 
-inline constexpr std::array<Figure, 15> kFigures{{
+inline constexpr std::array<Figure, 17> kFigures{{
     {"good_fix_rate", "good", Figure::kRate, true},
     {"availability", "available", Figure::kRate, true},
     {"error_p50_m", "error p50", Figure::kMeasure, true},
@@ -32,6 +32,8 @@ inline constexpr std::array<Figure, 15> kFigures{{
     {"fixes", "fixes", Figure::kCount, false},
     {"violations", "violations", Figure::kCount, false},
     {"breaches", "broken", Figure::kCount, false},
+    {"uncovered_fixes", "uncovered", Figure::kCount, false},
+    {"uncovered_violations", "of those wrong", Figure::kCount, false},
 }};
 
 // Of a venue, a group or the whole scenario.

@@ -171,7 +171,14 @@ std::string verdict_line(std::span<const Case> cases) {
   if (!passed(cases))
     return fmt::format("The plan failed, with {:.0f} violations in {:.0f} fixes.", total("violations"),
                        total("fixes"));
-  return total("fixes") > 0 ? "No promise was broken." : "No device had a fix, so no bound was checked.";
+  if (total("fixes") == 0) return "No device had a fix, so no bound was checked.";
+  std::string line = total("fixes") > total("uncovered_fixes")
+                         ? "No promise was broken."
+                         : "No fix was inside the integrity envelope, so no bound was promised.";
+  if (const double wrong = total("uncovered_violations"); wrong > 0)
+    line += fmt::format(" Outside the envelope, {:.0f} of {:.0f} fixes broke a bound.", wrong,
+                        total("uncovered_fixes"));
+  return line;
 }
 
 std::string describe(const Request& request, std::span<const Case> cases) {

@@ -177,6 +177,7 @@ struct Stay {
   DeviceId device = 0;
   std::int64_t first_s = 0;
   std::int64_t end_s = 0;
+  bool has_ephemerides = true;  // when it enters
 };
 
 // The part of run.json that the checker reads.

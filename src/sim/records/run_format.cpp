@@ -73,7 +73,8 @@ RunInfo read_run(const json& object) {
   run.crashes = object.value("/machine/crashes"_json_pointer, 0);
   for (const json& stay : object.value("stays", json::array())) {
     run.stays.push_back({stay.at("device"), within<std::int64_t>(stay, "first_s", 0, kMaxEpoch),
-                         within<std::int64_t>(stay, "end_s", 0, static_cast<std::int64_t>(kMaxDurationS))});
+                         within<std::int64_t>(stay, "end_s", 0, static_cast<std::int64_t>(kMaxDurationS)),
+                         stay.value("ephemerides", true)});
   }
   run.dotted_venues = object.value("dotted_venues", std::vector<std::string>());
   for (const json& event : object.at("events")) run.events.push_back(event_from_json(event));
@@ -101,8 +102,10 @@ json run_to_json(const RunInfo& run) {
   for (const auto& [from_s, to_s, devices] : run.silences)
     silences.push_back({{"from_s", from_s}, {"to_s", to_s}, {"devices", devices}});
   json stays = json::array();
-  for (const auto& [device, first_s, end_s] : run.stays)
+  for (const auto& [device, first_s, end_s, has_ephemerides] : run.stays) {
     stays.push_back({{"device", device}, {"first_s", first_s}, {"end_s", end_s}});
+    if (!has_ephemerides) stays.back()["ephemerides"] = false;
+  }
   json object = {{"name", run.name},
                  {"seed", run.seed},
                  {"options",

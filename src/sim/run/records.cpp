@@ -19,7 +19,8 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
   info.kbit_s = scenario.link.kbit_s;
   for (const world::Member& member : world.population().members) {
     const world::SecondSpan span = world::truth_seconds(world, member.id);
-    if (span.first < span.end) info.stays.push_back({member.id, span.first, span.end});
+    if (span.first < span.end)
+      info.stays.push_back({member.id, span.first, span.end, member.has_ephemerides});
   }
   for (const world::Venue& venue : scenario.venues) {
     if (venue.copies == 1 && venue.name.find('.') != std::string::npos)

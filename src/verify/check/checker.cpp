@@ -22,6 +22,9 @@ class Checker::State {
     summary_.logs_lag = summary_.run.logs_lag;
     summary_.good_of_drawn.resize(summary_.run.events.size());
     for (EventInfo& event : summary_.run.events) std::ranges::sort(event.devices);
+    for (const auto& stay : summary_.run.stays) {
+      if (!stay.has_ephemerides) without_ephemerides_.insert(stay.device);
+    }
   }
 
   void add_truth(TruthLine truth) {
@@ -92,7 +95,9 @@ class Checker::State {
 
  private:
   DeviceHistory& history_of(DeviceId device) {
-    return devices_.try_emplace(device, device, summary_.run, summary_.span, summary_.tally, summary_.guests)
+    return devices_
+        .try_emplace(device, device, summary_.run, summary_.span, summary_.tally, summary_.guests,
+                     !without_ephemerides_.contains(device))
         .first->second;
   }
 
@@ -100,7 +105,7 @@ class Checker::State {
   void require_all_truth() {
     const RunInfo& run = summary_.run;
     if (!run.complete) return;
-    for (const auto& [device, first_s, end_s] : run.stays) {
+    for (const auto& [device, first_s, end_s, has_ephemerides] : run.stays) {
       const Seconds& seconds = history_of(device).seconds();
       for (Epoch epoch = run.start_epoch + first_s; epoch < run.start_epoch + end_s; ++epoch) {
         if (!seconds.contains(epoch) && !excused(run, epoch))
@@ -189,6 +194,7 @@ class Checker::State {
   std::map<std::pair<DeviceId, Epoch>, claims::Record> waiting_claims_;
   std::set<std::pair<DeviceId, Epoch>> claimed_;  // until the fix has come
   std::map<DeviceId, Epoch> last_claimed_;
+  std::set<DeviceId> without_ephemerides_;
   Summary summary_;
   Provenance provenance_{summary_.run, summary_.tally};
   std::map<DeviceId, DeviceHistory> devices_;

@@ -134,6 +134,8 @@ TEST(Plan, WithoutAFixIsNotCalledSound) {
   EXPECT_THAT(verdict_line(cases), HasSubstr("no bound was checked"));
   cases[0].skies[0].pooled[""].values = {{"fixes", 9}, {"violations", 0}};
   EXPECT_EQ(verdict_line(cases), "No promise was broken.");
+  cases[0].skies[0].pooled[""].values.insert({{"uncovered_fixes", 9}, {"uncovered_violations", 4}});
+  EXPECT_THAT(verdict_line(cases), ::testing::AllOf(HasSubstr("No fix was inside"), HasSubstr("4 of 9")));
 }
 
 TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {

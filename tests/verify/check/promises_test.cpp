@@ -129,6 +129,22 @@ TEST_F(Promises, ARunWithoutAnAnswerFailsAndOneWithoutAFixIsNotCalledSound) {
               EndsWith("UNCHECKED: No device had a fix.\nThe rest shows no broken promise.\n"));
 }
 
+TEST_F(Promises, NoAnswerIsOwedWithoutEphemeridesOrSamples) {
+  for (auto& [id, made] : run.devices) {
+    for (int second = 0; second < std::ssize(made.outputs); ++second)
+      made.withhold(second, hal::Status::kMissed);
+  }
+  device().truth[kAt].satellites.assign(8, {1, 0, 0, 40});
+  const DeviceId id = device().truth[kAt].device;
+  run.info.stays = {{id, 0, 1, false}};
+  EXPECT_THAT(check(), IsEmpty());
+  run.info.stays.clear();
+  run.info.events = {{"sample_gap", 0, 1000, "", {id}}};
+  EXPECT_THAT(check(), IsEmpty());
+  run.info.events[0].for_s = 1;
+  EXPECT_THAT(check(), ElementsAre(promise::kAnswers));
+}
+
 TEST_F(Promises, ARunWhollyOutsideTheEnvelopeIsNotCalledSound) {
   for (auto& [id, made] : run.devices) {
     for (TruthLine& truth : made.truth) truth.covered = false;

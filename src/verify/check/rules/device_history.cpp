@@ -66,12 +66,13 @@ bool excused(const RunInfo& run, Epoch epoch) {
 }
 
 DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally,
-                             Tally& guests)
+                             Tally& guests, bool has_ephemerides)
     : device_(device),
       run_(run),
       span_(span),
       receivers_(tally),
       guests_(guests),
+      has_ephemerides_(has_ephemerides),
       wrong_time_(std::ranges::any_of(run.events,
                                       [&](const EventInfo& event) {
                                         return event.kind == "bad_assist" && event.time_s != 0 &&
@@ -137,11 +138,21 @@ void DeviceHistory::add_output(OutputLine output) {
   }
 }
 
+// Without ephemerides, samples or CPU, a device may never find the time under any sky.
+bool DeviceHistory::owes_answer(const TruthLine& truth) const {
+  const auto at_s = static_cast<double>(truth.epoch - run_.start_epoch);
+  const auto hinders = [&](const EventInfo& event) {
+    return (event.kind == "slow_cpu" || event.kind == "sample_gap") && drew(event, device_) &&
+           event.at_s < at_s + 1 && at_s < event.at_s + event.for_s + kEligibleAgeS;
+  };
+  return has_ephemerides_ && truth.running && truth.age_s >= kEligibleAgeS && has_open_sky(truth) &&
+         std::ranges::none_of(run_.events, hinders);
+}
+
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   Second& second = seconds_[truth.epoch];
   const bool missed = output.status == hal::Status::kMissed;
-  if (!missed || (truth.running && truth.age_s >= kEligibleAgeS && has_open_sky(truth)))
-    tally().answered.add(!missed);
+  if (!missed || owes_answer(truth)) tally().answered.add(!missed);
   if (second.eligible) {
     tally().missed.add(missed);
     if (!missed && output.epoch >= lines_owed_from_) tally().latency_ms.add(output.latency_ms);

@@ -47,7 +47,8 @@ bool excused(const RunInfo& run, Epoch epoch);
 class DeviceHistory {
  public:
   // The devices of the run's events are sorted. It counts in `guests` once its truth says that it is one.
-  DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally, Tally& guests);
+  DeviceHistory(DeviceId device, const RunInfo& run, const Span& span, Tally& tally, Tally& guests,
+                bool has_ephemerides);
 
   void add_truth(TruthLine truth);
   void add_output(OutputLine output);
@@ -61,6 +62,7 @@ class DeviceHistory {
   const std::map<Epoch, std::vector<DeviceId>>& tunnel_fixes() const { return tunnel_fixes_; }
 
  private:
+  bool owes_answer(const TruthLine& truth) const;
   void compare(const TruthLine& truth, const OutputLine& output);
   void count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m);
   void count_no_fix(const Second& second, std::string_view status);
@@ -72,6 +74,7 @@ class DeviceHistory {
   Span span_;
   Tally& receivers_;
   Tally& guests_;
+  bool has_ephemerides_;
   bool is_guest_ = false;
   Seconds seconds_;
   std::map<Epoch, std::vector<DeviceId>> tunnel_fixes_;
