@@ -1,13 +1,15 @@
-# Listed peers that only unicast reaches are never used (open)
+# Listed peers that only unicast reaches were never used (partly open)
 
 **Found by:** the tester `crowd`, a model.
 
 **How it showed:** Twelve devices on two access points pooled only with their own five, at 10 km.
 
-**Cause:** Whether multicast works is one flag for the whole device. Any group that is heard ends all greetings by unicast.
+**Cause:** Whether multicast works was one flag for the whole device. Any group that was heard ended all greetings by unicast.
 
-**Fix:** None yet. It needs that decision for each pair, and a bit in the terms that says so.
+**Fix:** The flag in the terms is now for the pair, with no change on the wire. A device with places to spare greets each listed neighbour whose group it has tried, and in 13 s never heard.
 
-**Test:** `LinkMulticast.OpenListedPeersThatOnlyUnicastReaches…`, an expected failure.
+**Test:** `LinkMulticast.ListedPeersThatOnlyUnicastReaches…`, the former expected failure. `LinkMulticast.OpenPeersThatMove…` is what is left.
 
-**Cost:** None.
+**Cost:** Up to four greetings a second to listed neighbours that are switched off. A grid can come twice as a link changes over, and the inbox takes the first.
+
+**What failed:** To greet every group that has been silent for 3.3 s would mend the rest. But lossy links and restarts then made needless links: after a partition the fewest peers fell to 12, where 17 are owed, and after a crash loop to 14 of 22. Greeting from a full link still left 15 of 17.

@@ -28,7 +28,7 @@ constexpr double kEarliestMessageS = 0.42;
 void Greeter::hear(Contact& contact, const Header& header, LocalNs now) {
   if (header.counter < contact.terms_counter) return;
   const Terms& terms = header.terms;
-  const bool needless = unicast_.is_needless(terms);
+  const bool needless = unicast_.is_needless(contact, terms, now);
   const bool wanted = terms.wanted && !needless;
   const bool was_silent =
       contact.unanswered > 1 || (contact.terms.wanted && now > contact.terms_until + kNsPerSecond);
@@ -155,7 +155,7 @@ void Greeter::greet(const LinkTime& now, bool may_probe) {
   answer(now);
   reply(now);
   decoys_.send_due(now, [&] { return take_turn(now.local); });
-  if (may_probe && !unicast_.is_multicasting()) probe(now);
+  if (may_probe) unicast_.is_multicasting() ? probe_missed(now) : probe(now);
 }
 
 void Greeter::greet_peers(const LinkTime& now) {
@@ -240,9 +240,19 @@ void Greeter::probe(const LinkTime& now) {
   if (freed >= kLeastFreedPlaces)
     probes_.set(std::max(probes_.available(), (unicast_.is_short_of_bytes() ? 1 : 2) * freed));
   const double rate = std::max(end_.budget.probes_per_second(), hurried_probes_per_second());
-  probes_.refill(now.local, rate, std::max(rate, 1.0));
+  send_probes(rate, now);
+}
+
+// Most neighbours whose groups are silent are switched off, so there is no burst.
+void Greeter::probe_missed(const LinkTime& now) { send_probes(end_.budget.probes_per_second(), now); }
+
+void Greeter::send_probes(double per_second, const LinkTime& now) {
+  probes_.refill(now.local, per_second, std::max(per_second, 1.0));
   if (probes_.available() == 0) return;
-  for (Contact* contact : roster.probe_targets(now.local, probes_.available())) {
+  const auto needs_link = [&](const Contact& contact) {
+    return !unicast_.relies_on_multicast(contact, now.local);
+  };
+  for (Contact* contact : end_.roster.probe_targets(now.local, probes_.available(), needs_link)) {
     if (!unicast_.channel().is_idle(now.local) || !send(*contact, true, now)) break;
     probes_.take();
     contact->next_probe =

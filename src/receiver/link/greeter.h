@@ -44,6 +44,8 @@ class Greeter {
   void answer(const LinkTime& now);
   double hurried_probes_per_second() const;
   void probe(const LinkTime& now);
+  void probe_missed(const LinkTime& now);
+  void send_probes(double per_second, const LinkTime& now);
   void probe_afresh(LocalNs now);
   double spread_s(std::size_t most) const;
 

@@ -203,8 +203,8 @@ double Multicast::heard_share(LocalNs now, int bytes_s, std::size_t most_groups)
 
 void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
   std::vector<Contact*>& joined = end_.roster.subscriptions();
-  const bool has_trial_places = heard_share(now, bytes_s, most_groups) < kFullShare;
-  const auto order = [&](const Contact* contact) { return preference(*contact, now, has_trial_places); };
+  has_trial_places_ = heard_share(now, bytes_s, most_groups) < kFullShare;
+  const auto order = [&](const Contact* contact) { return preference(*contact, now, has_trial_places_); };
   int spare = bytes_s;
   std::erase_if(released_, [now](const Released& group) { return now - group.at >= kNsPerSecond; });
   const auto has_enough_searchers = [&](std::size_t more) {
@@ -260,6 +260,7 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
     std::erase_if(released_, [&](const Released& group) { return group.id == contact->id; });
     contact->group.joined = true;
     contact->group.joined_at = now;
+    contact->group.first_joined_at = contact->group.first_joined_at.value_or(now);
     joined.insert(std::ranges::upper_bound(joined, order(contact), {}, order), contact);
   }
 }

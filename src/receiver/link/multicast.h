@@ -30,6 +30,8 @@ class Multicast {
   bool plan(LocalNs now, int bytes_s, std::size_t most_groups);
   // The bytes a second, sent and received, that do not go to silent groups.
   int useful_load() const { return useful_load_; }
+  // Whether the peers that are heard leave room to try others.
+  bool has_trial_places() const { return has_trial_places_; }
   // The groups that fit if their messages are like this device's.
   std::size_t places() const { return places_; }
 
@@ -98,6 +100,7 @@ class Multicast {
   std::vector<Released> released_;
   int useful_load_ = 0;
   std::size_t places_ = 0;
+  bool has_trial_places_ = true;
   std::vector<hal::GroupId> groups_;
 };
 

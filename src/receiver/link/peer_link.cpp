@@ -115,6 +115,10 @@ void PeerLink::State::merge_neighbours() {
   std::erase_if(neighbours, [&](DeviceId id) { return end.sealer.has_other_role(id); });
   neighbours_are_new = true;
   end.roster.set_neighbours(neighbours);
+  for (Contact* contact : end.roster.listed()) contact->is_given = false;
+  for (const DeviceId id : listed_by_hardware) {
+    if (Contact* contact = end.roster.find(id)) contact->is_given = true;
+  }
   replan();
 }
 
@@ -260,7 +264,9 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
   } else {
     multicast.introduce(now);
     warn_of_crowd(now);
-    greeter.greet(now, !end.knows_few(now.local));
+    // A peer by unicast costs as much as two by multicast, so a link that those fill seeks none.
+    greeter.greet(now,
+                  !end.knows_few(now.local) && (!unicast.is_multicasting() || multicast.has_trial_places()));
     herald.set_guests(desk.guests());
   }
   herald.tell(now);

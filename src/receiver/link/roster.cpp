@@ -199,12 +199,13 @@ bool Roster::is_welcome(const Contact& contact) const {
   return free_places_ > 0 || contact.held_until || contact.standing(false) < cut_;
 }
 
-std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) {
+std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count,
+                                            const std::function<bool(const Contact&)>& needs_link) {
   std::vector<Contact*> due;
   if (now < next_probe_) return due;
   next_probe_ = std::numeric_limits<LocalNs>::max();
   for (Contact* contact : listed_) {
-    if (!is_welcome(*contact)) continue;
+    if (!is_welcome(*contact) || !needs_link(*contact)) continue;
     const LocalNs due_at =
         std::max(contact->next_probe, contact->terms.wanted ? contact->terms_until : kLongAgo);
     next_probe_ = std::min(next_probe_, due_at);

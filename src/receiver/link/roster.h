@@ -1,6 +1,7 @@
 // What a device knows of each neighbour, and which of them it takes as peers.
 #pragma once
 
+#include <functional>
 #include <unordered_map>
 
 #include "hal/ring.h"
@@ -37,10 +38,14 @@ inline double evictions_per_second(std::size_t places) {
   return std::max(static_cast<double>(places) / 5, 2.0);
 }
 
+// Neither a lossy link nor a restart keeps a group unheard for this long.
+inline constexpr LocalNs kUnheardNs = 4 * kLeaseNs;
+
 // Of a neighbour's multicast group.
 struct Subscription {
   bool joined = false;
   LocalNs joined_at = kLongAgo;
+  std::optional<LocalNs> first_joined_at;
   LocalNs heard_at = kLongAgo;
   LocalNs silent_at = kLongAgo;  // when it was left for its silence
   int demand = 0;                // as last stated
@@ -54,11 +59,18 @@ struct Subscription {
   std::optional<LocalNs> unproven_since;  // since when its multicasts have not been known to be new
 
   bool is_heard(LocalNs now) const { return now - heard_at < kLeaseNs; }
+  // A group that was once heard has most likely been cut off, and a link by unicast would only slow its
+  // return.
+  bool is_missed(LocalNs now) const {
+    const bool was_tried = silent_at != kLongAgo || (joined && now - joined_at > kLeaseNs);
+    return was_tried && heard_at == kLongAgo && now - first_joined_at.value_or(now) > kUnheardNs;
+  }
 };
 
 struct Contact {
   DeviceId id = 0;
-  bool listed = false;  // it is in the neighbour list
+  bool listed = false;    // it is in the neighbour list
+  bool is_given = false;  // by the hardware's list, and not by beacons alone
   int listed_epochs = 0;
   int ring_rank = 0;    // by ring distance, among the listed
   int rank = kMaxRank;  // the same, but that the preferred come first
@@ -160,7 +172,8 @@ class Roster {
   // Whether it would be chosen if it heard this device and were willing.
   bool is_welcome(const Contact& contact) const;
   // The best `count` of the neighbours that are due a probe.
-  std::vector<Contact*> probe_targets(LocalNs now, std::size_t count);
+  std::vector<Contact*> probe_targets(LocalNs now, std::size_t count,
+                                      const std::function<bool(const Contact&)>& needs_link);
   int granted_total(LocalNs now);
 
  private:

@@ -14,7 +14,7 @@ constexpr int kMaxExtraGrant = 160;
 void Unicast::take_terms(Contact& contact, const Header& header, double overdue_s, LocalNs now) {
   if (header.counter < contact.terms_counter) return;
   Terms terms = header.terms;
-  if (is_needless(terms)) terms.wanted = false;
+  if (is_needless(contact, terms, now)) terms.wanted = false;
   if (contact.is_served() != terms.wanted || contact.terms.hearing != terms.hearing) plan_is_old_ = true;
   contact.deaf_since = terms.hearing ? std::nullopt : std::optional(contact.deaf_since.value_or(now));
   contact.terms = terms;
@@ -111,7 +111,7 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
                     .demand = demand_,
                     .grant = wanted ? grant_for(contact, now.local) : 0,
                     .ranging = (end_.budget.rangings_per_second() * kRangingSteps + links - 1) / links,
-                    .multicasting = allowance_.multicasting,
+                    .multicasting = relies_on_multicast(contact, now.local),
                     .rotates = wanted && channel_.rotates(),
                     .warns = !hears && end_.roster.listed().size() >= kCrowd};
   granted_total_ += std::max(terms.grant - contact.held_grant(now.local), 0);

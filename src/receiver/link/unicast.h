@@ -14,7 +14,7 @@ class Unicast {
   struct Allowance {
     int bytes_s = 0;
     std::size_t peers = 0;
-    bool multicasting = false;  // then it seeks no link, and serves only neighbours that have no multicast
+    bool multicasting = false;  // then it has links only where multicast does not get through
 
     friend bool operator==(const Allowance&, const Allowance&) = default;
   };
@@ -55,8 +55,14 @@ class Unicast {
   std::size_t places() const { return std::min(budget_places(), most_peers()); }
   int demand() const { return demand_; }
   bool is_multicasting() const { return allowance_.multicasting; }
-  // Two that both have multicast need no link.
-  bool is_needless(const Terms& terms) const { return terms.multicasting && allowance_.multicasting; }
+  // A listed neighbour may be beyond the reach of multicast, as on another access point.
+  bool relies_on_multicast(const Contact& contact, LocalNs now) const {
+    return allowance_.multicasting && !(contact.is_given && contact.group.is_missed(now));
+  }
+  // Two that get each other's multicasts need no link.
+  bool is_needless(const Contact& contact, const Terms& terms, LocalNs now) const {
+    return terms.multicasting && relies_on_multicast(contact, now);
+  }
 
  private:
   std::size_t served() const { return end_.roster.chosen().size() + end_.roster.listeners().size(); }

@@ -201,12 +201,34 @@ TEST_F(LinkMulticast, ListedNeighboursThatAreSwitchedOffEvictNoPeer) {
   }
 }
 
-TEST_F(LinkMulticast, OpenListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMulticast) {
+TEST_F(LinkMulticast, ListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMulticast) {
   cluster.loss = 0;
   for (Node* node : cluster.add(12)) node->access_point = static_cast<int>(node->id % 2);
   cluster.run(30.2);
+  EXPECT_EQ(fewest(), 11);
+}
+
+TEST_F(LinkMulticast, OpenPeersThatMoveBeyondMulticastAreUsedByUnicast) {
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(12);
+  cluster.run(5);
+  for (Node* node : nodes) node->access_point = static_cast<int>(node->id % 2);
+  cluster.run(40.2);
   EXPECT_GE(fewest(), 5);
   canopy::testing::expect_failure("fewest", [&] { EXPECT_EQ(fewest(), 11); });
+}
+
+TEST_F(LinkMulticast, ListedPeersThatAreSwitchedOnLateKeepNoLinkByUnicast) {
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(20);
+  for (Node* node : std::span(nodes).last(10)) node->link.reset();
+  cluster.run(20);
+  for (Node* node : std::span(nodes).last(10)) cluster.start(*node);
+  cluster.run(8.2);
+  const std::uint64_t sent = nodes[0]->link->counters().sent;
+  cluster.run(3);
+  EXPECT_EQ(fewest(), 19);
+  EXPECT_EQ(nodes[0]->link->counters().sent, sent + 3);
 }
 
 TEST_F(LinkMulticast, ALooseLimitOnTheAssistancesTimeCostsNoMessage) {
