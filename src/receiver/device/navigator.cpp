@@ -408,6 +408,7 @@ void Navigator::close(const Inbox& inbox) {
   if (durable_parts_ == 0 && own_ != nullptr) monitor_.follow_unlogged(*own_for_monitor());
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
   if (steering_.close(input(), inbox, std::move(fusion_), {parts_.window(), own_})) parts_.learn(own_->grid);
+  steering_.catch_up(orbits_.are_lacking());
   grids_.clear();
 }
 

@@ -37,6 +37,8 @@ class Steering {
   }
   // Makes the device a guest, as in Tracker.
   void borrow_time(const std::optional<LentTime>& time, LocalNs now) { tracker_.borrow_time(time, now); }
+  // As in Tracker.
+  void catch_up(bool lacks_orbits) { tracker_.catch_up(lacks_orbits); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
   const Sky& sky(const Reference& reference) const;

@@ -30,6 +30,9 @@ constexpr double kEvidenceSpanS = 6;
 // Of a host's clock against the count of the samples.
 constexpr double kHostDriftSPerS = 2e-4;
 
+// No sound assistance is this far off, and a clock that is nearer has the right orbits and bulletins.
+constexpr double kFarS = 60;
+
 // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
 constexpr double kWanderM2 = 40 * 40;
 
@@ -84,6 +87,7 @@ void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
   for (const hal::RangingResult& result : readings.ranging) stamp_offset_.add(result, now, sample_delay_s());
   time_.question_stamps(stamp_offset_.may_be_offset() && !refutes_timestamps());
   slept_s_ += readings.slept_s;
+  held_slept_s_ += readings.slept_s;
   overdue_s_ = readings.overdue_s;
   // The clock may have made up for the lost samples already, and is then ahead by as much.
   for (const double step_s : {-readings.skipped_s, readings.slept_s}) {
@@ -184,7 +188,27 @@ void Tracker::set_reference(const std::optional<Reference>& reference) {
   time_coupling_m_s_.setZero();
   proven_ = false;
   quiet_epochs_ = 0;
-  slept_s_ = 0;
+  slept_s_ = !reference && held_ ? held_slept_s_ : 0;
+}
+
+// A recording goes on where it stopped, and its assistance then stays with the clock.
+void Tracker::catch_up(bool lacks_orbits) {
+  const TimeRange assisted = assisted_range();
+  if (is_borrowing() || knows_time() || assisted.holds(0, kFarS)) return;
+  if (slept_s_ > kFarS) {
+    // Some of the sleep stays uncounted, since the code phases are still lost.
+    const double whole_s = std::ceil(slept_s_) - 1;
+    if (reference_) reference_->epoch += static_cast<Epoch>(whole_s);
+    if (held_) held_->epoch += static_cast<Epoch>(whole_s);
+    slept_s_ -= whole_s;
+    held_slept_s_ -= whole_s;
+    time_.shift(whole_s);
+    stamp_offset_.note_move();
+    brief_time_solver();
+  } else if (const auto& range = time_.range(); lacks_orbits && range && range->least_s <= assisted.most_s &&
+                                                assisted.least_s <= range->most_s) {
+    start_again();
+  }
 }
 
 void Tracker::replace(Reference reference) {
@@ -391,6 +415,7 @@ void Tracker::compare_with_assistance(bool holds_signal) {
 void Tracker::hold_clock() {
   held_ = present_clock();
   held_at_ = held_->epoch;
+  held_slept_s_ = knows_time() ? 0 : slept_s_;
 }
 
 void Tracker::coast() {
@@ -407,7 +432,10 @@ void Tracker::coast() {
 void Tracker::abandon() {
   if (distrusted_.empty()) forgive_at_ = present_clock().epoch + kDistrustEpochs;
   distrusted_.insert(sources_.begin(), sources_.end());
-  if (knows_time() && proven_) held_ = reference_;
+  if (knows_time() && proven_) {
+    held_ = reference_;
+    held_slept_s_ = 0;
+  }
   set_reference(std::nullopt);
   time_.forget_evidence();
   lock_state_ = LockState::kFollowing;

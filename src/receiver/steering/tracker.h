@@ -143,6 +143,10 @@ class Tracker {
   // As in LentTime. It is zero for a receiver.
   double lag_s() const { return lag_s_.value_or(0); }
 
+  // Between epochs. Orbits and bulletins are chosen by the clock, so one that has stood still for hours would
+  // never find the signal again. It counts a long suspend, or else gives way to the assistance if that may be
+  // right and the clock's own epoch `lacks_orbits`.
+  void catch_up(bool lacks_orbits);
   // Moves on to an epoch, in which the device walks at this velocity.
   void roll(Epoch epoch, const Vec2& velocity_m_s);
 
@@ -185,7 +189,8 @@ class Tracker {
   LocalNs time_shown_at_ = 0;
   bool has_been_blind_ = false;  // since then
   double slept_s_ = 0;
-  double overdue_s_ = 0;  // as in hal::Readings
+  double held_slept_s_ = 0;  // which `held_` has not counted
+  double overdue_s_ = 0;     // as in hal::Readings
   double hidden_loss_s_ =
       0;  // by which the count has fallen behind the host's clock, unseen by the assistance
   TimestampCheck timestamps_;

@@ -42,5 +42,56 @@ TEST(Tracker, PilotsFromBeforeAStepBackDoNotConfirmTheTimeAfterIt) {
   }
 }
 
+class SleepingTracker : public ::testing::Test {
+ protected:
+  static constexpr int kSleptS = 3 * 3600;
+
+  SleepingTracker() {
+    TimeVote pilots{TimeStatus::kConfirmed};
+    pilots.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
+    const std::vector<PeerTime> peers(20, {pilots, 0});
+    tracker_.assist(assistance_at(0, 0));
+    tracker_.try_found(tracker_.clock(kFirst));
+    for (int second = 1; second <= 4; ++second) {
+      tracker_.assist(assistance_at(second, 0));
+      tracker_.roll(kFirst + second, Vec2::Zero());
+      tracker_.settle_time({peers, peers.size()});
+    }
+    tracker_.coast();
+    hal::Readings wake;
+    wake.slept_s = kSleptS;
+    tracker_.add_readings(wake, 104 * kNsPerSecond);
+  }
+  // By the clock, since the first assistance.
+  double passed_s() const { return static_cast<double>(tracker_.epoch_at(105 * kNsPerSecond) - kFirst); }
+
+  Tracker tracker_;
+};
+
+// The evening's orbits still serve the evening, and a bulletin of the morning would never come into force.
+TEST_F(SleepingTracker, CountsTheSleepWithoutAnySignal) {
+  tracker_.assist(assistance_at(5 + kSleptS, kSleptS));
+  tracker_.catch_up(false);
+  EXPECT_NEAR(passed_s(), 5 + kSleptS, 1);
+  EXPECT_FALSE(tracker_.knows_time());
+}
+
+TEST_F(SleepingTracker, CountsItAfterAFindThatCameToNothing) {
+  tracker_.assist(assistance_at(5 + kSleptS, kSleptS));
+  tracker_.try_found(tracker_.assisted(kFirst + 5));
+  while (tracker_.reference()) {
+    tracker_.coast();
+    tracker_.catch_up(false);
+  }
+  EXPECT_NEAR(passed_s(), 5 + kSleptS, 1);
+}
+
+TEST_F(SleepingTracker, StaysWithARecordingThatGoesOnWhereItStopped) {
+  tracker_.assist(assistance_at(5, 0));
+  tracker_.catch_up(true);
+  EXPECT_EQ(passed_s(), 5);
+  EXPECT_TRUE(tracker_.reference());
+}
+
 }  // namespace
 }  // namespace canopy::device

@@ -32,20 +32,24 @@ std::int64_t to_ns(double seconds) { return std::llround(seconds * 1e9); }
 
 class LiveHost : hal::Network, hal::OutputSink {
  public:
-  explicit LiveHost(int seed)
+  explicit LiveHost(int seed, int duration_s = 1500)
       : random_(seed),
         world_(world::parse_scenario(
-            fmt::format("seed = {}\nduration_s = 1500\nsystems = {}\nsample_rate_hz = 2048000\nclock = "
+            fmt::format("seed = {}\nduration_s = {}\nsystems = {}\nsample_rate_hz = 2048000\nclock = "
                         "{{offset_ppm = [-0.3, 0.3], ramp_ppb_s = [0, 0]}}\n"
                         "venue = [{{devices = 1, radius_m = 30, churn_per_min = 0, cn0_dbhz = [36, 40]}}]",
-                        seed, seed % 2 == 0 ? "['G']" : "['G', 'C']"))) {
+                        seed, duration_s, seed % 2 == 0 ? "['G']" : "['G', 'C']"))) {
     settings_.position = world::truth_at(world_, 1, 0, 0).position;
     settings_.position_limit_m = 300;
     settings_.frequency_limit_ppm = 0.5;
     settings_.tuner_limit_hz = 0;
     settings_.sample_delay_s = delay_s_ + jitter_s_ + 0.002;
-    feeder_.set_navigation(
-        gnss::records_near(*world_.broadcast_navigation(), world_.gps_time(0), frontend::kMaxEphemerides));
+    give_records_near(0);
+  }
+
+  void give_records_near(double seconds) {
+    feeder_.set_navigation(gnss::records_near(*world_.broadcast_navigation(), world_.gps_time(seconds),
+                                              frontend::kMaxEphemerides));
   }
 
   double draw(double least, double most) { return std::uniform_real_distribution<>(least, most)(random_); }
@@ -94,13 +98,22 @@ class LiveHost : hal::Network, hal::OutputSink {
     lose(seconds);
   }
 
+  // As in a paused virtual machine, whose wall clock alone is set right afterwards.
+  void freeze(double seconds) {
+    suspend(seconds);
+    unreported_ns_ += to_ns(seconds * host_rate_);
+  }
+
+  // A client reports only the last hour of a longer gap.
+  void allow_a_gap() { gaps_allowed_ = 1; }
+
   void note(const std::string& text) { story_ += text; }
   const std::string& story() const { return story_; }
   int count(hal::Reason reason) const { return static_cast<int>(std::ranges::count(reasons_, reason)); }
 
  private:
-  std::int64_t boottime_ns() const { return to_ns(1000 + now_s_ * host_rate_ + slewed_s_); }
-  std::int64_t monotonic_ns() const { return boottime_ns() - suspended_ns_; }
+  std::int64_t boottime_ns() const { return to_ns(1000 + now_s_ * host_rate_ + slewed_s_) - unreported_ns_; }
+  std::int64_t monotonic_ns() const { return boottime_ns() + unreported_ns_ - suspended_ns_; }
   double window_s(Epoch epoch) const { return static_cast<double>(epoch - world_.first_epoch()); }
 
   void tick() {
@@ -146,7 +159,7 @@ class LiveHost : hal::Network, hal::OutputSink {
 
   void start() {
     receiver_.emplace(
-        feeder_.path(), [this] { return monotonic_ns(); }, [this] { return suspended_ns_; },
+        feeder_.path(), [this] { return monotonic_ns(); }, [this] { return suspended_ns_ - unreported_ns_; },
         [this] { return to_ns(slewed_s_); });
     if (clock_jitter_s_ > 0) receiver_->expect_jitter();
     correlator_.emplace(*receiver_);
@@ -182,6 +195,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   }
 
   void judge(const hal::Output& output) {
+    if (last_ && output.epoch > *last_ + 1 && gaps_allowed_-- > 0) last_.reset();
     EXPECT_EQ(output.epoch, std::exchange(last_, output.epoch).value_or(output.epoch - 1) + 1);
     EXPECT_GT(now_s_, window_s(output.epoch));
     reasons_.push_back(output.reason_code);
@@ -230,6 +244,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   double slewed_s_ = 0;
   std::int64_t suspended_ns_ = 0;
   bool is_synchronised_ = false;
+  std::int64_t unreported_ns_ = 0;  // of that
   double wall_error_s_ = draw(-0.15, 0.15);
 
   // The daemon.
@@ -249,6 +264,7 @@ class LiveHost : hal::Network, hal::OutputSink {
 
   client::Sequencer client_{1, [this](const hal::Output& output) { judge(output); }};
   std::optional<Epoch> last_;
+  int gaps_allowed_ = 0;
   std::vector<double> fixes_s_;  // the starts of their windows
   std::vector<hal::Reason> reasons_;
   std::string story_;
@@ -399,6 +415,19 @@ TEST_P(LiveHosts, StateNoLateDeadlineForSamplesThatAreLateFromTheStartUnderASync
   host_.run(30);
   host_.lag(0);
   EXPECT_TRUE(host_.recovers());
+}
+
+constexpr int kNightS = 9 * 3600;
+
+TEST(LiveHostOverNight, HasFixesAgainWithOnlyTheMorningsRecords) {
+  for (const auto stop : {&LiveHost::suspend, &LiveHost::freeze}) {
+    LiveHost host(1, kNightS + 200);
+    ASSERT_TRUE(host.recovers());
+    (host.*stop)(kNightS + 0.37);
+    host.give_records_near(kNightS);
+    host.allow_a_gap();
+    ASSERT_TRUE(host.recovers());
+  }
 }
 
 }  // namespace
