@@ -161,6 +161,8 @@ class Device::Core {
     link::LinkTime time{now(), clock.middle_time() + clock.since_middle_s(now()),
                         std::max(tracker.assistance().time_limit_s, tracker.lag_s()), tracker.knows_time(),
                         tracker.assistance().sample_delay_s != 0.0 || is_too_slow_};
+    time.slept_ns = slept_ns_;
+    time.may_lack_sleep = woke_at_ && !tracker.knows_time();
     time.gps = guest_clock_.likely_at(time.local).value_or(time.gps);
     if (const auto range = guard_.sure_present(); range && guest_clock_.is_steady(time.local))
       time.sure_range_s = {range->least_s, range->most_s};
@@ -169,6 +171,13 @@ class Device::Core {
 
   void take_readings() {
     hal::Readings readings = ports_.hardware.poll();
+    if (readings.slept_s > 0) {
+      slept_ns_ += std::llround(readings.slept_s * 1e9);
+      woke_at_ = now();
+      requests_.drop_all();
+    } else if (readings.assistance && readings.assistance->at >= woke_at_) {
+      woke_at_.reset();
+    }
     requests_.close(readings.ranging, now());
     navigator_.anchors().take_from(readings, now());
     if (const std::optional<hal::Assistance>& told = readings.assistance) {
@@ -511,6 +520,8 @@ class Device::Core {
   LocalNs heard_at_ = started_;
   LocalNs timely_grid_at_ = started_;
   LocalNs late_grid_at_ = started_;
+  LocalNs slept_ns_ = 0;            // in all suspends
+  std::optional<LocalNs> woke_at_;  // from the last, until a later assistance has come
   RangingPace pace_;
   OpenRequests requests_;
   GuestClock guest_clock_;

@@ -13,6 +13,8 @@ class OpenRequests {
   hal::RangingToken open(DeviceId peer, LocalNs now);
   // Closes the requests that `results` answer, and takes out the results whose tokens are of no open one.
   void close(std::vector<hal::RangingResult>& results, LocalNs now);
+  // After a suspend, their tokens would make old results seem new.
+  void drop_all() { requests_.clear(); }
   // A third of the last results came back within this. Nothing until there have been enough.
   std::optional<double> quick_delay_s() const;
   // Nearly all did within this. It is that of the usual link until there have been enough.

@@ -65,7 +65,7 @@ double trusted_doubt_s(const LinkTime& now) { return std::min(doubt_s(now), kMos
 
 bool is_recent(const Header& header, const LinkTime& now) {
   const double age = age_s(header, now);
-  return age > -trusted_doubt_s(now) && age < kOldestAgeS;
+  return !now.may_lack_sleep && age > -trusted_doubt_s(now) && age < kOldestAgeS;
 }
 
 }  // namespace
@@ -102,6 +102,7 @@ Contact* Admission::admit(const Header& header, double waited_s, const LinkTime&
     note_undated(*contact, header, waited_s, now);
     return refuse(counters.stale);
   }
+  contact->guard.count_sleep(now.slept_ns);
   const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent(header, now), now.local);
   if (verdict == ReplayGuard::Verdict::kRepeated) return refuse(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kUndated) {

@@ -82,7 +82,9 @@ void GuestDesk::hear(const Sealed& sealed, std::size_t datagram_bytes, const Lin
   if (!opened || !opened->guest_request || end_.sealer.is_retired(opened->header.second, stamp(now))) return;
 
   Guest& guest = guests_[id];
-  const bool is_recent = std::abs(now.gps - gnss::GpsTime{opened->header.second, 0}) < kOldestAgeS;
+  const bool is_recent =
+      !now.may_lack_sleep && std::abs(now.gps - gnss::GpsTime{opened->header.second, 0}) < kOldestAgeS;
+  guest.guard.count_sleep(now.slept_ns);
   const ReplayGuard::Verdict verdict = guest.guard.admit(opened->header, is_recent, now.local);
   if (verdict == ReplayGuard::Verdict::kRepeated) return;
   // An undated request is a replay, or from a guest whose clock is wrong. It gets only the time.

@@ -82,10 +82,11 @@ void Multicast::take_terms(Contact& contact, const Header& header, LocalNs now) 
 
 bool Multicast::prove_new(Contact& contact, const Header& header, bool is_recent, const LinkTime& now) {
   ReplayGuard& guard = contact.guard;
-  if (!guard.follows_citation(header) && citations_.cites_new(header, now.local)) guard.note_citation(header);
+  if (!guard.follows_citation(header) && citations_.cites_new(header, now.elapsed()))
+    guard.note_citation(header);
   const bool is_new = (is_recent && header.is_signal_time && now.is_from_signal) ||
                       guard.follows_echo(header) || guard.follows_citation(header);
-  if (is_new) citations_.note_new(header, now.local);
+  if (is_new) citations_.note_new(header, now.elapsed());
   Subscription& group = contact.group;
   Citations::note_heard(group, header, now.local);
   group.unproven_since = is_new ? std::nullopt : std::optional(group.unproven_since.value_or(now.local));
@@ -375,7 +376,7 @@ bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
 void Multicast::send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now) {
   const Bytes datagram = end_.sealer.seal(group, header, body);
   if (datagram.empty()) return;
-  citations_.note_new(header, now.local);
+  citations_.note_new(header, now.elapsed());
   end_.budget.charge(now.local, static_cast<int>(datagram.size() + end_.offer.header_bytes));
   end_.network.send_to_group(group, datagram);
   ++end_.counters.sent;

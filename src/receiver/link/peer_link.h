@@ -43,11 +43,17 @@ struct LinkTime {
   bool may_lag = false;         // it is that of the newest sample, which a radio may deliver late
   // The least and the most by which GPS time is later than `gps`, if the signal has shown that.
   std::optional<std::pair<double, double>> sure_range_s{};
+  LocalNs slept_ns = 0;         // for which `local` has stood still in all suspends
+  bool may_lack_sleep = false;  // `gps` may not have counted the last of them yet
 
   LinkTime after(LocalNs wait_ns) const {
-    return {local + wait_ns, gps + static_cast<double>(wait_ns) * 1e-9, limit_s, is_from_signal, may_lag,
-            sure_range_s};
+    LinkTime later = *this;
+    later.local += wait_ns;
+    later.gps = gps + static_cast<double>(wait_ns) * 1e-9;
+    return later;
   }
+  // A clock that counts suspends.
+  LocalNs elapsed() const { return local + slept_ns; }
 };
 
 class GuestLink;

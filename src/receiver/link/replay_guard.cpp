@@ -1,5 +1,7 @@
 #include "link/replay_guard.h"
 
+#include <utility>
+
 namespace canopy::link {
 namespace {
 
@@ -14,6 +16,11 @@ LocalNs zero_of(const Header& header, LocalNs now) { return now - LocalNs{header
 bool ReplayGuard::is_recent_by_sender(const Header& header, LocalNs now) const {
   return session_ == header.session &&
          static_cast<double>(zero_of(header, now) - zero_at_) < kOldestAgeS * kNsPerSecond;
+}
+
+void ReplayGuard::count_sleep(LocalNs slept_ns) {
+  const LocalNs more_ns = slept_ns - std::exchange(slept_ns_, slept_ns);
+  for (LocalNs* at : {&zero_at_, &admitted_at_, &challenged_at_}) *at -= more_ns;
 }
 
 ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, LocalNs now) {

@@ -18,6 +18,8 @@ class ReplayGuard {
  public:
   enum class Verdict { kNew, kNewSession, kRepeated, kUndated };
 
+  // Ages all that it holds by what LinkTime::slept_ns has grown. Call it before admit().
+  void count_sleep(LocalNs slept_ns);
   // Remembers the datagram if it is new. `is_recent` is by this device's clock.
   Verdict admit(const Header& header, bool is_recent, LocalNs now);
   // Whether the datagram is of the present session, and recent by that session's clock.
@@ -57,6 +59,7 @@ class ReplayGuard {
   std::uint32_t newest_second_ = 0;  // of any session
   std::uint32_t challenge_ = 0;
   LocalNs challenged_at_ = kLongAgo;
+  LocalNs slept_ns_ = 0;
 };
 
 }  // namespace canopy::link

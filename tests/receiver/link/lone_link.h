@@ -34,8 +34,11 @@ class LoneLink : public ::testing::Test, public hal::Network {
     link->set_budget(300);
   }
   LinkTime now() const {
-    return {tick * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0} + (0.1 * tick + own_error_s), 0.02,
-            own_error_s == 0};
+    LinkTime time{(tick - slept_ticks) * 100 * kNsPerMs,
+                  gnss::GpsTime{kStartSecond, 0} + (0.1 * tick + own_error_s), 0.02, own_error_s == 0};
+    time.slept_ns = slept_ticks * 100 * kNsPerMs;
+    time.may_lack_sleep = may_lack_sleep;
+    return time;
   }
   // Of a neighbour that wants the link.
   Header header_of(DeviceId from = kPeer) {
@@ -98,6 +101,8 @@ class LoneLink : public ::testing::Test, public hal::Network {
   bool multicast = false;  // the network offers it
   double air_mbit_s = 0;
   int tick = 0;
+  int slept_ticks = 0;  // of those
+  bool may_lack_sleep = false;
   double own_error_s = 0;
   // Of the neighbours.
   double peer_error_s = 0;

@@ -83,6 +83,24 @@ TEST_P(LinkReplay, FailsAfterTheReceiverRestartsAtOnceOrLater) {
   }
 }
 
+TEST_P(LinkReplay, WhatWasHeldBackOverASuspendIsRefusedAndTheLinkGoesOn) {
+  for (const bool has_old_time : {false, true}) {
+    talk(3);
+    ASSERT_EQ(accepted, 1);
+    ++message.report[0];
+    const Bytes held = sealed(header_of());
+    tick += 300;
+    slept_ticks += 300;
+    may_lack_sleep = has_old_time;
+    own_error_s = has_old_time ? -30 : 0;
+    EXPECT_EQ(deliver({held}), 0) << has_old_time;
+    may_lack_sleep = false;
+    own_error_s = 0;
+    talk(3);
+    EXPECT_EQ(accepted, 1);
+  }
+}
+
 TEST_P(LinkReplay, CannotMakeALoneDeviceBelieveInACrowd) {
   const std::vector<Bytes> recorded = talk(3);
   wait(7);

@@ -1,0 +1,15 @@
+# After a suspend, datagrams as old as the sleep were accepted
+
+**Found by** the tester `commuter`, a model.
+
+**How it showed.** A device slept for 30 s, and then accepted six datagrams that had been sent 32 s before. After a pause of the same length it refused all. No wrong fix was shown.
+
+**Cause.** The replay guard dates a datagram by the count of the samples, which stands still in a suspend. So do challenges, citations and the tokens of ranging requests.
+For up to a second after the wake, the assistance's time is still that of before the sleep too.
+
+**Fix.** `LinkTime` carries the time slept, by which the guard and the citations age what they hold. No stamp passes as recent until an assistance from after the wake has come.
+Open ranging requests are dropped.
+
+**Test.** `LinkReplay.WhatWasHeldBackOverASuspendIsRefusedAndTheLinkGoesOn`.
+
+**Cost.** A challenge that is sent to a peer before its first datagram after the wake may have to be sent again.
