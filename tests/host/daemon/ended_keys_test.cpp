@@ -99,6 +99,37 @@ TEST_F(EndedKeys, OpenALostGenerationOutlastsAnEmptiedDataFolder) {
   testing::expect_failure("kLater", [&] { EXPECT_LT(keyring.at(0).from_second, kLater); });
 }
 
+TEST_F(EndedKeys, UnlockNoFileOfASignersThatOthersCanRead) {
+  keys("certify", {"9", "--role", "bulletin"});
+  read_signing_key(key_of(9), members_);
+  EXPECT_EQ(fs::status(key_of(9).string() + ".earlier").permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+}
+
+// The second backup has a key whose roll was cancelled by a restore of the first.
+TEST_F(EndedKeys, OpenASecondRestoreStartsNoCancelledGeneration) {
+  const auto restore = [&](const auto& backup) {
+    for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
+  };
+  keys("certify", {"1"});
+  const auto first = folder_content();
+  at(kNow).roll(kNow + 90'000, true);
+  const auto second = folder_content();
+  restore(first);
+  at(kNow + 3600).roll(kNow + 3610, true);
+  keys("certify", {"9", "--role", "bulletin"});
+  const std::uint32_t in_use = watcher(1).keyring().back().number;
+  fs::copy(members_, dir_ / "latest");
+  const auto keeps_the_fleets_keys = [&](const fs::path& account) {
+    restore(second);
+    at(kNow + 200'000).reconcile(std::array{account}, kLater);
+    const link::Membership list = read_member_list(members_).membership();
+    return list.generations.front().number == in_use && list.revoked.empty();
+  };
+  EXPECT_TRUE(keeps_the_fleets_keys(data_of(1) / "members.revision"));
+  testing::expect_failure("latest", [&] { EXPECT_TRUE(keeps_the_fleets_keys(dir_ / "latest")); });
+}
+
 TEST_F(EndedKeys, AreLearntFromADaemonsFixes) {
   generate(1, 20, 42);
   keys("certify", {"1"});

@@ -273,7 +273,11 @@ link::SigningKey read_signing_key(const std::filesystem::path& key, const std::f
   }
   link::SigningKey signing = list.signing_key(keys);
   try {
-    if (lacks(kept, own->keys.back())) os::replace_file(kept_file, lock_keys(keys, *own->locker));
+    if (!lacks(kept, own->keys.back())) return signing;
+    // Any earlier key file opens the lock, so the file must be as private as the key.
+    Drafts drafts;
+    drafts.add(kept_file, lock_keys(keys, *own->locker), 0600, Drafts::Sync::kYes);
+    drafts.commit();
   } catch (const InputError&) {
     return signing;  // The key's folder may be read-only.
   }
