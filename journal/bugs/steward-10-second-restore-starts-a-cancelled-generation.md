@@ -6,10 +6,10 @@
 
 **Cause:** The fleet's key did not name the folder's, so `reconcile` took its list for a thief's.
 
-**Fix:** A device's record is now believed if its term is the higher, since it has that from a key file. With a list alone, the bug is open.
+**Fix:** None yet.
 
-**Test:** `EndedKeys.OpenASecondRestore…` requires the first, and has the second as an expected failure.
+**Test:** `EndedKeys.OpenASecondRestore…`, an expected failure.
 
 **Cost:** None.
 
-**What failed:** Believing a list in the same way was rejected on paper. It states its own term, so a thief of the first key can sign its twin.
+**What failed:** Believing any record of a higher term, which a device has from a key file, mended this case. But `Revocation.IsFinal…` then found a replaced key's generation in force, in its history 7, so it was undone. A list cannot be believed in that way at all: it states its own term, and a thief of the first key can sign its twin.

@@ -27,8 +27,6 @@ bool KeyFolder::continues_own_key(const Account& account) const {
   const auto is_no_earlier = [&](const link::PublicKey& key) {
     return holds(key) && term_of(key) >= term_of(own);
   };
-  // A record has its term from a key file, so a higher one is the operator's, even if it never knew this key.
-  if (!account.signed_list && !holds(account.signer.key) && account.signer.term > term_of(own)) return true;
   const std::uint32_t known = term_of(account.signer.key);
   return is_no_earlier(account.signer.key) || is_no_earlier(account.list.generations.back().issuer) ||
          (std::ranges::count(account.signer.after, own) > 0 && (known == 0 || known > term_of(own)));
