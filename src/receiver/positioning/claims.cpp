@@ -84,15 +84,16 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
     lever.of_offsets = true;
     return lever;
   };
-  const auto state = [&](const char* kind, Premise::Ride ride, double reach_m) {
+  const auto state = [&](const char* kind, std::size_t rung, Premise::Ride ride, double reach_m) {
     const Premise premise{
         .own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
         .ride = ride,
-        .wrong_peers = setting.wrong_peers.rungs.front().count};
-    region(kind, setting.geometry().allowance, reach_m, premise).peers = heard_peers(input);
+        .wrong_peers = setting.wrong_peers.rungs[rung].count};
+    region(kind, setting.geometries[rung].allowance, reach_m, premise).peers = heard_peers(input);
   };
-  state("lever", Premise::Ride::kNone, 0);
-  state("ride", Premise::Ride::kSome, setting.geometry().peers_ride_m);
+  for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung)
+    state("lever", rung, Premise::Ride::kNone, 0);
+  state("ride", 0, Premise::Ride::kSome, setting.geometry().peers_ride_m);
   if (setting.sound_geometry) {
     region("sound_lever", setting.sound_geometry->allowance, 0,
            {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kNone, .wrong_peers = 0});

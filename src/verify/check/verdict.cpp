@@ -211,6 +211,18 @@ void judge_confidence(const CutOffs& cut, Tally& tally) {
                            cut.count, cut.before_sum / count, cut.after_sum / count));
 }
 
+// By Markov's bound, sound devices fail this in at most one run of so many, however their misses hang
+// together.
+void judge_rare_misses(Tally& tally) {
+  constexpr double kMostOverAllowed = 1e4;
+  for (const auto& [kind, claims] : tally.claims) {
+    if (static_cast<double>(claims.rare) <= kMostOverAllowed * claims.allowed) continue;
+    tally.breach(
+        std::string(promise::kClaimPrefix) + kind,
+        fmt::format("missed {} times, where the stated risks allow {:.2g}", claims.rare, claims.allowed));
+  }
+}
+
 // The client writes `missed` by itself, so devices that hang keep every other promise.
 void require_an_answer(Tally& tally) {
   if (tally.answered.hits > 0 || tally.answered.of == 0) return;
@@ -255,6 +267,7 @@ Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> f
   verify_across_machines(machines, failed, verdict.tally);
   for (const CutOffs cut : {verdict.tally.cut_offs, verdict.guests.cut_offs})
     judge_confidence(cut, verdict.tally);
+  judge_rare_misses(verdict.tally);
   require_an_answer(verdict.tally);
 
   for (const EventInfo& event : power_losses(machines, failed))

@@ -5,6 +5,7 @@
 
 #include "check/checker.h"
 #include "check/claims/judge.h"
+#include "check/verdict.h"
 #include "gnss/geodesy.h"
 #include "hal/ring.h"
 #include "support/scratch.h"
@@ -248,6 +249,21 @@ TEST(Claims, AMissOfOneThatStatesItsRiskFailsTheRunUnlessAHigherRungHolds) {
   EXPECT_EQ(tally.breaches(), 0);
   EXPECT_EQ(tally.claims.at("rung 1e-3").rare, 1);
   EXPECT_EQ(tally.claims.at("rung 1e-3").allowed, 5e-4);
+}
+
+TEST(Claims, ARungThatIsMissedFarMoreOftenThanItsRiskAllowsFailsTheRun) {
+  const world::World world = world_with(kLiar);
+  const auto breaches = [&](double risk) {
+    claims::Record record{world.first_epoch() + kDuring, 0, {}};
+    record.claims.peers = {13, 14};
+    record.claims.limit("rung", Quantity::kWrongPeers, 1).risk = risk;
+    record.claims.limit("top", Quantity::kWrongPeers, 2);
+    Summary summary;
+    judge_claims(world, kInHall, record, std::nullopt, {}, summary.tally);
+    return conclude(summary).tally.breaches();
+  };
+  EXPECT_EQ(breaches(5e-4), 0);
+  EXPECT_EQ(breaches(2e-5), 1);
 }
 
 TEST(Claims, OfUncoveredFixesAreNotJudged) {
