@@ -12,4 +12,5 @@
 
 **Cost:** None.
 
-**What failed:** A roof that starts beside a damaged list still exits, with an error that names the file.
+**What failed:** That left a roof that starts beside a damaged list exiting, as the tester `steward`, a model, found. It now keeps a copy of its list in its data folder, and starts on that.
+`SurveyedDaemon.RestartsBesideADamagedList` tests it.

@@ -7,11 +7,12 @@
 **Cause:** Every device that heard under ten by beacons [stated the anchors' level](../position/anchors.md#when-the-other-bound-is-not-believed), even if it was the wider one.
 The plain bound has since come to allow for a crowd that is not heard.
 
-**Fix:** With a place of its own and at most two neighbours, a device takes the smaller bound while the anchors agree with its fix. It still ranges to them in every second.
-The pair now has 87.5% with three anchors, and 97% with six.
+**Fix:** Unless it runs solo, a device takes the smaller bound while the anchors agree with its fix. It still ranges to them in every second.
+That gave the pair 87.5% with three anchors, and 97% with six.
+Its plain bound has since grown to 10 km, for a repeater whose five go unheard. Three anchors now narrow that, but leave it no good fix.
 
 **Test:** `Anchors.TooFewDoNotWidenThePairsBound` and `Anchors.ThreeStillHoldAPair…`.
 
 **Cost:** Outside the envelope, such a device that is spoofed to a place within the anchors' region has the bound that it would have without them.
 
-**What stays:** A solo device, a faint one and one that hears three to nine each have an open wrong answer that only the anchors' level ends, so they still state it. `Anchors.OpenTooFew…` shows that cost.
+**What stays:** A solo device still states the anchors' level. Without that, `Anchors.HoldADeviceThatRidesOffUnderALiar…` fails. `Anchors.OpenTooFew…` shows that cost.

@@ -28,6 +28,13 @@ void require_statement_or_nothing(const std::filesystem::path& file) {
   }
 }
 
+bool is_member_list(const std::filesystem::path& file) try {
+  read_member_list(file);
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
 std::string apart_in_words(const hal::Fix& fix, const gnss::Geodetic& place) {
   return fmt::format(". The fix is {:.1f} m from the surveyed place",
                      (gnss::to_ecef(fix.position) - gnss::to_ecef(place)).norm());
@@ -42,21 +49,31 @@ std::string in_words(const bulletin::AllClear& statement, const hal::Fix& fix) {
 
 AllClearWriter::AllClearWriter(const Options& options, std::function<Navigation()> navigation,
                                hal::OutputSink& sink)
-    : options_(options), navigation_(std::move(navigation)), sink_(sink) {
+    : options_(options),
+      navigation_(std::move(navigation)),
+      sink_(sink),
+      kept_list_(options.data / "members.signer") {
   if (!options.surveyed) return;
-  read_key();
+  try {
+    read_key(options.members);
+  } catch (const InputError& error) {
+    // As a running roof keeps its key. A list that can be read has the last word.
+    if (!os::has_content(kept_list_) || is_member_list(options.members)) throw;
+    read_key(kept_list_);
+    note_old_list(error);
+  }
   require_statement_or_nothing(options.all_clear);
   remove_drafts_of(options.all_clear);
 }
 
-void AllClearWriter::read_key() {
-  link::SigningKey key = read_signing_key(options_.signing_key, options_.members);
+void AllClearWriter::read_key(const std::filesystem::path& members) {
+  link::SigningKey key = read_signing_key(options_.signing_key, members);
   if (key.role != link::Role::kAllClear) {
     throw InputError(
         fmt::format("{} has the role {}. --all-clear needs a key from `canopy keys certify --role all-clear`",
                     options_.signing_key.string(), link::role_name(key.role)));
   }
-  const link::Membership list = read_signers_list(options_.signing_key, options_.members).membership();
+  const link::Membership list = read_signers_list(options_.signing_key, members).membership();
   if (list.generations.back().issuer == issuer_ && list.revision < revision_)
     throw InputError(fmt::format("the member list is older than revision {}, which is in use", revision_));
   const std::optional<KeyEnd> end = end_of(key, list);
@@ -68,8 +85,27 @@ void AllClearWriter::read_key() {
   issuer_ = list.generations.back().issuer;
 }
 
-void AllClearWriter::renew_key() try { read_key(); } catch (const InputError& error) {
+void AllClearWriter::renew_key() try {
+  read_key(options_.members);
+  keep_list();
+} catch (const InputError& error) {
+  note_old_list(error);
+}
+
+void AllClearWriter::note_old_list(const InputError& error) {
   if (!is_list_old_.exchange(true)) note(fmt::format("{}. The key in use stays", error.what()));
+}
+
+// The list may be replaced at any moment, so the copy itself is checked. After a failure, the next renewal
+// tries again.
+void AllClearWriter::keep_list() {
+  if (kept_ == std::pair(issuer_, revision_)) return;
+  const std::filesystem::path draft = kept_list_.string() + ".new";
+  std::error_code ignored;
+  if (std::filesystem::copy_file(options_.members, draft, std::filesystem::copy_options::overwrite_existing,
+                                 ignored) &&
+      is_member_list(draft) && os::rename_durably(draft, kept_list_))
+    kept_ = {issuer_, revision_};
 }
 
 void AllClearWriter::emit(const hal::Output& output, LocalNs due) {

@@ -30,7 +30,9 @@ class AllClearWriter final : public hal::OutputSink {
   bool is_list_old() const { return is_list_old_; }
 
  private:
-  void read_key();
+  void read_key(const std::filesystem::path& members);
+  void note_old_list(const InputError& error);
+  void keep_list();
   void renew_key();
   void write(const hal::Output& output, const gnss::NavigationData& navigation);
   void report(const std::string& state, const std::string& detail = {});
@@ -38,6 +40,8 @@ class AllClearWriter final : public hal::OutputSink {
   const Options& options_;
   std::function<Navigation()> navigation_;
   hal::OutputSink& sink_;
+  std::filesystem::path kept_list_;
+  std::pair<link::PublicKey, std::uint32_t> kept_{};  // its issuer and revision
   link::SigningKey key_;
   std::optional<KeyEnd> key_end_;
   Epoch key_read_in_ = 0;

@@ -8,6 +8,9 @@ using Account = link::ParcelPort::Account;
 // Of the link's budget. Each 2% costs a crowd that fills its link one or two peers.
 constexpr double kUsualShare = 0.02;
 constexpr double kAllClearShare = 0.02;  // more, since a new one comes every few seconds
+// While a device has no venues, and those on their way are more than a few pieces.
+constexpr double kFirstVenuesShare = 0.25;
+constexpr std::size_t kFewPieces = 8;
 constexpr double kMostShare = 0.45;
 // A lone newcomer is served from many peers' usual shares. Each further neighbour that waits for ephemerides
 // adds the share of this many places, since it has no grid to send until it has them.
@@ -54,7 +57,14 @@ double Relay::share(LocalNs now, bool lacks_ephemerides) const {
   if (stock.empty()) return fetcher_.has_work() ? kUsualShare : 0;
   const double places = kPlacesPerWaiting * std::max(server_.waiting(now) - 1, 0);
   const double usual = kUsualShare + (stock.front().label.kind == Kind::kAllClear ? kAllClearShare : 0);
-  return std::min(usual + places / static_cast<double>(port_.partners().size() + 1), kMostShare);
+  const bool awaits_venues =
+      fetcher_.has_work() && !shelf_.held().venues.content && std::ranges::any_of(stock, [&](const Lot& lot) {
+        const Item* const item = assembly_.find(lot.label);
+        return lot.label.kind == Kind::kVenues && item != nullptr && item->head.pieces() > kFewPieces;
+      });
+  return std::min(
+      (awaits_venues ? kFirstVenuesShare : usual) + places / static_cast<double>(port_.partners().size() + 1),
+      kMostShare);
 }
 
 void Relay::hear(const link::Parcel& parcel, LocalNs now) {

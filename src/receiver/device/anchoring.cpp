@@ -145,18 +145,14 @@ void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_plac
   if (has_own_place) own_place_fixes_ = kOwnPlaceFixes;
   may_miss_crowd_ =
       solo_ || (witnesses.is_discovered && (witnesses.heard() < crowd || own_place_fixes_ == 0));
-  // The plain bound allows for an unheard crowd, if the device has links and a place of its own. It still
-  // misses a wide repeater while the last one or two of those who would show it are unheard.
-  const bool may_miss_repeater =
-      witnesses.heard() + 2 >= static_cast<double>(integrity::kEnvelope.repeater_devices);
-  may_be_wrong_unseen_ = may_miss_crowd_ && (solo_ || own_place_fixes_ == 0 || may_miss_repeater);
   speed_.feel(epoch_, felt);
 }
 
 AnchorEvidence Anchoring::evidence(LocalNs fix_at, double doubt_s) const {
   AnchorEvidence evidence = ranges_.evidence(listed_, {fix_at, doubt_s, speed_.most_m_s()});
   if (evidence.discs.empty() && !listed_.empty()) evidence = exposure_.round().value_or(evidence);
-  evidence.stands_alone = may_be_wrong_unseen_ || is_disputed();
+  // Beacons' plain bound allows for a crowd that goes unheard, and a solo device's does not.
+  evidence.stands_alone = solo_ || is_disputed();
   return evidence;
 }
 

@@ -71,7 +71,6 @@ class Anchoring {
   std::uint64_t results_ = 0;
   std::uint64_t dropped_results_ = 0;
   bool may_miss_crowd_ = solo_;
-  bool may_be_wrong_unseen_ = solo_;          // within the envelope
   AnchorState state_ = AnchorState::kTooFew;  // at the last fix
   std::optional<Vec3> fix_ecef_;
   int epochs_since_fix_ = 0;

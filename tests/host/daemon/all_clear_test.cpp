@@ -104,6 +104,25 @@ TEST_F(SurveyedDaemon, AsksForItsNewKeyFileAndSignsNothingUnderEndedKeys) {
   EXPECT_FALSE(std::filesystem::exists(dir_ / "all-clear"));
 }
 
+TEST_F(SurveyedDaemon, RestartsBesideADamagedList) {
+  prepare(24);
+  {
+    const Running first(roof(key(2), dir_ / "all-clear"));
+    ASSERT_TRUE(first.prints("signing ")) << first.printed();
+  }
+  std::filesystem::resize_file(dir_ / "metro/members", 100);
+  std::filesystem::remove(dir_ / "all-clear");
+  // No epoch is used twice, so the same recording needs a folder without the log.
+  const auto kept = std::filesystem::path(file(2, ".data")) / "members.signer";
+  std::filesystem::rename(file(2, ".data"), dir_ / "old");
+  std::filesystem::create_directory(kept.parent_path());
+  std::filesystem::copy(dir_ / "old" / kept.filename(), kept);
+  const Running second(roof(key(2), dir_ / "all-clear"));
+  ASSERT_TRUE(second.prints("signing all-clears")) << second.printed();
+  EXPECT_TRUE(std::filesystem::exists(dir_ / "all-clear"));
+  EXPECT_THAT(status(2)["problems"].dump(), HasSubstr("members_old"));
+}
+
 TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
   prepare(1);
   const auto draft = dir_.write("all-clear.123.part", "x");

@@ -188,6 +188,22 @@ INSTANTIATE_TEST_SUITE_P(
                       Spread{"Replayed", 30, "", "replayed", 15}),
     ::testing::PrintToStringParamName());
 
+TEST(ManyVenues, OpenReachADozenDevicesIn20Seconds) {
+  testing::RelayCrowd crowd(R"(duration_s = 240
+      bulletin.reach = 0.17
+      link.kbit_s = 60
+      venue = [{name = "hall", devices = 12, radius_m = 50, churn_per_min = 0},
+               {name = "other", devices = 0, floors = 3, anchors = 6, copies = 289, north_m = 10000}])");
+  const auto has_venues = [](testing::RelayNode& node) {
+    return node.shelf().held().venues.content != nullptr;
+  };
+  int waited_s = 0;
+  while (waited_s < 240 && !std::ranges::all_of(crowd.nodes(), has_venues)) crowd.run_until(++waited_s);
+  EXPECT_LE(crowd.most_kbit_s(), 60);
+  EXPECT_LE(waited_s, 120);
+  testing::expect_failure("waited_s", [&] { EXPECT_LE(waited_s, 20); });
+}
+
 // The limit is that of the other thin and lossy links above.
 TEST(ThinnestLink, OpenACrowdByBeaconsGetsABulletinIn40Seconds) {
   testing::RelayCrowd crowd(R"(duration_s = 41
