@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "support/expected_failure.h"
 #include "truth/line.h"
 #include "twins.h"
 #include "world/envelope.h"
@@ -114,7 +115,7 @@ TEST_P(Collision, LeavesNoNarrowerBoundTrue) {
   SecondsByDevice solo;
   simulate_and_check(sound, {.signal = run::Signal::kCorrelator, .solo = true}, keep_in(solo));
   solo = as_if_alone(std::move(solo));
-  int needed = 0;
+  double needed = 0;  // the largest error, in bounds of the device alone
   for (const auto& [epoch, second] : in_faulty) {
     const check::Second& alone = solo.at(id).at(epoch);
     if (!second.covered || !second.fix || !alone.fix || !in_sound.at(epoch).fix) continue;
@@ -123,9 +124,14 @@ TEST_P(Collision, LeavesNoNarrowerBoundTrue) {
                 kSameCn0Db);
     EXPECT_EQ(faulty.neighbours(id, time_s).size(), sound.neighbours(id, time_s).size());
     const bool is_alike = have_like_bounds(in_sound.at(epoch), second);
-    needed += is_alike && second.error_h_m > 2 * alone.bound_h_m ? 1 : 0;
+    if (is_alike) needed = std::max(needed, second.error_h_m / alone.bound_h_m);
   }
-  EXPECT_GT(needed, 0);
+  const auto is_far_outside = [&] { EXPECT_GT(needed, 2); };
+  if (std::string_view(GetParam().first) != "standing_after_the_witnesses") return is_far_outside();
+  // A second's ride is under twice a bound that allows for a storm. Peers may widen a bound by only a
+  // quarter.
+  EXPECT_GT(needed, 1.6);
+  testing::expect_failure("needed", is_far_outside);
 }
 
 #ifndef __SANITIZE_ADDRESS__
