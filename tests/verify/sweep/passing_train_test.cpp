@@ -44,9 +44,8 @@ Counts after_the_train(std::string_view event, int radius_m = 90) {
 TEST(PassingTrain, LeavesASoundPlatformItsNarrowBounds) {
   const Counts counts = after_the_train("");
   EXPECT_GE(counts.placed, 100);
-  EXPECT_GE(counts.narrow, 55);
+  EXPECT_GE(counts.narrow, 100);
   EXPECT_EQ(counts.wrong, 0);
-  testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 100); });
 }
 
 // Its signals are too close together to show that the silent riders are not a repeater's five.
@@ -62,7 +61,7 @@ TEST(PassingTrain, LeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks) {
   EXPECT_GE(counts.covered, 100);
   EXPECT_EQ(counts.wrong, 0);
   EXPECT_GE(counts.placed, 60);
-  testing::expect_failure("counts.narrow", [&] { EXPECT_GE(counts.narrow, 60); });
+  EXPECT_GE(counts.narrow, 60);
 }
 
 TEST(PassingTrain, VouchesForNoPlatformThatJumpsWhileItsLinksAreOut) {
