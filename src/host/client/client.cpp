@@ -50,6 +50,7 @@ class Client::State {
 
   void expect(DeviceId device, Epoch epoch, std::int64_t due_ns) {
     Connection& connection = connections_.at(device);
+    connection.sequencer.note_slew(os::slewed_ns());
     connection.sequencer.expect(epoch, due_ns + os::suspended_ns());
     schedule(device, connection);
   }
@@ -94,6 +95,7 @@ class Client::State {
     Connection& connection = connections_.at(device);
     if (!connection.socket && os::boottime_ns() >= connection.retry_at_ns) connect(device, connection);
     if (connection.socket && !read(connection)) disconnect(connection);
+    connection.sequencer.note_slew(os::slewed_ns());
     connection.sequencer.advance(arrive());
     schedule(device, connection);
   }
@@ -147,6 +149,7 @@ class Client::State {
       const std::int64_t due_ns =
           line->due_boottime_ns.value_or(*line->due_monotonic_ns + os::suspended_ns());
       arrive();
+      connection.sequencer.note_slew(os::slewed_ns());
       connection.sequencer.receive(line->output, {due_ns, line->due_doubt_ns}, [this] { return arrive(); });
     } else if (const std::optional<std::string> why = parse_refusal(text)) {
       if (std::exchange(connection.refused, true)) return;

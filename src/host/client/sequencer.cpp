@@ -13,6 +13,8 @@ constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
 constexpr std::int64_t kLeastMarginNs = 30 * kNsPerMs;
 // No device answers earlier than this for its doubt, so a longer wait would save no fix.
 constexpr std::int64_t kMostWaitNs = 500 * kNsPerMs;
+// In each second. A slew of up to this may only make up for a slow hardware clock.
+constexpr std::int64_t kMostLastingSlewNs = 12 * kNsPerMs;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
   next_ = epoch;
   anchor_epoch_ = epoch;
   anchor_due_ns_ = due_ns;
+  anchor_slewed_ns_ = slewed_ns_;
   guessing_ = true;
 }
 
@@ -35,6 +38,7 @@ void Sequencer::receive(const hal::Output& output, Due due, const Clock& now_ns)
   // Even an output that comes too late to be used says when the next is due.
   anchor_epoch_ = output.epoch;
   anchor_due_ns_ = due.earliest_ns;
+  anchor_slewed_ns_ = slewed_ns_;
   wait_ns_ = std::clamp<std::int64_t>(due.doubt_ns - kLeastMarginNs, 0, kMostWaitNs);
   is_anchor_a_fix_ = output.status == hal::Status::kFix;
   if (std::exchange(guessing_, false) || !next_) next_ = std::min(next_.value_or(output.epoch), output.epoch);
@@ -81,7 +85,10 @@ hal::Reason Sequencer::why_silent(std::int64_t now_ns) const {
 // deadline.
 std::int64_t Sequencer::due_ns(Epoch epoch) const {
   const Epoch seconds = std::clamp(epoch - anchor_epoch_, -kMaxEpochsFromAnchor, kMaxEpochsFromAnchor);
-  return anchor_due_ns_ + seconds * kNsPerSecond + (is_anchor_a_fix_ && seconds == 1 ? 0 : wait_ns_);
+  const std::int64_t fast_ns =
+      std::max<std::int64_t>(slewed_ns_ - anchor_slewed_ns_ - std::abs(seconds) * kMostLastingSlewNs, 0);
+  return anchor_due_ns_ + seconds * kNsPerSecond + fast_ns +
+         (is_anchor_a_fix_ && seconds == 1 ? 0 : wait_ns_);
 }
 
 }  // namespace canopy::client

@@ -37,6 +37,9 @@ class Sequencer {
   // The first instant at which advance() has something to do.
   std::optional<std::int64_t> next_deadline_ns() const;
 
+  // As os::slewed_ns() gives it, if the clock is the machine's. Call it before each of the above.
+  void note_slew(std::int64_t slewed_ns) { slewed_ns_ = slewed_ns; }
+
   // For kAnyDevice, the one that was heard first.
   DeviceId device() const { return device_; }
 
@@ -59,6 +62,8 @@ class Sequencer {
   std::int64_t anchor_due_ns_ = 0;
   std::int64_t wait_ns_ = 0;  // by which its true deadline may be later
   bool is_anchor_a_fix_ = false;
+  std::int64_t slewed_ns_ = 0;
+  std::int64_t anchor_slewed_ns_ = 0;
 };
 
 }  // namespace canopy::client

@@ -120,6 +120,7 @@ hal::Readings Receiver::poll() {
     most_delay_ns_ = limit_ns(fresh.sample_delay_s.value_or(0));
     time_limit_ns_ = limit_ns(fresh.time_limit_s);
   }
+  slew_filter_.apply(readings.assistance, now(), slewed_());
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.acceleration = take_due(layout_.acceleration, acceleration_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);

@@ -6,6 +6,7 @@
 
 #include "frontend/earliest_reading.h"
 #include "frontend/layout.h"
+#include "frontend/slew_filter.h"
 
 namespace canopy::frontend {
 
@@ -82,6 +83,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   std::optional<EarliestReading> earliest_;
   std::int64_t most_delay_ns_ = 0;
   std::int64_t time_limit_ns_ = kMostBacklogNs;
+  SlewFilter slew_filter_;
   LocalNs started_ = 0;
   std::int64_t skipped_seen_ = layout_.skipped_frames;
   std::int64_t suspended_told_ns_ = keeper_.suspended_ns();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "frontend/slew_filter.h"
 #include "os/descriptor.h"
 
 namespace canopy::frontend {
@@ -34,7 +35,9 @@ void TimeKeeper::follow(const ClockReading& reading, std::int64_t monotonic_ns) 
   if (reading_) {
     // A driver that waits for its first sample holds the count at zero, by an origin that is yet to come.
     if (extrapolated(monotonic_ns) >= 0) remember_origin(monotonic_ns);
-    origin_ns_ += reading.monotonic_ns - reading_->monotonic_ns_at(reading.local);
+    const std::int64_t moved_ns = reading.monotonic_ns - reading_->monotonic_ns_at(reading.local);
+    origin_ns_ += moved_ns;
+    if (moved_ns < 0) gain_slewed_ns_ = host_.slewed_ns;
   }
   reading_ = reading;
 }
@@ -78,8 +81,17 @@ void TimeKeeper::remember_origin(std::int64_t monotonic_ns) {
 
 TimeKeeper::Interval TimeKeeper::origins_since(LocalNs since) const {
   Interval origins{origin_ns_, origin_ns_ + overdue_ns_};
-  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second)
-    origins = origins.hull(second->origins);
+  // An origin that has moved on in step with a fast slew of the host's clock shows no loss.
+  std::int64_t followed_ns = 0;
+  Second next{0, origins, host_.slewed_ns};
+  for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since;
+       next = *second++) {
+    const std::int64_t moved_ns = next.origins.least_ns - second->origins.least_ns;
+    const std::int64_t slew_ns = next.slewed_ns - second->slewed_ns;
+    if (slew_ns > 0 && follows_fast_slew(moved_ns, slew_ns, kNsPerSecond))
+      followed_ns += std::min(moved_ns, slew_ns);
+    origins = origins.hull({second->origins.least_ns + followed_ns, second->origins.most_ns});
+  }
   return origins;
 }
 
@@ -88,6 +100,14 @@ TimeKeeper::Interval TimeKeeper::slews_since(LocalNs since) const {
   for (auto second = seconds_.rbegin(); second != seconds_.rend() && second->until >= since; ++second)
     slews = slews.hull({host_.slewed_ns - second->slewed_ns, host_.slewed_ns - second->slewed_ns});
   return slews;
+}
+
+// A reading that moves the origin earlier is of a prompt buffer, so it holds the slew until then.
+std::int64_t TimeKeeper::slewed_sooner_ns(LocalNs due) const {
+  constexpr std::int64_t kFastestOneIn = 10;  // that the kernel allows
+  const std::int64_t ahead_ns = std::max<std::int64_t>(monotonic_ns_at(due) - host_.monotonic_ns, 0);
+  const std::int64_t unread_ns = std::max<std::int64_t>(gain_slewed_ns_ - host_.slewed_ns, 0);
+  return std::min(-slews_since(due - kSlewAheadNs).least_ns, unread_ns + ahead_ns / kFastestOneIn);
 }
 
 // One gain is jitter, or a backlog that has gone. A drain that has lasted may stop for a while, and go on.
@@ -165,7 +185,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   const std::int64_t read_ns = monotonic_ns_at(due) + host_.suspended_ns;
   // While a time service runs the host's clock slow, the deadline comes sooner on it than the last reading
   // says. While it runs it fast, a driver that goes by arrivals moves the origin on only seconds later.
-  const std::int64_t by_count_ns = read_ns + slews_since(due - kSlewAheadNs).least_ns;
+  const std::int64_t by_count_ns = read_ns - slewed_sooner_ns(due);
   const Interval origins = origins_since(output.time_shown_at);
   const Interval shown{by_count_ns + origins.least_ns - origin_ns_,
                        read_ns + origins.most_ns - origin_ns_ + slews_since(output.time_shown_at).most_ns +

@@ -136,6 +136,8 @@ class TimeKeeper {
   Interval origins_since(LocalNs since) const;
   // The least and the most by which the host's clock has been slewed since any second from then on.
   Interval slews_since(LocalNs since) const;
+  // By how much a slow clock may put `due` sooner than the last reading does.
+  std::int64_t slewed_sooner_ns(LocalNs due) const;
   bool is_catching_up() const;
   int gains_in_last(std::size_t seconds) const;
   // The most by which the origin has moved earlier in the seconds that are remembered.
@@ -153,6 +155,7 @@ class TimeKeeper {
   LocalNs latest_ = 0;
   std::int64_t origin_ns_ = 0;  // from that of the first reading
   std::int64_t told_origin_ns_ = -host_.slewed_ns;
+  std::int64_t gain_slewed_ns_ = host_.slewed_ns;  // just before the origin last moved earlier
   std::int64_t overdue_ns_ = 0;
   bool is_dated_by_arrival_ = false;
   std::deque<Second> seconds_;

@@ -22,6 +22,9 @@ constexpr std::int64_t kLatestFrames = 256;
 }  // namespace
 
 std::int64_t ArrivalClock::arrive(std::int64_t host_ns, std::int64_t slewed_ns) {
+  slew_.arrive(host_ns, slewed_ns);
+  host_ns -= slew_.followed_ns();
+  slewed_ns -= slew_.followed_ns();
   if (next_ == 0) {
     origin_ns_ = host_ns - kNsPerMs;
     slews_ns_.fill(slewed_ns);

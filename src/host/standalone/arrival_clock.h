@@ -5,7 +5,7 @@
 #include <array>
 #include <deque>
 
-#include "base/types.h"
+#include "standalone/slew_follower.h"
 
 namespace canopy::standalone {
 
@@ -18,7 +18,7 @@ class ArrivalClock {
   // `slewed_ns` is as os::slewed_ns() gives it. What a slew explains is no fault of the samples.
   std::int64_t arrive(std::int64_t host_ns, std::int64_t slewed_ns = 0);
   // When frame 0 began.
-  std::int64_t origin_ns() const { return origin_ns_; }
+  std::int64_t origin_ns() const { return origin_ns_ + slew_.followed_ns(); }
   // By which all of the latest frames have been late, if that is enough for a loss. A backlog looks the same
   // until it drains, so the index jumps only some seconds later.
   std::int64_t overdue_ms() const { return overdue_ms_; }
@@ -32,6 +32,7 @@ class ArrivalClock {
   void count_slip();
   void note_overdue(std::int64_t host_ns, std::int64_t slewed_ns);
 
+  SlewFollower slew_;  // every time and slew below is less what it has followed
   std::int64_t next_ = 0;
   std::int64_t origin_ns_ = 0;
   std::int64_t last_ns_ = 0;

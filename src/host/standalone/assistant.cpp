@@ -130,7 +130,8 @@ void Assistant::run(const Oscillator& oscillator, const SensorFeed& sensors, con
         with_position(assistance_at(settings_, file_, now), sensors.position());
     feeder_.set_assistance(assistance);
     try {
-      if (reload_ || now - file_checked >= kFileCheckNs) {
+      const bool is_outdated = chosen_for_ && std::abs(assistance.time - *chosen_for_) >= kChoiceLastsS;
+      if (reload_ || is_outdated || now - file_checked >= kFileCheckNs) {
         file_checked = now;
         renew_navigation(assistance.time);
       }

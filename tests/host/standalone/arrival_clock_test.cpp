@@ -146,6 +146,29 @@ TEST(ArrivalClock, ASlewOfTheHostsClockIsNeitherAWrongRateNorALoss) {
   }
 }
 
+TEST(ArrivalClock, StaysWithTheSamplesThroughoutAFastSlew) {
+  for (const double rate : {1 - 1.0 / 12, 1 + 1.0 / 12, 1.01}) {
+    Radio radio;
+    radio.run(11);
+    for (int turn = 0; turn < 20; ++turn) {
+      radio.slew(0.64, rate);
+      ASSERT_NEAR(radio.error_ms(), 0, 8) << rate;
+    }
+  }
+}
+
+TEST(ArrivalClock, ASlewThatMakesUpForAWrongHardwareClockMovesNothing) {
+  for (const std::int64_t slew_ns : {-640'000, 640'000}) {
+    Radio radio;
+    for (int buffer = 0; buffer < 2000; ++buffer) {
+      radio.slewed_ns += slew_ns;
+      radio.run(0.064);
+      ASSERT_NEAR(radio.error_ms(), 0, buffer < 100 ? 31 : 8) << slew_ns;
+    }
+    EXPECT_EQ(radio.skipped(), 0);
+  }
+}
+
 TEST(ArrivalClock, BacklogAtTheStartIsAllowed) {
   Radio radio;
   radio.host_ns = kStartNs + 2 * kNsPerSecond;

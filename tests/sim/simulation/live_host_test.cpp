@@ -108,6 +108,8 @@ class LiveHost : hal::Network, hal::OutputSink {
   void allow_a_gap() { gaps_allowed_ = 1; }
 
   void note(const std::string& text) { story_ += text; }
+  // From the start of its window.
+  double earliest_fix_s() const { return earliest_fix_s_; }
   const std::string& story() const { return story_; }
   int count(hal::Reason reason) const { return static_cast<int>(std::ranges::count(reasons_, reason)); }
 
@@ -120,6 +122,7 @@ class LiveHost : hal::Network, hal::OutputSink {
     constexpr double kTickS = 1e-3;
     now_s_ += kTickS;
     slewed_s_ += slew_ * kTickS;
+    client_.note_slew(to_ns(slewed_s_));
     lag_s_ = std::max(lag_s_ - drains_s_s_ * kTickS, 0.0);
     feed();
     if (!device_) return;
@@ -210,6 +213,7 @@ class LiveHost : hal::Network, hal::OutputSink {
         gnss::enu_from_ecef(place) * (gnss::to_ecef(output.fix.position) - gnss::to_ecef(place));
     EXPECT_LE(error_m.head<2>().norm(), output.fix.bound_h_m) << "at " << now_s_;
     EXPECT_LE(std::abs(error_m.z()), output.fix.bound_v_m) << "at " << now_s_;
+    earliest_fix_s_ = std::min(earliest_fix_s_, now_s_ - window_s(output.epoch));
     fixes_s_.push_back(window_s(output.epoch));
   }
 
@@ -265,6 +269,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   client::Sequencer client_{1, [this](const hal::Output& output) { judge(output); }};
   std::optional<Epoch> last_;
   int gaps_allowed_ = 0;
+  double earliest_fix_s_ = kDeadlineS;
   std::vector<double> fixes_s_;  // the starts of their windows
   std::vector<hal::Reason> reasons_;
   std::string story_;
@@ -415,6 +420,24 @@ TEST_P(LiveHosts, StateNoLateDeadlineForSamplesThatAreLateFromTheStartUnderASync
   host_.run(30);
   host_.lag(0);
   EXPECT_TRUE(host_.recovers());
+}
+
+// The first two rates are chrony's fastest. The end of a slew costs what one step does.
+TEST_P(LiveHosts, KeepTheirFixesWhileTheClockIsSlewed) {
+  ASSERT_TRUE(host_.recovers());
+  for (const double rate : {1.0 / 12, -1.0 / 12, 0.012, -0.012}) {
+    host_.run(8);
+    host_.note(fmt::format("[slew {:.3f}]", rate));
+    const int before = host_.count(hal::Reason::kNone);
+    const double earliest_s = std::min(host_.earliest_fix_s(), 1.0);
+    host_.slew(rate);
+    host_.run(20);
+    host_.slew(0);
+    host_.note("[end]");
+    ASSERT_GE(host_.count(hal::Reason::kNone) - before, 17);
+    ASSERT_GE(host_.earliest_fix_s(), earliest_s - 0.03);
+    ASSERT_TRUE(host_.recovers());
+  }
 }
 
 constexpr int kNightS = 9 * 3600;

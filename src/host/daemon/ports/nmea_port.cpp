@@ -98,6 +98,7 @@ class Relay {
     }
     poller_.wait_until(std::min(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns(),
                                 os::monotonic_ns() + kNsPerSecond));
+    sequencer_.note_slew(os::slewed_ns());
     sequencer_.advance(os::boottime_ns());
     // A reader sets its clock by these, so an epoch has its date only from its end until the next is due.
     const std::optional<std::int64_t> next_ns = sequencer_.next_deadline_ns();
@@ -115,6 +116,7 @@ class Relay {
     try {
       const client::Line line = client::parse_json({message_.data(), static_cast<std::size_t>(size)});
       due_ns_ = line.due_boottime_ns.value_or(0);
+      sequencer_.note_slew(os::slewed_ns());
       sequencer_.receive(line.output, {due_ns_, line.due_doubt_ns}, os::boottime_ns);
     } catch (const InputError&) {
       // As for any client, the epoch of a line that cannot be read is missed.
