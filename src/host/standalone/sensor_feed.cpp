@@ -47,18 +47,19 @@ SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Fee
 // driver which names no boot.
 void SensorFeed::find_earlier_list() {
   std::string last;
-  std::pair<std::string, std::uint64_t> position;
+  // The last may be the stump of a driver that was killed.
+  std::array<std::pair<std::string, std::uint64_t>, 2> positions;
   std::uint64_t number = 0;
   while (const std::optional<LineSource::Line> line = lines_.next()) {
     const bool may_be_list = line->text.find("neighbours") != std::string_view::npos;
     if (may_be_list) take(*line);
     const bool may_be_position = line->text.find("position") != std::string_view::npos;
-    if (may_be_position) position = {std::string(line->text), line->number};
+    if (may_be_position) positions[0] = std::exchange(positions[1], {std::string(line->text), line->number});
     last = may_be_list || may_be_position ? "" : line->text;
     number = line->number;
     if (!line->was_there) break;
   }
-  take({position.first, position.second, true});
+  for (const auto& [text, line_number] : positions) take({text, line_number, true});
   take({last, number, true});
 }
 

@@ -42,7 +42,9 @@ bool ThreadedLog::busy() {
 
 bool ThreadedLog::failing() {
   const std::lock_guard lock(mutex_);
-  return failing_;
+  // No grid that waits for so long is of any use.
+  constexpr std::chrono::seconds kLongestSync(2);
+  return failing_ || (syncing_ && std::chrono::steady_clock::now() - sync_began_ > kLongestSync);
 }
 
 void ThreadedLog::work() {
@@ -56,6 +58,7 @@ void ThreadedLog::work() {
       return;
     }
     syncing_ = true;
+    sync_began_ = std::chrono::steady_clock::now();
     lock.unlock();
 
     const bool durable = writer_.write(batch.records, batch.state) && writer_.sync();

@@ -1,6 +1,7 @@
 // The log of a real device. A thread of its own waits for the disk, so that the device never does.
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -28,7 +29,7 @@ class ThreadedLog final : public hal::GridLog {
   std::size_t damaged_bytes_at_open() const { return writer_.damaged_bytes_at_open(); }
   // Whether any ticket is pending.
   bool busy();
-  // Whether the latest write or sync failed.
+  // Whether the latest write or sync failed, or hangs.
   bool failing();
 
  private:
@@ -39,6 +40,7 @@ class ThreadedLog final : public hal::GridLog {
   std::mutex mutex_;
   std::condition_variable wake_;
   RecordQueue queue_;
+  std::chrono::steady_clock::time_point sync_began_;
   bool syncing_ = false;
   bool failing_ = false;
   bool stopping_ = false;

@@ -109,6 +109,13 @@ TEST_F(LiveDaemon, FixesFromAPipeAndSaysWhenItsDiskIsFull) {
   EXPECT_THAT(daemon.printed(), HasSubstr("ended after"));
 }
 
+TEST_F(LiveDaemon, NamesADiskWhoseSyncsHang) {
+  const Running daemon = start(20);
+  const std::jthread driver = start_driver();
+  shim_.set_sync_ms(1e6);
+  EXPECT_TRUE(shows_problem("log_failing")) << daemon.printed();
+}
+
 TEST_F(LiveDaemon, TakesALimitOnTheSizeOfFilesForAFullDisk) {
   const Running daemon = start(40);
   const std::jthread driver = start_driver();

@@ -227,6 +227,14 @@ TEST_F(Sensors, TheLatestPositionCountsWithItsAgeEvenFromBeforeTheRun) {
   EXPECT_THAT(warnings_, IsEmpty());
 }
 
+TEST_F(Sensors, AStumpDoesNotHideThePositionBeforeIt) {
+  const std::string cut = live_position(-40, 2);
+  scratch_.write("sensors", live_position(-60, 1) + cut.substr(0, cut.size() - 10) + "\n");
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  at(feed, 1);
+  EXPECT_EQ(feed.position().value_or(RoughPosition{}).lat_deg, 1);
+}
+
 TEST_F(Sensors, ALiveLineThatDoesNotShowItsRunIsDroppedCountedAndExplained) {
   const std::pair<std::string, const char*> cases[] = {
       {height_line(1, 10), "needs `boot_id` and `boottime_ns`"},
