@@ -172,13 +172,14 @@ void Receiver::poll_neighbours(hal::Readings& readings) {
 }
 
 std::optional<os::UdpAddress> Receiver::address_of(DeviceId neighbour) const {
-  const auto entries = std::ranges::equal_range(neighbours_, neighbour, {}, &Neighbour::id);
-  if (entries.empty()) return {};
+  const auto first = std::ranges::lower_bound(neighbours_, neighbour, {}, &Neighbour::id);
+  const auto last = std::ranges::upper_bound(neighbours_, neighbour, {}, &Neighbour::id);
+  if (first == last) return {};
   const bool has_both_families = own_address_.ipv6 == std::array<std::uint8_t, 16>{};
-  const auto found = std::ranges::find_if(entries, [&](const Neighbour& entry) {
+  const auto found = std::find_if(first, last, [&](const Neighbour& entry) {
     return has_both_families || entry.address.ipv6.has_value() == own_address_.ipv6.has_value();
   });
-  return (found != entries.end() ? found : entries.begin())->address;
+  return (found != last ? found : first)->address;
 }
 
 void Receiver::request_ranging(DeviceId peer, hal::RangingToken token) {
