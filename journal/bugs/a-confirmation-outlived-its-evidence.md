@@ -24,7 +24,17 @@ The present form compares each memory with the level that was confirmed. Rides a
 The median waits are unchanged. The station also has 38 fewer fixes of 2,980, which we did not trace.
 A receiver whose own signal goes now states 10 km until it is back. `PoolByBeacons.StaysConfirmedWhenTheOwnSignalGoes` asked for the opposite, and `IsConfirmedOnlyWhileTheOwnSignalShows` replaces it.
 
-**What stays open.** A faint signal takes seconds to show that it has gone, and the ride goes on meanwhile. Its samples differ from a standing device's, so there is no twin.
-Covering it takes the own grid's level in every fix, whose median is 220 m at 15 to 20 dB-Hz.
+**The last false claim.** A faint signal takes seconds to show that it has gone, and the ride goes on meanwhile. The confirmation was of where the device had been, and stood until it was denied.
+`Departures` (c6b9d73b) turns that round. It starts rides at seven speeds on twelve headings, lets any of them stop, and moves them against each step that the pool's Doppler shifts do not explain.
+The bound covers each until the own power has excluded it by 250 to 1, which is the ride's prior over its risk.
 
-**Tests.** The regression `liars/confirmation_outlasts_a_tunnel`, which had 13 wrong fixes. `open/heard_crowd_rides_under_a_repeater` must keep its bounds, and `open/faint*_device_rides_with_a_repeaters_crowd` have what is left.
+| On seed 11, at any age | Before | After |
+|---|---|---|
+| `life/station`, 30 s | 79.5% | 78.9% |
+| `life/stragglers`, 50 s | 65.9% | 65.6% |
+| `life/weak-start`, 40 s | 65.8% | 57.6% |
+
+By itself, it took `faintest_device_rides_with_a_repeaters_crowd` from 15 breaches to none. The false counts of wrong peers in its three siblings went with [the allowance for five unheard](known-55-unlisted-fifth.md).
+The check still does not test the height.
+
+**Tests.** The regression `liars/confirmation_outlasts_a_tunnel`, which had 13 wrong fixes, the four rides in `unheard/`, and `PoolByBeacons.CannotCreepAwayFromAFaintSignal`.

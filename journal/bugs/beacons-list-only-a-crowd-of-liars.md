@@ -1,6 +1,6 @@
 # Beacons list only a crowd of liars
 
-The two fixes below were not enough. [Confirming the pool](../position/confirming-a-pool.md) has replaced them, and leaves only a guest wrong.
+The two fixes below were not enough. [Confirming the pool](../position/confirming-a-pool.md) has replaced them.
 
 **Seen:** with `--multicast`, a device at 17 dB-Hz had only ever heard eleven neighbours under a liar, who were a fifth of its crowd. They moved it by 60 m, and it stated 36 to 57 m. Its anchors' region held both places.
 
@@ -70,3 +70,8 @@ Its samples hold the signal and a deaf device's do not, so no sound scenario giv
 |---|---|
 | 6a8583e2: by beacons, cover the assistance's region until the own signal has proved a lock | No wrong fix in 18 runs at 12 to 17 dB-Hz and 1,000 or 3,000 m, where there were 317. It costs at most 1.5 points at 9 to 20 dB-Hz. But `abyss` with beacons, for 70 s on seeds 31 to 33, falls from 58, 52 and 52% to 12, 7 and 5%. It is 10 km for every device that only pooling can serve |
 | 889684cf: go on searching while peers steer a device that does not see its own signal | 154 wrong fixes in place of 158, in six runs. Alone, the device of one such sky has a fix after 6, 11 and 27 s at 17, 14 and 12 dB-Hz. Why the prototype's rounds find so much less was not traced. At best it shortens the wrong spell to those times, and every deaf device would search for good |
+
+## The guest
+
+A guest has no samples, and took its hosts' word. It now gets the bound of a receiver whose signal confirms nothing (1994efbb).
+`unheard/guest_hears_only_liars` had 25 breaches, and has none. Without a list or anchors a guest states 10 km, where nine of its fixes in ten were good.

@@ -33,3 +33,5 @@ A transit is known only to about 0.1 s, which is why 750 ms can seem timely. The
 
 **What remains.** Neighbours on truly late links can supply the run. Witnesses that arrive among them are then struck off for as long as every datagram of every one of them is lost and repeated.
 For ten that each send one a second, 4 s of that have a chance of about 5e-8, and for the five of a repeater 2e-4.
+So lateness no longer excludes any of the five (`Census.LateDatagramsExcludeNoSender…`). All twelve devices of `link/every_datagram_late` then state 10 km.
+The 5e-8 of the ten remains. It needs the outsider, the late neighbours and an arrival, and has no row in the budget.

@@ -1,4 +1,4 @@
-# Open: a `--solo` run breaks a covered bound under a liar in a crowd
+# A `--solo` run broke a covered bound under a liar in a crowd
 
 **Found by:** the developer `scribe`, a model, while running the leads of the tester `bounds`.
 
@@ -6,11 +6,12 @@
 
 **Cause:** Clause (b) covers the device because ten sound neighbours are in reach. The truth counts them in a solo run too, where the device has no list and no link. It has the inputs of a sound lone device that rode 420 m in the tunnel.
 
-**Fix:** None.
+**Fix:** Once its signal may have jumped, a solo device's bound covers the assistance's region (5b3bb5ab). Its steering and its sound bounds are as before.
+An exact list of under ten spares it. A daemon has one with `--peers`, and without `--sensors`, where it has no radio that could reach a neighbour.
+"Never worse than alone" counts such a fix with its sound bounds, so that promise is no easier to keep.
 
-**Test:** `MovedSignal.OpenASoloRunAllowsForALiarInACrowd` is an expected failure.
+**Test:** `MovedSignal.ASoloRun…`, which were expected failures, and `NeverWorse.IsNotExcusedByASoloBound…`.
 
-**Cost:** None.
+**Cost:** Any other solo device states 10 km for good after a tunnel, a restart, an abrupt ride or a first fix that took over 10 s: `WithoutGps.OpenSoloDevices…`.
 
-**What failed:** Both ways out were rejected on paper. Calling such fixes uncovered would make the checker kinder than the contract, which gives a solo run the same world. Letting a solo device allow for a crowd would give it 10 km after every tunnel.
-The solo bound is what "never worse than alone" is measured against, so that would empty the promise.
+**What failed:** Calling such fixes uncovered would make the checker kinder than the contract, which gives a solo run the same world.

@@ -14,4 +14,13 @@
 
 **What is left:** The eleven themselves creep with their own signals after their last witness has gone, and leave their bounds by up to 2.4 times. The envelope does not cover them. The test was first a regression file, where the older rule counts them, and it failed for that. They have no committed twin.
 
-**Leads:** A model that read the fix named three siblings, of which none has been run. An epoch without an own place vouches again, since the disagreement is not remembered. A move after the crowd has gone is not compared. Nor is the height.
+`PassingTrain.Open…SmallSteps` shows it.
+
+**Siblings:** A model that read the fix named these. ad10dfce mends the first three.
+
+| Sibling | Shown by | Fix |
+|---|---|---|
+| An epoch without an own place vouches again | A fade of the victim as the train goes: 70 m off with a bound of 46 m | The disagreement is remembered, and a crowd vouches only while the own signal confirms the pool |
+| A move after the crowd has gone is not compared | A unit test only | Three such findings in a row end the credit |
+| The height is not compared | A unit test only | It is |
+| Peers creep away from a faint sound device | At 6 dB-Hz and 10 m a second: 78 m off with a bound of 66 m | [`Departures`](a-confirmation-outlived-its-evidence.md) |

@@ -1,4 +1,4 @@
-# An outage of the links after a train ends a platform's good fixes (open)
+# An outage of the links after a train ended a platform's good fixes
 
 **Found by:** the tester `surveyor`, a model.
 
@@ -6,8 +6,10 @@
 
 **Cause:** Read, not traced: what a crowd has vouched lapses after 4.5 s without a pooled solution, and only another crowd restores it.
 
-**Fix:** None yet. The own signal's unbroken track could bridge the gap, with the care that [surveyor-02](surveyor-02-vouched-pool-creeps.md) asks for.
+**Fix:** In an epoch without a pool, the own place keeps the pool's track (ad10dfce). The pool must come back on that track, and the own signal must confirm it anew.
+A device that is too faint for a place of its own still loses the credit.
 
-**Test:** `PassingTrain.OpenLeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks`, an expected failure.
+**Test:** `PassingTrain.LeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks` asks for bounds under 250 m. Its 75 m stay an expected failure, because of [the allowance for five unheard](known-55-unlisted-fifth.md).
+`PassingTrain.VouchesForNoPlatformThatJumps…` guards the other side.
 
-**Cost:** None.
+**Cost:** None is known.

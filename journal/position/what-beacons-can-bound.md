@@ -26,7 +26,7 @@ The open scenarios of the tunnel now have a constant assistance, as the daemon h
 
 ## Tried and reverted
 
-Each is the whole cure of a wrong answer that stays open, and leaves a sound crowd at the daemon's defaults without good fixes. We measured that cost, at any age on seed 11, and did not run the open cases under them.
+Each is the whole cure of a wrong answer. At first we measured only its cost, at any age on seed 11. [The third has since been taken](#which-cures-were-taken).
 
 | Wrong answer | Cure | `life/station`, 60 s | `life/stragglers`, 50 s |
 |---|---|---|---|
@@ -38,6 +38,18 @@ Each is the whole cure of a wrong answer that stays open, and leaves a sound cro
 Allowing for only one unheard device cost the stragglers a point. We left that out, since two go unheard for 4 s once in sixty times, and any four that may stand apart would have to prove their layout.
 For `--solo`, the second cure would be 10 km after every tunnel. We did not build it, because it would make "never worse than alone" trivial to pass.
 
+## Which cures were taken
+
+A cure stays out only if it leaves a sound station at the daemon's defaults without good fixes. These runs are virtual, on correlator outputs.
+
+| Cure | Its open case | A sound `life/station` | Taken |
+|---|---|---|---|
+| 68a51149: no pool narrows a bound | The 26 false claims of `heard_crowd_rides_under_a_repeater` go. The guest's case stays | 4.3% by beacons. It does not apply to a list | No |
+| 9cb39089: all peers may be wrong after a jump | All 36 breaches of `ten_under_a_liar_meet_a_larger_crowd` go | No good fix after the tunnel on seed 12, with or without a list. With one it had 92% | No |
+| 4552f8a1: five may always go unheard | All 6 breaches go | 82.1% before and 82.2% after, on seed 12 | [Yes](../bugs/known-55-unlisted-fifth.md) |
+| 1994efbb: no pool narrows a guest's bound | All 25 breaches go | It has no guests | [Yes](../bugs/beacons-list-only-a-crowd-of-liars.md#the-guest) |
+| 5b3bb5ab: a solo device allows for a crowd | No breach is left | It does not run solo | [Yes](../bugs/scribe-01-solo-run-under-a-liar-in-a-crowd.md) |
+
 ## An aimed search
 
 All runs are virtual, with an audit.
@@ -47,4 +59,4 @@ All runs are virtual, with an audit.
 | One to nine peers under a liar or a repeater, at 3 to 30 dB-Hz, half with a restart | 14 | No wrong fix or false claim |
 | A platform is moved by 25 to 1,000 m, before its train comes or as it goes | 5 | The same |
 | Six to eleven of a platform turn wrong after the train, and all ride | 4 | The same |
-| Eleven come under a repeater at their own place, and ride off with a device at 8 to 15 dB-Hz | 30 | Two have wrong fixes, both at 9 dB-Hz and 12 m/s. This is a known issue |
+| Eleven come under a repeater at their own place, and ride off with a device at 8 to 15 dB-Hz | 30 | Two have wrong fixes, both at 9 dB-Hz and 12 m/s. This was [mended later](../bugs/a-confirmation-outlived-its-evidence.md) |

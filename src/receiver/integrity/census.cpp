@@ -10,7 +10,7 @@ namespace {
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
 constexpr std::size_t kMostNeighbours = 4096;
-// The five who expose a repeater do not lose all their datagrams for so long.
+// Five witnesses do not lose all their datagrams for so long.
 constexpr double kAllLateS = static_cast<double>(kMostLostInARow) / kEnvelope.repeater_devices;
 
 double real(std::size_t count) { return static_cast<double>(count); }
@@ -126,6 +126,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   witnesses.listed_fifth = std::max(fifth_of(witnesses.neighbours), former_crowds_.most_wrong());
   witnesses.allowed_fifth = draws_.most_wrong();
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
+  witnesses.present = neighbours();
   std::size_t heard = 0;
   late_link_.hear(sample);
   const bool is_link_late = late_link_.is_shown(sample.age_s - kAllLateS, sample.age_s);
@@ -133,7 +134,6 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   const int least_timely = least_timely_messages();
   for (auto& [id, neighbour] : neighbours_) {
     if (!knows_time) neighbour.record.doubt_clock();
-    if (!is_link_late || !neighbour.late.excludes_for_window()) witnesses.present.push_back(id);
     if (neighbour.record.is_heard()) {
       ++heard;
       add_heard(neighbour.record, least_timely, is_link_late, witnesses);
@@ -166,10 +166,6 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
       kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs) witnesses.known = witnesses.undecided = 0;
   const bool is_budget_wide = witnesses.is_link_wide;
-  // The devices that expose a wide repeater need the links of witnesses too.
-  const std::size_t late = neighbours_.size() - witnesses.present.size();
-  if (!sample.is_discovered && late > 0 && witnesses.neighbours < late + kEnvelope.repeater_devices)
-    witnesses.is_link_wide = false;
   // A small group that hears several strangers may have met a crowd of any size.
   if (sample.list_is_late && witnesses.neighbours < kEnvelope.sound_neighbours) {
     witnesses.is_crowd = true;

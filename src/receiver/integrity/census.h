@@ -33,7 +33,8 @@ struct Witnesses {
   bool may_hide_crowd = false;    // beacons have never listed ten, though ten may have been witnesses
   bool may_have_had_ten = false;  // witnesses, at some time since the process started
 
-  // The neighbours that may have had a witness's link at some time in this window, heard or not. Sorted.
+  // The neighbours that may be among a repeater's five. Lateness excludes none, since five can lose all their
+  // datagrams for 4 s while an outsider repeats them too late. Sorted.
   std::vector<DeviceId> present{};
   std::size_t unlisted = 0;  // more that may have come and lost every datagram, up to a repeater's five
 

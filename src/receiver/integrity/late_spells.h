@@ -15,20 +15,14 @@ class LateSpells {
   void advance_to(double now_s);
   void forget() { spells_.clear(); }
 
-  bool excludes_now() const { return excludes_since(now_s_); }
-  // Whether that holds from the start of this epoch's window on. A repeater needs its five only while it is
-  // on, and any moment of it can move the fix.
-  bool excludes_for_window() const;
+  bool excludes_now() const { return !spells_.empty(); }
 
  private:
   struct Spell {
     double from_s = 0;
     double to_s = 0;
   };
-  bool excludes_since(double from_s) const;
-
-  std::vector<Spell> spells_;  // sorted by their starts
-  double now_s_ = 0;
+  std::vector<Spell> spells_;
 };
 
 }  // namespace canopy::integrity

@@ -242,8 +242,8 @@ TEST(Census, TheLateLeaveRoomForTenWitnessesOnlyIfTheListHasTenMore) {
   }
 }
 
-// It is sent at 0.1 s, after the first window has begun, and is over 4 s old at the fourth census.
-TEST(Census, ALateDatagramOfAnyKindExcludesItsSenderFromAWideRepeaterInTheWindowsWithinFourSeconds) {
+// Five of these may be an outsider's copies of lost datagrams.
+TEST(Census, LateDatagramsExcludeNoSenderFromAWideRepeater) {
   std::vector<DeviceId> ids(kMostLostInARow);
   std::iota(ids.begin(), ids.end(), 1);
   for (const bool knows_time : {true, false}) {
@@ -255,9 +255,8 @@ TEST(Census, ALateDatagramOfAnyKindExcludesItsSenderFromAWideRepeaterInTheWindow
         if (second == 1) sample.voices.push_back({id, 1, 1, 1.1, 1.0, 0.9, true});
       }
       const Witnesses witnesses = census.count(300, sample, knows_time);
-      const bool may_expose = !knows_time || second == 1 || second > 3;
-      EXPECT_EQ(witnesses.is_link_wide, may_expose) << second;
-      EXPECT_EQ(witnesses.present.size(), may_expose ? ids.size() : 0) << second;
+      EXPECT_TRUE(witnesses.is_link_wide) << second;
+      EXPECT_EQ(witnesses.present.size(), ids.size()) << second;
     }
   }
 }

@@ -19,23 +19,14 @@ LateSpells after(const std::vector<link::Voice>& voices, double now_s = kNowS) {
   return spells;
 }
 
-TEST(LateSpells, OneDatagramCoversAWindowOnlyIfItWasSentInTheThreeSecondsBefore) {
-  for (const double sent_s : {7.3, 9.8}) EXPECT_TRUE(after({late_voice(sent_s)}).excludes_for_window());
-  for (const double sent_s : {6.9, 10.01}) EXPECT_FALSE(after({late_voice(sent_s)}).excludes_for_window());
+TEST(LateSpells, ADatagramExcludesItsSenderForFourSeconds) {
   EXPECT_TRUE(after({late_voice(10.2)}).excludes_now());
   EXPECT_FALSE(after({late_voice(6.9)}).excludes_now());
 }
 
-TEST(LateSpells, TwoDatagramsShareAWindowIfTheyLeaveNoGap) {
-  EXPECT_TRUE(after({late_voice(6.5), late_voice(10.2)}).excludes_for_window());
-  EXPECT_TRUE(after({late_voice(10.2), late_voice(6.5)}).excludes_for_window());
-  EXPECT_FALSE(after({late_voice(6.1), late_voice(10.2)}).excludes_for_window());
-}
-
-TEST(LateSpells, AStampThatMayLagMayHaveBeenSentWithinTheWindow) {
+TEST(LateSpells, AStampThatMayLagStillExcludesItsSender) {
   const link::Voice lagging{.read_s = 11.1, .age_s = 1.4, .least_transit_s = 0.85, .is_dated = true};
   EXPECT_TRUE(after({lagging}).excludes_now());
-  EXPECT_FALSE(after({lagging}).excludes_for_window());
 }
 
 TEST(LateSpells, ReplaysUndatedDatagramsAndThoseFromBeforeTheStartExcludeNoOne) {

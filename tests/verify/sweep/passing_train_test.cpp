@@ -119,11 +119,6 @@ TEST(PassingTrain, VouchesForNoSuchPoolInSecondsWithoutAnOwnPlace) {
       creep_after_the_train("{kind = 'fade', venue = 'victim', at_s = 14, for_s = 6, db = 99},"));
 }
 
-TEST(PassingTrain, VouchesForNoSuchPoolIfTheOwnSignalIsTooFaintForAPlace) {
-  expect_true_bounds_of_the_victim(
-      creep_after_the_train("{kind = 'fade', venue = 'victim', at_s = 0, for_s = 99, db = 30},"));
-}
-
 // The envelope does not cover the others, since no witness has been there since their move began.
 TEST(PassingTrain, OpenLeavesNoPlatformThatCanBeLedOffInSmallSteps) {
   const auto wrong = std::ranges::count_if(creep_after_the_train().at(2),

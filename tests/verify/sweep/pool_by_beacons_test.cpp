@@ -28,12 +28,13 @@ struct Fixes {
 };
 
 // Peers that stand close together cannot show that they are under no repeater.
-Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "", int radius_m = 100) {
+Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "", int radius_m = 100,
+                   int peers_dbhz = 22) {
   const world::World world(world::parse_scenario(fmt::format(
       "duration_s = {0}\nlink = {{multicast = true, listed = false}}\n"
       "venue = [{{name = 'one', devices = 1, radius_m = 10, churn_per_min = 0, cn0_dbhz = [{1}, {1}]}},"
-      "{{name = 'peers', devices = 11, radius_m = {3}, churn_per_min = 0, cn0_dbhz = [22, 24]}}]\n{2}",
-      duration_s, own_dbhz, more, radius_m)));
+      "{{name = 'peers', devices = 11, radius_m = {3}, churn_per_min = 0, cn0_dbhz = [{4}, {5}]}}]\n{2}",
+      duration_s, own_dbhz, more, radius_m, peers_dbhz, peers_dbhz + 2)));
   const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
   Fixes fixes;
   for (const auto& [epoch, second] : seconds.at(1)) {
@@ -84,8 +85,8 @@ TEST(PoolByBeacons, LosesItsConfirmationByAStep) {
 
 TEST(PoolByBeacons, CannotCreepAwayFromAFaintSignal) {
   std::string creep;
-  for (int k = 1; k <= 12; ++k) creep += liars(14 * k, 30 + k) + "heading_deg = 90\n";
-  const Fixes fixes = among_eleven(6, 43, creep);
+  for (int k = 1; k <= 12; ++k) creep += liars(10 * k, 30 + k) + "heading_deg = 90\n";
+  const Fixes fixes = among_eleven(6, 43, creep, 100, 32);
   EXPECT_GT(count_from(fixes.narrow, 25), 0);
   EXPECT_GE(count_from(fixes.all, 31), 10);
   EXPECT_EQ(fixes.wrong.size(), 0U);
