@@ -44,7 +44,7 @@ function(canopy_test name)
   target_compile_definitions(${name}_test PRIVATE CANOPY_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   CANOPY_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   # CTest starts the costliest first, so the suites with the longest tests do not end a run on a few cores.
-  set(longest_last pool promises device sweep simulation)
+  set(longest_last promises device sweep simulation pool)
   list(FIND longest_last ${name} rank)
   math(EXPR cost "${rank} + 1")
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES TEST_PREFIX ${name}.
