@@ -192,6 +192,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Changed tests, from ef1c6463 to 182d96dd](testing/eighth-review-of-changed-tests.md)
 - [Changed tests, from 182d96dd to 1c8733aa](testing/ninth-review-of-changed-tests.md)
 - [Changed tests, from a144a07f to 76e1c100](testing/tenth-review-of-changed-tests.md)
+- [Changed tests, from ef1c6463 to a144a07f](testing/eleventh-review-of-changed-tests.md)
+- [The core's promises at fb41720f](testing/promises-through-suspends.md)
+- [The operator's tools at fb41720f](testing/upgrades-and-key-histories.md)
 - [Figures of earlier commits](testing/figures-of-earlier-commits.md)
 - [A new user's trial](testing/new-user-trial.md)
 - [Trying to break a rider's day](testing/breaking-the-riders-day.md)

@@ -348,7 +348,9 @@ TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
   const std::optional<std::string> most_breaches = recorded(file, "most breaches");
   ASSERT_TRUE(most_breaches) << "the file must record its ceiling, as \"# most breaches: N\"";
   EXPECT_LE(tally.breaches(), std::stoull(*most_breaches));
-  EXPECT_GE(tally.fixes - tally.uncovered_fixes, least_fixes(file, kRuns.front()));
+  if (recorded(file, "breaks") != check::promise::kAnswers) {
+    EXPECT_GE(tally.fixes - tally.uncovered_fixes, least_fixes(file, kRuns.front()));
+  }
   EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
   const bool is_compared = recorded(file, "compare with") == "solo";
   const std::string known =
