@@ -40,6 +40,7 @@ struct Neighbourhood::State {
   std::optional<Relative> describe(int slot, LocalNs instant) const;
   Vec2 velocity_m_s(int slot, LocalNs instant) const;
   std::optional<double> reach_share(DeviceId peer) const;
+  std::unique_ptr<State> after_suspend(LocalNs now) const;
 
   Survey survey;
   Clocks clocks;
@@ -59,6 +60,8 @@ struct Neighbourhood::State {
   std::shared_ptr<const hal::Site> site;
   double link_range_m = kUnknownReachM;
   bool has_peers = false;
+  std::optional<std::vector<DeviceId>> neighbours;
+  std::uint64_t undated_before = 0;  // the last suspend
   hal::BarometerSample last_barometer;
   BarometerClimb climb;
 
@@ -128,7 +131,22 @@ std::optional<double> Neighbourhood::State::reach_share(DeviceId peer) const {
   return distance_m / std::max(tracker.longest_range_m(), 1e-9);
 }
 
+// Measurements age by the oscillator, which has stood still while anyone may have moved.
+std::unique_ptr<Neighbourhood::State> Neighbourhood::State::after_suspend(LocalNs now) const {
+  auto fresh = std::make_unique<State>(survey.node(kSelf).id);
+  hal::Readings list;
+  list.neighbours = fresh->neighbours = neighbours;
+  fresh->survey.add_readings(list, now);
+  fresh->session_places = session_places;
+  fresh->site = site;
+  fresh->link_range_m = link_range_m;
+  fresh->has_peers = has_peers;
+  fresh->undated_before = undated_before + survey.undated_rangings();
+  return fresh;
+}
+
 void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
+  if (readings.slept_s > 0) state_ = state_->after_suspend(now);
   state_->survey.add_readings(readings, now);
   for (const hal::RangingResult& result : readings.ranging) {
     const std::optional<Ranging> ranging = to_ranging(result);
@@ -143,6 +161,7 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   if (readings.assistance && readings.assistance->link_range_m > 0)
     state_->link_range_m = std::min(readings.assistance->link_range_m, kUnknownReachM);
   if (readings.site) state_->site = readings.site;
+  if (readings.neighbours) state_->neighbours = readings.neighbours;
   if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
   if (!readings.barometer.empty()) state_->last_barometer = readings.barometer.back();
 }
@@ -256,7 +275,9 @@ double Neighbourhood::ranging_reach_m() const { return state_->tracker.longest_r
 
 OwnMotion Neighbourhood::own_motion() const { return state_->motion; }
 
-std::uint64_t Neighbourhood::undated_rangings() const { return state_->survey.undated_rangings(); }
+std::uint64_t Neighbourhood::undated_rangings() const {
+  return state_->undated_before + state_->survey.undated_rangings();
+}
 
 RangingState Neighbourhood::ranging_state() const {
   const State& state = *state_;

@@ -96,6 +96,16 @@ TEST_F(Pair, CarriesOnWhenTheInstantJumps) {
   EXPECT_LE(std::abs(run(5, 7).clock_offset_ns - offset_ns(instant(6))), 2);
 }
 
+TEST_F(Pair, RangesFromBeforeASuspendBoundNothingAfterIt) {
+  run(0, 5);
+  hal::Readings wake;
+  wake.slept_s = 60;
+  own_.add_readings(wake, instant(5));
+  EXPECT_FALSE(solve(5));
+  EXPECT_GT(own_.geometry_error(std::array<Share, 2>{{{1, 0.5}, {2, 0.5}}}, {}).ambiguity_m, 1000);
+  EXPECT_LE(std::abs(run(6, 8).clock_offset_ns - offset_ns(instant(7))), 2);
+}
+
 TEST_F(Pair, RefusesMalformedReportsAndItsOwn) {
   Bytes bytes = report(0);
   EXPECT_FALSE(own_.add_report(1, bytes, instant(0)));
