@@ -17,3 +17,5 @@ the range of the time allows the assistance's. It lies in the device, so it serv
 
 **Set aside.** Searching the systems of both epochs would leave a morning's bulletin out of force. Starting again after every long sleep would lose a device whose wall
 clock is wrong by more than a search covers. Counting the sleep without the assistance's word would lose a recording, which goes on where it stopped.
+
+**Later.** The daemon also hands over the morning's records with its first assistance, where it could wait 10 s for its next look at the file.

@@ -13,3 +13,10 @@ Open ranging requests are dropped.
 **Test.** `LinkReplay.WhatWasHeldBackOverASuspendIsRefusedAndTheLinkGoesOn`.
 
 **Cost.** A challenge that is sent to a peer before its first datagram after the wake may have to be sent again.
+
+## What else ages by the count
+
+- **Ranges.** After a sleep of 60 s, the ranges from before it still bounded a pair's geometry to 21 m. The neighbourhood now starts again after any suspend, as after a restart.
+  `Pair.RangesFromBeforeASuspendBoundNothingAfterIt` shows it.
+- **A pool's credit.** The own signal's confirmation of a pool, and a crowd's word for it, lapse after a gap on the count. A suspend now ends both. This was found by reading, and has no test.
+- **Sound as they were.** Ranges to anchors also age by epochs, the own signal's track counts the signal's time, and a guest forgets its clock.

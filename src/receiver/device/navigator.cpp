@@ -81,6 +81,7 @@ void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
   const bool is_first_height = !barometer_ && !readings.barometer.empty();
   if (!readings.barometer.empty()) barometer_ = readings.barometer.back();
   accelerometer_.add(readings.acceleration);
+  if (readings.slept_s > 0) monitor_.note_suspend();
   if (readings.assistance) monitor_.assist(*readings.assistance);
   if (readings.assistance || (assisted_ && is_first_height)) {
     hal::Assistance assistance = readings.assistance.value_or(tracker().assistance());

@@ -212,6 +212,11 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
     setting.lately.push_back(region_of(place));
 }
 
+void Monitor::note_suspend() {
+  vouched_ = {};
+  if (pool_check_.has_begun()) pool_check_.contradict();
+}
+
 integrity::VouchedPool::Sighting Monitor::sighting_of(const Setting& setting, const Solution& pool) const {
   return {age_s_, setting.reference.moved(pool.position_m).ecef, setting.velocity_m_s + pool.velocity_m_s,
           std::sqrt(pool.expected_m2.topLeftCorner<2, 2>().trace())};

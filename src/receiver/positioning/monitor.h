@@ -30,6 +30,8 @@ class Monitor {
   // As it comes, without the barometer's height.
   void assist(const hal::Assistance& assistance);
   void hear(const link::Received& received);
+  // The oscillator has stood still, so nothing shows that the pool has stayed with the device.
+  void note_suspend();
 
   // The device's own grid, and what it takes to read it on its own axes.
   struct Own {
