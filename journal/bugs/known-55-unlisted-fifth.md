@@ -19,7 +19,7 @@
 | With 14 | 97, 91% | 36, 12% |
 | `life/stragglers`, seed 11 | 66% | 1% |
 
-The two middle rows also have the allowance for a storm, which came in between and takes a station's median bound from 42 to 54 m. We did not measure them apart.
+The two middle rows also have other commits that came in between, which we did not measure apart. By 25cd1400, after further changes elsewhere, they were 99 and 90%, and 81 and 72%.
 
 **What failed:** Allowing for only one leaves two unheard once in sixty times.
 

@@ -9,7 +9,7 @@
 **Fix:** In an epoch without a pool, the own place keeps the pool's track (ad10dfce). The pool must come back on that track, and the own signal must confirm it anew.
 A device that is too faint for a place of its own still loses the credit.
 
-**Test:** `PassingTrain.LeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks` asks for bounds under 250 m. Its 75 m stay an expected failure, because of [the allowance for five unheard](known-55-unlisted-fifth.md).
+**Test:** `PassingTrain.LeavesAPlatformItsNarrowBoundsThroughAnOutageOfItsLinks`, which was an expected failure.
 `PassingTrain.VouchesForNoPlatformThatJumps…` guards the other side.
 
 **Cost:** None is known.

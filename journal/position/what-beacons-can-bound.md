@@ -60,3 +60,4 @@ All runs are virtual, with an audit.
 | A platform is moved by 25 to 1,000 m, before its train comes or as it goes | 5 | The same |
 | Six to eleven of a platform turn wrong after the train, and all ride | 4 | The same |
 | Eleven come under a repeater at their own place, and ride off with a device at 8 to 15 dB-Hz | 30 | Two have wrong fixes, both at 9 dB-Hz and 12 m/s. This was [mended later](../bugs/a-confirmation-outlived-its-evidence.md) |
+| At 25cd1400, eleven turn wrong or creep beside a device at 6 to 22 dB-Hz, with a restart, a partition or an outage, and half with a ride | 16 | No wrong fix. Three have one false count of wrong peers, under a move too small to show. That is a known issue |

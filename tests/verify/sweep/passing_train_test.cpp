@@ -40,7 +40,6 @@ Counts after_the_train(std::string_view event, int radius_m = 90) {
   return counts;
 }
 
-// The allowance for a repeater's five who may go unheard costs the rest, here and after an outage.
 TEST(PassingTrain, LeavesASoundPlatformItsNarrowBounds) {
   const Counts counts = after_the_train("");
   EXPECT_GE(counts.placed, 100);
