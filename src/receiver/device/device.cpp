@@ -184,8 +184,13 @@ class Device::Core {
       lacks_delay_ = !(told->sample_delay_s.value_or(INFINITY) <= hal::kMostSampleDelayS);
       is_mistuned_ = !(std::abs(told->frequency_ppm) + told->frequency_limit_ppm <= kMostOscillatorPpm);
     }
-    if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
+    if (readings.neighbours) {
+      link_.set_neighbours(*readings.neighbours);
+      is_list_exact_ = readings.neighbours_are_exact;
+    }
+    // The link also renews the list when the hardware has given none, as for new keys.
     readings.neighbours = link_.take_neighbours();
+    readings.neighbours_are_exact = is_list_exact_;
     readings.foreign_timestamps |= settings_.guest || navigator_.tracker().refutes_timestamps();
     if (readings.assistance) link_.set_ranging_sessions(readings.assistance->ranging_partners);
     const LocalNs stepped_at = navigator_.tracker().stepped_at();
@@ -536,6 +541,7 @@ class Device::Core {
   bool is_too_slow_ = false;    // its processor, at the start of this step
   bool lacks_delay_ = false;    // no delay of the samples is stated, or one that leaves no time for a fix
   bool is_mistuned_ = false;    // the assistance has the oscillator further off than any correlator follows
+  bool is_list_exact_ = false;
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come

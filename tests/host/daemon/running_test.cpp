@@ -59,6 +59,19 @@ TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
   for (Running& daemon : daemons) EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
 }
 
+TEST_F(Daemons, AReloadLeavesAShortListOfPeersItsNarrowBound) {
+  generate(1, 25, 38);
+  const Running daemon(playing(1) + Words{"--peers", "2=" + own_address(4702)});
+  watch(1);
+  ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
+  daemon.signal(SIGHUP);
+  ASSERT_TRUE(await(1, 4, is_fix)) << daemon.printed();
+  for (const hal::Output& output : outputs_[1]) {
+    EXPECT_TRUE(!is_fix(output) || output.fix.bound_h_m < 1000)
+        << output.epoch << ": " << output.fix.bound_h_m;
+  }
+}
+
 // Device 2 cannot tell this from a neighbour that is switched off.
 TEST_F(Daemons, AnIdThatANeighboursListLacksIsNamedByThatNeighbour) {
   generate(2, 25);
