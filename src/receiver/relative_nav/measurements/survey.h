@@ -3,6 +3,7 @@
 
 #include "relative_nav/measurements/changes.h"
 #include "relative_nav/measurements/dead_reckoning.h"
+#include "relative_nav/measurements/motion_gate.h"
 #include "relative_nav/measurements/report.h"
 #include "relative_nav/measurements/stamp_clock.h"
 
@@ -129,6 +130,7 @@ class Survey {
   std::uint64_t undated_rangings_ = 0;
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
   bool known_foreign_ = false;   // as the last readings said of this device's timestamps
+  MotionGate motion_gate_;
   LocalNs height_at_ = 0;
   std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;

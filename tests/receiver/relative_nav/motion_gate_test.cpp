@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "relative_nav/measurements/survey.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// From second 1 to second 3, by a sensor that gives this speed at each tenth of a second.
+double reckoned_m(const std::function<double(int)>& speed_m_s) {
+  hal::Readings readings;
+  for (int tick = 0; tick <= 30; ++tick)
+    readings.motion.push_back({100 * kNsPerMs * tick, speed_m_s(tick), 0});
+  Survey survey(1);
+  survey.add_readings(readings, 3 * kNsPerSecond);
+  const DeadReckoning& track = survey.node(kSelf).track;
+  return (track.position_m(3 * kNsPerSecond) - track.position_m(kNsPerSecond)).x();
+}
+
+TEST(MotionGate, FailedReadingsDoNotMoveAWalker) {
+  for (const double failed_m_s : {655.35, -327.68, 99.99, 32.767}) {
+    EXPECT_NEAR(reckoned_m([&](int tick) { return tick == 15 ? failed_m_s : 1; }), 2, 0.01);
+    EXPECT_NEAR(reckoned_m([&](int tick) { return tick / 4 == 4 ? failed_m_s : 1; }), 2, 0.01);
+    EXPECT_NEAR(reckoned_m([&](int tick) { return tick < 9 ? failed_m_s : 1; }), 2, 0.01);
+  }
+}
+
+TEST(MotionGate, ASprintAndAVehicleAreFollowed) {
+  EXPECT_NEAR(reckoned_m([](int tick) { return tick > 20 ? 9 : 0; }), 9, 0.01);
+  EXPECT_NEAR(reckoned_m([](int tick) { return tick; }), 41, 0.01);
+  EXPECT_NEAR(reckoned_m([](int) { return 110; }), 220, 0.01);
+}
+
+}  // namespace
+}  // namespace canopy::relative_nav
