@@ -3,6 +3,7 @@
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include "client/json.h"
 #include "daemon/ports/publisher.h"
@@ -420,6 +421,13 @@ TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
   EXPECT_THAT(ask({"GET /metrics?x=1 HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(ask({"GET /other HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 404"));
   EXPECT_EQ(ask({std::string(20'000, 'x'), "\r\n\r\n"}), "");
+}
+
+TEST_F(Ports, TheMetricsSocketIsOpenToAllWhateverTheUmask) {
+  const mode_t before = ::umask(022);
+  const StatusPort port(endpoint_, poller_, [] { return Status{}; });
+  ::umask(before);
+  EXPECT_EQ(std::filesystem::status(endpoint_.text()).permissions(), std::filesystem::perms{0666});
 }
 
 TEST_F(Ports, ScrapesThatConnectTogetherAreAllAnswered) {

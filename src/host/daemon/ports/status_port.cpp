@@ -94,6 +94,8 @@ StatusPort::StatusPort(const std::filesystem::path& folder, Poller& poller, std:
 
 StatusPort::StatusPort(const os::Endpoint& endpoint, Poller& poller, std::function<Status()> status)
     : listener_(os::listen_stream(endpoint)), poller_(poller), status_(std::move(status)) {
+  if (os::Endpoint::is_path(endpoint.text()) && ::chmod(endpoint.text().c_str(), 0666) != 0)
+    os::fail("cannot open " + endpoint.text() + " to all users");
   poller_.watch(listener_.get(), [this] { accept(); });
 }
 
