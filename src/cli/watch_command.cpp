@@ -1,8 +1,12 @@
 #include <fmt/core.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "cli/commands.h"
 #include "client/client.h"
 #include "client/json.h"
+#include "os/backlog.h"
 #include "os/descriptor.h"
 
 namespace canopy::cli {
@@ -13,15 +17,48 @@ struct Request {
   std::uint64_t epochs = std::numeric_limits<std::uint64_t>::max();
 };
 
+// Standard output, whose reader may stall.
+class Printer {
+ public:
+  void print(const hal::Output& output, const client::Due& due) {
+    if (!has_unread_text()) unread_fixes_ = 0;
+    std::string line;
+    if (output.status != hal::Status::kFix) {
+      client::append_json(line, output);
+    } else if (unread_fixes_ < kMostUnreadFixes) {
+      ++unread_fixes_;
+      client::append_json(line, output, {}, due.earliest_ns - os::suspended_ns(), due.earliest_ns,
+                          due.doubt_ns);
+    } else {
+      hal::Output late = hal::missed(output.device, output.epoch, hal::Reason::kLate);
+      late.unlisted_leap_seconds = output.unlisted_leap_seconds;
+      client::append_json(line, late);
+    }
+    if (std::fputs(line.c_str(), stdout) < 0 || std::fflush(stdout) != 0)
+      os::fail("cannot write the outputs");
+  }
+
+ private:
+  static constexpr int kMostUnreadFixes = 2;
+
+  bool has_unread_text() const {
+    struct stat file {};
+    if (::fstat(out_.get(), &file) != 0) return false;
+    if (S_ISSOCK(file.st_mode)) return os::has_unread_bytes(out_);
+    int bytes = 0;
+    return S_ISFIFO(file.st_mode) && ::ioctl(out_.get(), FIONREAD, &bytes) == 0 && bytes > 0;
+  }
+
+  os::Descriptor out_{::dup(STDOUT_FILENO)};
+  int unread_fixes_ = 0;
+};
+
 void watch(const Request& request) {
+  Printer printer;
   std::uint64_t printed = 0;
   client::Client client;
   client.add(client::kAnyDevice, request.endpoint, [&](const hal::Output& output) {
-    if (printed++ >= request.epochs) return;
-    std::string line;
-    client::append_json(line, output);
-    if (std::fputs(line.c_str(), stdout) < 0 || std::fflush(stdout) != 0)
-      os::fail("cannot write the outputs");
+    if (printed++ < request.epochs) printer.print(output, client.due());
   });
   const std::int64_t patience_ends_ns = os::monotonic_ns() + 3 * kNsPerSecond;
   while (printed == 0 && os::monotonic_ns() < patience_ends_ns) client.poll(200);

@@ -84,6 +84,7 @@ class Client::State {
   }
 
   std::int64_t arrival_ns() const { return arrival_ns_; }
+  Due due() const { return due_; }
 
  private:
   std::int64_t arrive() {
@@ -146,11 +147,11 @@ class Client::State {
     if (line && line->due_monotonic_ns) {
       connection.refused = false;
       connection.sequencer.set_connected(true);
-      const std::int64_t due_ns =
-          line->due_boottime_ns.value_or(*line->due_monotonic_ns + os::suspended_ns());
+      due_ = {line->due_boottime_ns.value_or(*line->due_monotonic_ns + os::suspended_ns()),
+              line->due_doubt_ns};
       arrive();
       connection.sequencer.note_slew(os::slewed_ns());
-      connection.sequencer.receive(line->output, {due_ns, line->due_doubt_ns}, [this] { return arrive(); });
+      connection.sequencer.receive(line->output, due_, [this] { return arrive(); });
     } else if (const std::optional<std::string> why = parse_refusal(text)) {
       if (std::exchange(connection.refused, true)) return;
       refusals_ += fmt::format("{}the canopyd at {} refuses this reader: {}", refusals_.empty() ? "" : "; ",
@@ -182,6 +183,7 @@ class Client::State {
   std::set<std::pair<std::int64_t, DeviceId>> wakes_;
   std::array<char, 16384> chunk_{};
   std::int64_t arrival_ns_ = 0;
+  Due due_;
   std::string refusals_;  // yet to be thrown
 };
 
@@ -200,6 +202,8 @@ void Client::expect(DeviceId device, Epoch epoch, std::int64_t due_monotonic_ns)
 void Client::remove(DeviceId device) { state_->remove(device); }
 
 std::int64_t Client::arrival_ns() const { return state_->arrival_ns(); }
+
+Due Client::due() const { return state_->due(); }
 
 void Client::poll(int timeout_ms) { state_->poll(timeout_ms); }
 

@@ -12,7 +12,7 @@ namespace canopy::client {
 
 inline constexpr const char* kDefaultEndpoint = "127.0.0.1:4710";
 
-// Not thread-safe. Of its Client, a handler may call arrival_ns() alone.
+// Not thread-safe. Of its Client, a handler may call only arrival_ns() and due().
 class Client {
  public:
   Client();
@@ -30,6 +30,8 @@ class Client {
   void poll(int timeout_ms);
   // Inside a handler: the instant that was held against the deadline (CLOCK_MONOTONIC).
   std::int64_t arrival_ns() const;
+  // Inside the handler of a fix: its deadline (CLOCK_BOOTTIME).
+  Due due() const;
 
  private:
   class State;
