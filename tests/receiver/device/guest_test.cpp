@@ -141,18 +141,24 @@ TEST(Guests, TakeNoTimeFromTheirAssistanceOrFromAFifthThatForgesIt) {
 }
 
 TEST(Guests, KeepTheirBoundsOnARideThatOnlyRangesShow) {
-  const Outcome outcome = run(
-      6, 34, kListed + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
-  EXPECT_GT(outcome.guests_fixing(24, 30), 0.5);
+  for (const std::string& link : {kListed, kMulticast}) {
+    SCOPED_TRACE(link);
+    const Outcome outcome = run(
+        6, 34, link + "event = [{kind = 'carry', at_s = 24, for_s = 10, among = 'guests', speed_m_s = 20}]");
+    EXPECT_GT(outcome.guests_fixing(24, 30), 0.5);
+  }
 }
 
 // Every range between two riders still fits, so only the riding hosts' windows and the others' ranges show
 // it.
 TEST(Guests, KeepTheirBoundsWhenMostOfTheirHostsStartToRideWithThem) {
-  const Outcome outcome = run(
-      6, 34, kListed + "event = [{kind = 'carry', at_s = 31.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
-  EXPECT_GT(outcome.guests_fixing(31, 32), 0.5);
-  EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
+  for (const std::string& link : {kListed, kMulticast}) {
+    SCOPED_TRACE(link);
+    const Outcome outcome = run(
+        6, 34, link + "event = [{kind = 'carry', at_s = 31.3, for_s = 0.7, share = 0.7, speed_m_s = 100}]");
+    EXPECT_GT(outcome.guests_fixing(31, 32), 0.5);
+    EXPECT_GT(outcome.verdict.tally.claims.at("pool_ride").checked, 0);
+  }
 }
 
 TEST(Guests, SoonAfterTheirStartMostFixAsTheirHostsStartToRide) {

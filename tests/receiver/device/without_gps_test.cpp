@@ -54,11 +54,13 @@ TEST(WithoutGps, FollowersFindTheirTunersOffsets) {
   EXPECT_GT(run("'E'", 4, 33, kDaemonDefaults, false, faint).tally.available.value(), 0.9);
 }
 
+std::string wrong_time(double time_s) {
+  return fmt::format("event = [{{kind = 'bad_assist', at_s = 0, for_s = 99, time_s = {:.1f}}}]", time_s);
+}
+
 TEST(WithoutGps, GalileoFindsATimeThatTheAssistanceHasWrongByWholePeriods) {
   for (const double time_s : {0.1, -0.3, 1.0}) {
-    const std::string event =
-        fmt::format("event = [{{kind = 'bad_assist', at_s = 0, for_s = 99, time_s = {:.1f}}}]", time_s);
-    EXPECT_GT(run("'E'", 1, 34, kNoCrowd + event).tally.available.value(), 0.95) << time_s;
+    EXPECT_GT(run("'E'", 1, 34, kNoCrowd + wrong_time(time_s)).tally.available.value(), 0.95) << time_s;
   }
 }
 
@@ -92,20 +94,50 @@ TEST(WithoutGps, ASuddenRideIsFollowed) {
   EXPECT_GT(verdict.tally.available.value(), 0.9);
 }
 
-TEST(WithoutGps, OpenSoloDevicesKeepOrdinaryBoundsWithoutAFixedList) {
-  const auto available = [](const char* systems, int devices, int duration_s, const std::string& rest) {
-    return run(systems, devices, duration_s, rest).tally.available.value();
-  };
-  const std::array shares{
-      available("'E', 'C'", 3, 36, kDaemonDefaults),
-      available("'E'", 1, 34, "event = [{kind = 'bad_assist', at_s = 0, for_s = 99, time_s = 1.0}]"),
-      available("'C'", 3, 34, "event = [{kind = 'clock_jump', at_s = 15, jump_us = 0.55}]")};
-  const double riding_share =
-      available("'C'", 3, 34, "event = [{kind = 'carry', at_s = 25, for_s = 99, speed_m_s = 60}]");
-  testing::expect_failure("share", [&] {
-    for (const double share : shares) EXPECT_GT(share, 0.95);
-    EXPECT_GT(riding_share, 0.9);
-  });
+// The same cases without a fixed list. Each is a test, so that one that fails hides none that passes.
+void expect_too_few_ordinary_bounds(const check::Tally& tally, double owed = 0.95) {
+  EXPECT_GT(tally.fixes, 0U);
+  testing::expect_failure("tally.available", [&] { EXPECT_GT(tally.available.value(), owed); });
+}
+
+check::Tally at_the_defaults(const std::string& systems) {
+  check::Tally tally = run(systems, 3, 36, kDaemonDefaults).tally;
+  EXPECT_GT(tally.fixes, 3U * 20);
+  return tally;
+}
+
+TEST(WithoutGps, OpenSoloDevicesKeepOrdinaryBoundsOnGalileo) {
+  expect_too_few_ordinary_bounds(at_the_defaults("'E'"));
+}
+
+TEST(WithoutGps, SoloDevicesKeepOrdinaryBoundsOnBeiDou) {
+  EXPECT_GT(at_the_defaults("'C'").available.value(), 0.95);
+}
+
+TEST(WithoutGps, OpenSoloDevicesKeepOrdinaryBoundsOnBothSystems) {
+  expect_too_few_ordinary_bounds(at_the_defaults("'E', 'C'"));
+}
+
+TEST(WithoutGps, SoloDevicesKeepOrdinaryBoundsWithATimeOnePeriodAhead) {
+  EXPECT_GT(run("'E'", 1, 34, wrong_time(0.1)).tally.available.value(), 0.95);
+}
+
+TEST(WithoutGps, SoloDevicesKeepOrdinaryBoundsWithATimeThreePeriodsBehind) {
+  EXPECT_GT(run("'E'", 1, 34, wrong_time(-0.3)).tally.available.value(), 0.95);
+}
+
+TEST(WithoutGps, OpenSoloDevicesKeepOrdinaryBoundsWithATimeOneSecondAhead) {
+  expect_too_few_ordinary_bounds(run("'E'", 1, 34, wrong_time(1.0)).tally);
+}
+
+TEST(WithoutGps, OpenSoloDevicesKeepOrdinaryBoundsAfterAStepOntoTheSidePeaks) {
+  expect_too_few_ordinary_bounds(
+      run("'C'", 3, 34, "event = [{kind = 'clock_jump', at_s = 15, jump_us = 0.55}]").tally);
+}
+
+TEST(WithoutGps, OpenSoloDevicesKeepOrdinaryBoundsOnASuddenRide) {
+  expect_too_few_ordinary_bounds(
+      run("'C'", 3, 34, "event = [{kind = 'carry', at_s = 25, for_s = 99, speed_m_s = 60}]").tally, 0.9);
 }
 
 }  // namespace

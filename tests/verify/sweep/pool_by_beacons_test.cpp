@@ -28,6 +28,8 @@ struct Fixes {
 };
 
 // Peers that stand close together cannot show that they are under no repeater.
+[[maybe_unused]] constexpr int kTightM = 15;
+
 Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "", int radius_m = 100,
                    int peers_dbhz = 22) {
   const world::World world(world::parse_scenario(fmt::format(
@@ -68,13 +70,15 @@ TEST(PoolByBeacons, IsConfirmedOnlyWhileTheOwnSignalShows) {
   EXPECT_GE(count_from(fixes.narrow, 25), 8);
 }
 
-TEST(PoolByBeacons, OfLiarsIsNotConfirmedWhateverTheirMove) {
+void expect_true_fixes_among_liars(int radius_m) {
   for (const int offset_m : {150, 300, 600}) {
-    const Fixes fixes = among_eleven(11, 20, liars(offset_m));
+    const Fixes fixes = among_eleven(11, 20, liars(offset_m), radius_m);
     EXPECT_GE(fixes.all.size(), 10U) << offset_m;
     EXPECT_EQ(fixes.wrong.size(), 0U) << offset_m;
   }
 }
+
+TEST(PoolByBeacons, OfLiarsIsNotConfirmedWhateverTheirMove) { expect_true_fixes_among_liars(100); }
 
 TEST(PoolByBeacons, LosesItsConfirmationByAStep) {
   const Fixes fixes = among_eleven(11, 35, no_signal(14) + liars(200, 18));
@@ -93,7 +97,7 @@ TEST(PoolByBeacons, CannotCreepAwayFromAFaintSignal) {
 }
 
 TEST(PoolByBeacons, OpenATightCrowdGivesNarrowBounds) {
-  const Fixes fixes = among_eleven(8, 25, "", 15);
+  const Fixes fixes = among_eleven(8, 25, "", kTightM);
   EXPECT_GE(count_from(fixes.all, 15), 8);
   testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 15), 8); });
 }
@@ -104,7 +108,9 @@ TEST(PoolByBeacons, IsConfirmedByAFaintSignalThatComesLateToACheapTuner) {
 }
 
 // On this seed the device's last epoch without a solution comes before its first range.
-TEST(PoolByBeacons, IsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
+check::Second after_a_first_solution_with_the_first_ranges(int radius_m) {
+  const std::string strong = fmt::format(
+      "{{name = 'strong', devices = 11, radius_m = {}, churn_per_min = 0, cn0_dbhz = [35, 37]}}", radius_m);
   const world::World world(world::parse_scenario(R"(
     seed = 453
     duration_s = 25
@@ -112,16 +118,62 @@ TEST(PoolByBeacons, IsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
     link = {multicast = true, listed = false}
     assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2, follows = false}
     clock = {carrier_offset_hz = [-1200, 1200]}
-    venue = [{name = "one", devices = 1, radius_m = 20, churn_per_min = 0, cn0_dbhz = [9, 9]},
-             {name = "strong", devices = 11, radius_m = 100, churn_per_min = 0, cn0_dbhz = [35, 37]}])"));
-  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
-  const check::Second& last = seconds.at(1).at(world.first_epoch() + 22);
+    venue = [{name = "one", devices = 1, radius_m = 20, churn_per_min = 0, cn0_dbhz = [9, 9]},)" +
+                                                 strong + "]"));
+  return seconds_of(world, {.signal = run::Signal::kCorrelator}).at(1).at(world.first_epoch() + 22);
+}
+
+TEST(PoolByBeacons, IsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
+  const check::Second last = after_a_first_solution_with_the_first_ranges(100);
   EXPECT_TRUE(last.fix);
   EXPECT_LT(last.bound_h_m, 300);
 }
 
 TEST(PoolByBeacons, OpenADeviceWithoutASignalHasANarrowBound) {
   const Fixes fixes = among_eleven(14, 20, no_signal(0));
+  EXPECT_GE(fixes.all.size(), 10U);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
+}
+
+TEST(PoolByBeacons, OpenATightCrowdIsConfirmedByGridsThatCannotBeLogged) {
+  const Fixes fixes = among_eleven(14, 25, event("one", "disk", 0, 999, "full = true"), kTightM);
+  EXPECT_GE(count_from(fixes.all, 15), 8);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 15), 8); });
+}
+
+TEST(PoolByBeacons, OpenATightCrowdIsConfirmedOnlyWhileTheOwnSignalShows) {
+  const Fixes fixes = among_eleven(14, 35, no_signal(12, 22), kTightM);
+  EXPECT_GE(count_from(fixes.all, 14) - count_from(fixes.all, 22), 7);
+  EXPECT_EQ(count_from(fixes.narrow, 14) - count_from(fixes.narrow, 22), 0);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 25), 8); });
+}
+
+TEST(PoolByBeacons, OfATightCrowdOfLiarsIsNotConfirmedWhateverTheirMove) {
+  expect_true_fixes_among_liars(kTightM);
+}
+
+TEST(PoolByBeacons, OpenATightCrowdLosesItsConfirmationByAStep) {
+  const Fixes fixes = among_eleven(11, 35, no_signal(14) + liars(200, 18), kTightM);
+  EXPECT_GE(count_from(fixes.all, 18), 10);
+  EXPECT_EQ(fixes.wrong.size(), 0U);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
+}
+
+TEST(PoolByBeacons, OpenATightCrowdIsConfirmedByAFaintSignalThatComesLateToACheapTuner) {
+  const Fixes fixes =
+      among_eleven(10, 75, "clock = {carrier_offset_hz = [500, 600]}\n" + no_signal(0, 40), kTightM);
+  EXPECT_GE(count_from(fixes.all, 70), 4);
+  testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 70), 4); });
+}
+
+TEST(PoolByBeacons, OpenATightCrowdIsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
+  const check::Second last = after_a_first_solution_with_the_first_ranges(40);
+  EXPECT_TRUE(last.fix);
+  testing::expect_failure("last.bound_h_m", [&] { EXPECT_LT(last.bound_h_m, 300); });
+}
+
+TEST(PoolByBeacons, OpenATightCrowdGivesADeviceWithoutASignalANarrowBound) {
+  const Fixes fixes = among_eleven(14, 20, no_signal(0), kTightM);
   EXPECT_GE(fixes.all.size(), 10U);
   testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
 }
