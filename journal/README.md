@@ -8,6 +8,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 [bugs/](bugs/) has a file for each bug: who found it, how it showed, its cause, its fix and its test. A file's name mostly starts with the tester that found it. The testers are models.
 A file tells how its bug stood when it was last worked on, whatever its name. [Known issues](../README.md#known-issues) lists those that are open.
 [Verdicts on suspected bugs](suspected-bugs.md) says which suspicions have been tried, and [another table](manual-caveats.md) judges the manual's caveats. [A third](leads-on-keys-and-files.md) has the leads about keys and files.
+[Verdicts on the known faults](verdicts-on-known-faults.md) says which of 61 faults of ef1c6463 are mended.
 
 ## Correlating, acquiring and finding the time
 
@@ -193,6 +194,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Changed tests, from 182d96dd to 1c8733aa](testing/ninth-review-of-changed-tests.md)
 - [Changed tests, from a144a07f to 76e1c100](testing/tenth-review-of-changed-tests.md)
 - [Changed tests, from ef1c6463 to a144a07f](testing/eleventh-review-of-changed-tests.md)
+- [Changed tests, from fb41720f to eb70dc82](testing/twelfth-review-of-changed-tests.md)
 - [The core's promises at fb41720f](testing/promises-through-suspends.md)
 - [The operator's tools at fb41720f](testing/upgrades-and-key-histories.md)
 - [Promises that got weaker](weakened-promises.md)
