@@ -8,9 +8,9 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | | Subject | Verdict | What was tried | Entry |
 |---|---|---|---|---|
 | K1 | A spoofed group stays wrong while a crowd's beacons are lost | Open | The cure, 9cb39089, leaves a station no good fix after a tunnel, and was undone. The README now gives the true duration | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
-| K2 | The README gave tests' offsets as limits of the error | Mended | Its four cases, K52 to K55, no longer break a bound. The row that stays gives the whole move | [Beacons](position/what-beacons-can-bound.md) |
+| K2 | The README gave tests' offsets as limits of the error | Mended | The four scenarios of K52 to K55 no longer break a bound. The row that stays gives the whole move | [Beacons](position/what-beacons-can-bound.md) |
 | K3 | A restart in a partition forgets the sound neighbours | Mended | `FormerCrowds` is still not stored, but under ten peers narrow no bound, and more need the own signal's confirmation. Aimed runs with restarts had no wrong fix. K53 has the false claims that remain | [Beacons](position/what-beacons-can-bound.md#an-aimed-search) |
-| K4 | Twins were offered as excuses for covered wrong fixes | Open | Five of the six rows have lost their broken bounds. The sixth is K51, and its row says that it breaks the contract | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
+| K4 | Twins were offered as excuses for covered wrong fixes | Open | The scenarios of five rows keep their bounds, though K54 has a new case. The sixth is K51, and its row says that it breaks the contract | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
 | K5 | The roll call's counts had a risk of 1e-3 | Open | They now share 1e-9. A crowd that has only just come is still uncounted, and nothing was tried for that | [Roll call](bugs/auditor-09-roll-call-undercounts.md) |
 | K6 | The repeater's test is a margin, and not derived from the risk | Open | Not tried. Other holes in that test were mended | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
 | K7 | Without GPS, a repeater makes claims false | Mended | A place that may echo its aim clears nobody. Faint grids are still taken at their word, though no run shows harm | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
@@ -22,7 +22,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K13 | A roof with a wrong height signs false all-clears | Mended | The statement no longer depends on that height | [Wrong height](bugs/all-clear-from-a-wrong-height.md) |
 | K14 | Steps of an oscillator shorten ranges | Open | Three runs at -580 ppm broke nothing, but the code still assumes 200. A step in an anchor's first rounds was not tried | [Suspicions](bugs/suspected-bounds-that-held.md) |
 | K15 | A vague second jump, sloping barometers, and a pool on sidelobes | Open | The slope broke nothing on three seeds. The other two were not tried | [Suspicions](bugs/suspected-bounds-that-held.md) |
-| K16 | Late samples pass as timely | Open | Mended where a time service keeps the clock. Without one it is an expected failure. The 3 to 6 ms of a new slew were not tried | [Late samples](bugs/open-samples-late-from-the-start.md) |
+| K16 | Late samples pass as timely | Open | Mended where a time service keeps the clock, though a tester reports no such guard on a machine that has slept. Without one it is an expected failure. The 3 to 6 ms of a new slew were not tried | [Late samples](bugs/open-samples-late-from-the-start.md) |
 | K17 | A ranging count that leaps dates ranges too fresh | Open | Not tried, and it has no row | [Suspicions](bugs/suspected-bounds-that-held.md) |
 | K18 | A member can have an anchor's id | Mended | The id is reserved, and devices drop such an anchor | [Anchor's id](bugs/member-with-an-anchors-id.md) |
 | K19 | `floor` stays wrong | Open | Guesses are no longer named. A barometer that is a whole storey off still gives a wrong one | [Floors](bugs/known-19-floors-that-were-guesses.md) |
@@ -79,8 +79,8 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K50 | A storm looks calm | Mended | As K12. It costs `concrete` and GPS alone most of their good fixes | [Storm](bugs/open-storm-without-a-roof.md) |
 | K51 | A large spoofed group meets a crowd | Open | A following assistance now keeps the bound. For the rest, see K1 | [Beacons](position/what-beacons-can-bound.md) |
 | K52 | A solo device is spoofed in a crowd | Mended | It states 10 km after a possible jump, unless an exact list excludes a crowd | [Solo](bugs/scribe-01-solo-run-under-a-liar-in-a-crowd.md) |
-| K53 | Only spoofed neighbours are heard | Open | The broken bounds are mended, for guests too. Claims are still false under a move too small for the own signal to show | [Small group](bugs/hunt-forger-among-the-isolated.md) |
-| K54 | A crowd of liars stays inside the anchors' region | Mended | The own signal must confirm the pool | [Crowd of liars](bugs/beacons-list-only-a-crowd-of-liars.md) |
+| K53 | Only spoofed neighbours are heard | Open | The bounds hold under ten neighbours, and for guests. K54 has larger crowds. Claims are still false under a move too small for the own signal to show | [Small group](bugs/hunt-forger-among-the-isolated.md) |
+| K54 | A crowd of liars stays inside the anchors' region | Open | The own signal must confirm the pool, which mends the listed scenarios. But at e04c45d9 the tester `skeptic`, a model, made it confirm liars by two reflections. Fixes erred by up to twice their bounds, which held with four anchors | [Crowd of liars](bugs/beacons-list-only-a-crowd-of-liars.md) |
 | K55 | A repeater's fifth goes unheard | Mended | By beacons, five more are always allowed for. Lone devices and tight groups state 10 km | [Fifth](bugs/known-55-unlisted-fifth.md) |
 | K56 | Brief witnesses pass a thin link unheard | Mended | Under 250 kbit/s they are never excluded | [Beacons](position/what-beacons-can-bound.md#the-older-wrong-answers) |
 | K57 | A lost key record forgets a revocation | Open | Not tried. Asking neighbours and a third copy were rejected on paper | [Keys](leads-on-keys-and-files.md#a-device-that-has-lost-both-copies-of-its-record) |

@@ -27,7 +27,7 @@ These are costs of true bounds. Each keeps its workload, and its old assertion a
 | `FiveApart.TwoThatTheLayout…` and `…SilentNeighbours…` | Four places exclude a repeater | Three do |
 | `Anchors.TooFewDoNotWiden…`, which is itself new | A bound under 100 m | Anchors widen it by under 3%, which says little at 10 km |
 
-The known issues describe each of these costs, but name neither `every_datagram_late` nor the last test.
+The known issues describe each of these costs.
 
 ## Weaker, and restored
 
