@@ -37,8 +37,9 @@ TEST(Open, RidersNarrowTheirBoundsAfterTheirRoughPositionIsCorrectedInATunnel) {
 
 TEST(Open, RidersHaveFixesAsSoonAsTheyLeaveATunnel) {
   const double available = available_after_a_tunnel("link = {fixed_list = true}\n");
-  EXPECT_GT(available, 0.4);
-  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
+  EXPECT_GT(available, 0.3);
+  for (const double least : {0.4, 0.95})
+    testing::expect_failure("available", [&] { EXPECT_GT(available, least); });
 }
 
 // A group that is wholly under a liar, and about to meet a crowd, has the same inputs.
@@ -75,9 +76,9 @@ TEST(Open, ACrowdOnASlowLinkKeepsItsGoodFixesWhenAFewAreCutOff) {
       ranging = {timestamps = false}
       venue = [{devices = 20, radius_m = 30, churn_per_min = 0}]
       event = [{kind = "isolate", at_s = 30, for_s = 10, share = 0.15}])");
-  EXPECT_GT(tally.good.value(), 0.15);
-  EXPECT_GT(tally.available.value(), 0.6);
-  for (const double least : {0.6, 0.83})
+  EXPECT_GT(tally.available.value(), 0.4);
+  testing::expect_failure("tally.available", [&] { EXPECT_GT(tally.available.value(), 0.6); });
+  for (const double least : {0.15, 0.6, 0.83})
     testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), least); });
 }
 

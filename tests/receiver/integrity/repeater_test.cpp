@@ -127,6 +127,15 @@ TEST(FiveApart, NeighboursWithoutRangesMayStandAnywhereWithinTheirReach) {
   EXPECT_TRUE(is_excluded(with(unranged, 1, [](Observed& device) { device.ranged.reach_m = 20; })));
 }
 
+TEST(FiveApart, OpenAGroupBeyondTheOwnRangesIsHeldTogetherByItsOwn) {
+  Devices devices = with(Ring{.count = 16, .ranged_m = 10, .signal_m = 10}.devices(), 12, lose_ranges);
+  EXPECT_TRUE(trusts_no_peer(devices));
+  for (std::size_t i = 13; i < devices.size(); ++i) {
+    for (std::size_t j = 12; j < i; ++j) tie(devices[i].ranged, devices[j].ranged, 24);
+  }
+  testing::expect_failure("no_five_apart", [&] { EXPECT_EQ(outcome(devices), "no_five_apart"); });
+}
+
 TEST(FiveApart, FloorsKeepThemApartButShowNoRepeater) {
   const Devices tower = with(Ring{.ranged_m = 2, .signal_m = 0}.devices(), 0,
                              [](Observed& device) { device.ranged.up_m = 70.0 * device.ranged.device; });
