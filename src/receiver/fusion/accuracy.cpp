@@ -78,6 +78,32 @@ double information_kept(const integrity::Pseudorange& range, const integrity::Va
 
 }  // namespace
 
+// By Bayes's rule. A range that the others check well leaves no room for a reflection, and one that they
+// cannot check keeps its prior.
+HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> ranges,
+                                   const integrity::BestFit& fit, const integrity::VarianceFactors& factors) {
+  constexpr double kOdds = 0.02;  // for each range
+  constexpr std::array kExcessesM{20.0, 30.0, 45.0, 70.0, 100.0, 150.0};
+  constexpr double kMostLogRatio = 50;
+  double odds = 0;
+  Mat2 sum_m2 = Mat2::Zero();
+  for (const integrity::Pseudorange& range : ranges) {
+    const double variance_m2 = factors.variance_m2(range);
+    const integrity::State row = integrity::gradient(range);
+    const integrity::State gain = fit.covariance * row / variance_m2;
+    const double shown = 1 - gain.dot(row);
+    const double late_m = -fit.residual_m(range);
+    for (const double excess_m : kExcessesM) {
+      const double log_ratio = excess_m * (late_m - shown * excess_m / 2) / variance_m2;
+      if (log_ratio < -kMostLogRatio) continue;
+      const double each = kOdds / kExcessesM.size() * std::exp(std::min(log_ratio, kMostLogRatio));
+      odds += each;
+      sum_m2 += each * square(excess_m) * gain.head<2>() * gain.head<2>().transpose();
+    }
+  }
+  return odds > 0 ? HiddenReflection{odds / (1 + odds), sum_m2 / odds} : HiddenReflection{};
+}
+
 ErrorModel error_model(const Solution& solution, const integrity::Scatter& earlier, const Mat2& geometry_m2) {
   const integrity::Scatter all = solution.scatter.plus(earlier);
   const integrity::VarianceFactors factors = all.factors();
@@ -103,7 +129,7 @@ ErrorModel error_model(const Solution& solution, const integrity::Scatter& earli
   // The sandwich variance of a fit whose ranges are cut off: their spread over the square of their response.
   const double scale = cut_spread * stated / square(cut_response);
   ErrorModel model{scale * ranges_m2, std::min(all.freedom() + kLeastFreedom, kMostFreedom), most / likely,
-                   geometry_m2};
+                   geometry_m2, solution.reflection};
   model.freedom += kNoiseFreedom * square(std::min(noise / likely, 1.0));
   // The barometer's part in the height does not scale with the residuals.
   const double up_m2 = ranges_m2(2, 2);
@@ -122,7 +148,9 @@ Accuracy expected_accuracy(std::span<const Outcome> outcomes) {
     for (const double scale :
          {std::exp(square(spread) / 2 - spread), std::exp(square(spread) / 2 + spread)}) {
       const Mat2 signal_m2 = std::min(scale, model.most_scale) * model.signal_m2.topLeftCorner<2, 2>();
-      error.add(signal_m2 + scale * model.geometry_m2, chance / 2);
+      const Mat2 usual_m2 = signal_m2 + scale * model.geometry_m2;
+      error.add(usual_m2, chance / 2 * (1 - model.reflection.chance));
+      error.add(usual_m2 + model.reflection.error_m2, chance / 2 * model.reflection.chance);
     }
   }
   const ErrorModel& likeliest = std::ranges::max_element(outcomes, {}, &Outcome::chance)->model;

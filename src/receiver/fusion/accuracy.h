@@ -11,7 +11,12 @@ struct ErrorModel {
   double freedom = 1;               // of those residuals
   double most_scale = 1;            // of that covariance, within the envelope
   Mat2 geometry_m2 = Mat2::Zero();  // what relative geometry and travel add
+  HiddenReflection reflection{};
 };
+
+// `fit` is that of these ranges under `factors`.
+HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> ranges,
+                                   const integrity::BestFit& fit, const integrity::VarianceFactors& factors);
 
 // `earlier` holds the residuals of earlier epochs in the same venue.
 ErrorModel error_model(const Solution& solution, const integrity::Scatter& earlier, const Mat2& geometry_m2);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/statistics.h"
+#include "fusion/accuracy.h"
 #include "fusion/true_lock.h"
 #include "integrity/separation.h"
 
@@ -310,6 +311,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   solution.free_time_sigma_s = std::sqrt(2 * free.covariance(kTime, kTime)) * 1e-3;
   solution.unseen_m2 = fit.ionosphere.topLeftCorner<3, 3>();
   solution.expected_m2 = fit.covariance.topLeftCorner<3, 3>() + solution.unseen_m2;
+  solution.reflection = hidden_reflection(rows->ranges, fit, solution.factors);
   if (barometer) allow_for_barometer(solution, fit, priors);
   for (const Pseudorange& range : rows->ranges) {
     solution.residuals_m.push_back(fit.residual_m(range));

@@ -21,6 +21,12 @@ struct Priors {
   double up_doubt_m2 = 0;     // widens its expected error, and leaves its weight
 };
 
+// That one of a solution's ranges is a reflection which its residual hides, and the error that it then adds.
+struct HiddenReflection {
+  double chance = 0;
+  Mat2 error_m2 = Mat2::Zero();
+};
+
 // Corrections to the reference.
 struct Solution {
   Vec3 position_m = Vec3::Zero();      // east, north, up
@@ -30,6 +36,7 @@ struct Solution {
   Mat3 unseen_m2 = Mat3::Zero();       // the part that no residual shows: ionosphere, barometer
   integrity::VarianceFactors factors;  // under which the ranges were weighed
   integrity::Scatter scatter;          // of the residuals
+  HiddenReflection reflection;
 
   // The time if nothing were known of it, and the height without the barometer.
   double free_time_s = 0;
