@@ -150,7 +150,7 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   state_->survey.add_readings(readings, now);
   for (const hal::RangingResult& result : readings.ranging) {
     const std::optional<Ranging> ranging = to_ranging(result);
-    if (!ranging) continue;
+    if (!ranging || state_->survey.has_failed(result)) continue;
     state_->schedule.note_answer(result.peer);
     state_->silences.note_answer(result.peer, ranging->at, now);
     if (state_->session_places > 0) state_->partners.note_answer(result.peer, now);

@@ -108,10 +108,22 @@ void Survey::judge_own_timestamps() {
 
 LocalNs Survey::earliest_ns() const { return kEarliestNs + sample_delay_ns_; }
 
+void Survey::drop_own_ranges(double range_m) {
+  std::erase_if(own_rangings_, [&](const OwnRanging& own) { return own.ranging.range_m == range_m; });
+  std::erase_if(waiting_,
+                [&](const Waiting& each) { return each.from == kSelf && each.ranging.range_m == range_m; });
+  std::erase_if(edges_, [&](const Edge& edge) {
+    return edge.from == kSelf && edge.range_m == static_cast<float>(range_m);
+  });
+}
+
 void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   Node& self = nodes_[kSelf];
   std::optional<Ranging> ranging = to_ranging(result);
   if (!ranging || result.peer == self.id) return;
+  if (has_failed(result)) return;
+  failure_value_.note(result);
+  if (has_failed(result)) return drop_own_ranges(ranging->range_m);
   const std::optional<LocalNs> began = stamp_clock_.date(result, now, sample_delay_ns_);
   judge_own_timestamps();
   if (!began || now - *began > kMostDelayNs) {

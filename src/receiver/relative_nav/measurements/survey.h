@@ -4,6 +4,7 @@
 #include "relative_nav/measurements/changes.h"
 #include "relative_nav/measurements/dead_reckoning.h"
 #include "relative_nav/measurements/motion_gate.h"
+#include "relative_nav/measurements/failure_value.h"
 #include "relative_nav/measurements/report.h"
 #include "relative_nav/measurements/stamp_clock.h"
 
@@ -63,6 +64,8 @@ class Survey {
   explicit Survey(DeviceId self);
 
   void add_readings(const hal::Readings& readings, LocalNs now);
+  // Whether a result has the distance that this device's driver gives for a failed exchange.
+  bool has_failed(const hal::RangingResult& result) const { return failure_value_.is_in(result); }
   // The results so far that were not used, because nothing showed when their exchanges took place.
   std::uint64_t undated_rangings() const { return undated_rangings_; }
   void add_report(DeviceId from, const Report& report, LocalNs now);
@@ -110,6 +113,7 @@ class Survey {
 
   int claim_slot(DeviceId id, LocalNs now);
   void judge_own_timestamps();
+  void drop_own_ranges(double range_m);
   void add_own_ranging(const hal::RangingResult& result, LocalNs now);
   // How long before it was made a report can seem to arrive.
   LocalNs earliest_ns() const;
@@ -126,6 +130,7 @@ class Survey {
   Renewed renewed_;
   int most_rank_ = kUsualRank;
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
+  FailureValue failure_value_;
   StampClock stamp_clock_;
   std::uint64_t undated_rangings_ = 0;
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
