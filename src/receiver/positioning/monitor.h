@@ -124,8 +124,12 @@ class Monitor {
   BoundCause bound_cause() const { return bound_cause_; }
 
   // What must outlast a restart.
-  Bytes state() const { return own_signal_.state(); }
-  void restore(ByteView state) { own_signal_.restore(state); }
+  Bytes state() const {
+    Bytes state = own_signal_.state();
+    recent_.append_to(state);
+    return state;
+  }
+  void restore(ByteView state) { own_signal_.restore(recent_.restore(state)); }
 
  private:
   void count_witnesses(const Observation& observation);

@@ -7,6 +7,7 @@
 
 #include "hal/output.h"
 #include "integrity/place.h"
+#include "positioning/stated_confidences.h"
 
 namespace canopy::device {
 
@@ -15,23 +16,16 @@ class RecentFixes {
   // `plain_bound_m` is the bound that the fix had before anchors, which may have widened it.
   void add(Epoch epoch, const hal::Fix& fix, double plain_bound_m = integrity::kUnbounded) {
     const Vec3 velocity_m_s = gnss::enu_from_ecef(fix.position).transpose() * fix.velocity_enu_m_s;
-    fixes_.push_back({epoch, fix.peers, fix.confidence, gnss::to_ecef(fix.position), velocity_m_s,
+    confidences_.add(epoch, fix.peers, fix.confidence);
+    fixes_.push_back({epoch, gnss::to_ecef(fix.position), velocity_m_s,
                       std::min(fix.bound_h_m, plain_bound_m), fix.velocity_enu_m_s.head<2>()});
     if (std::ssize(fixes_) > kEpochs) fixes_.pop_front();
   }
 
-  // A fix with at most half the peers of a recent one states less confidence than that did, even if the
-  // remaining peers look better. The count is the one that a client sees, so the own grid is no part of it.
-  double most_confidence(Epoch epoch, int peers) const {
-    constexpr double kLossFactor = 0.98;
-    constexpr double kLeastFall = 1e-6;  // the last digit that is printed
-    double most = 1;
-    for (const Entry& fix : fixes_) {
-      if (epoch - fix.epoch <= kEpochs && fix.peers > 0 && 2 * peers <= fix.peers)
-        most = std::clamp(kLossFactor * fix.confidence - kLeastFall, 0.0, most);
-    }
-    return most;
-  }
+  // As in StatedConfidences.
+  double most_confidence(Epoch epoch, int peers) const { return confidences_.most(epoch, peers); }
+  void append_to(Bytes& state) const { confidences_.append_to(state); }
+  ByteView restore(ByteView state) { return confidences_.restore(state); }
 
   // Where the fixes of the two epochs before put the device now. A repeater that starts or stops mixes two
   // signals in one window, and one that does both spoils two.
@@ -66,14 +60,13 @@ class RecentFixes {
   static constexpr Epoch kEpochs = 5;
   struct Entry {
     Epoch epoch;
-    int peers;
-    double confidence;
     Vec3 ecef;
     Vec3 velocity_m_s;
     double bound_m;
     Vec2 level_m_s;
   };
   std::deque<Entry> fixes_;
+  StatedConfidences confidences_;
 };
 
 }  // namespace canopy::device

@@ -1,6 +1,6 @@
 #include "steering/likely_carrier.h"
 
-#include "base/bytes.h"
+#include "base/state_parts.h"
 #include "base/statistics.h"
 #include "relative_nav/measurements/report.h"
 #include "timing/timestamp_check.h"
@@ -28,15 +28,6 @@ constexpr std::uint32_t kCarrierTag = 0xFFC0'0001;
 constexpr std::size_t kCarrierBytes = sizeof(Epoch) + 2 * sizeof(float);
 constexpr std::uint32_t kPlaceTag = 0xFFC0'0002;
 constexpr std::size_t kPlaceBytes = 5 * sizeof(float);
-
-// Takes a part off the end of a state, if the state ends in its tag.
-std::optional<ByteReader> take_last(ByteView& state, std::size_t bytes, std::uint32_t tag) {
-  if (state.size() < bytes + sizeof tag || ByteReader(state.last(sizeof tag)).get<std::uint32_t>() != tag)
-    return std::nullopt;
-  const ByteView part = state.last(bytes + sizeof tag);
-  state = state.first(state.size() - part.size());
-  return ByteReader(part);
-}
 
 }  // namespace
 

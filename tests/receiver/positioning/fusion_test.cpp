@@ -2,6 +2,7 @@
 
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
+#include "positioning/monitor.h"
 #include "positioning/recent_fixes.h"
 #include "positioning/replay.h"
 #include "support/cluster.h"
@@ -198,6 +199,21 @@ TEST(RecentFixes, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
     recent.add(epoch, fix);
   }
   EXPECT_EQ(recent.most_confidence(epoch + 6, 0), 1);
+}
+
+TEST(RecentFixes, ConfidenceFallsWithThePeersAcrossARestart) {
+  Monitor before(1);
+  hal::Fix fix;
+  fix.confidence = 0.9;
+  fix.peers = 9;
+  before.note(fix);
+  Monitor after(1);
+  after.restore(before.state());
+  EXPECT_LT(after.most_confidence(4, 3), 0.9);
+  EXPECT_LT(after.most_confidence(6, 3), 0.9);
+  EXPECT_EQ(after.most_confidence(4, 5), 1);
+  EXPECT_EQ(after.most_confidence(7, 3), 1);
+  EXPECT_EQ(after.most_confidence(-100, 3), 1);
 }
 
 TEST(RecentFixes, LosingExactlyHalfOfThePeersLowersTheConfidence) {
