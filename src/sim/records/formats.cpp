@@ -194,6 +194,7 @@ OutputLine parse_output(std::string_view line) {
   output.bound_v_hypothesis = text("bound_v_hypothesis");
   output.floor = text("floor");
   output.confidence = number("confidence");
+  output.radius95_m = number("radius95_m");
   if (const auto level_m_s = vector_field(object, "velocity_en_m_s", 2)) output.velocity_enu_m_s = *level_m_s;
   if (const auto whole_m_s = vector_field(object, "velocity_enu_m_s")) output.velocity_enu_m_s = *whole_m_s;
   output.satellites = list<Object>(object, "satellites", parse_satellite);

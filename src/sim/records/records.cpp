@@ -80,6 +80,7 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.bound_h_hypothesis = fix.bound_h_hypothesis;
   line.bound_v_hypothesis = fix.bound_v_hypothesis;
   line.confidence = fix.confidence;
+  line.radius95_m = fix.radius95_m;
   line.floor = fix.floor;
   if (fix.has_horizontal_velocity()) line.velocity_enu_m_s.head<2>() = fix.velocity_enu_m_s.head<2>();
   if (fix.has_velocity) line.velocity_enu_m_s.z() = fix.velocity_enu_m_s.z();

@@ -107,6 +107,7 @@ struct OutputLine {
   std::string bound_h_hypothesis;
   std::string bound_v_hypothesis;
   double confidence = 0;
+  double radius95_m = 0;
   Vec3 velocity_enu_m_s = Vec3::Constant(NAN);  // a component that the fix leaves out is not a number
   std::vector<SatelliteLine> satellites;
   std::string floor{};

@@ -33,6 +33,7 @@ inline constexpr std::string_view kSyncedFirst = "synced_before_sent";
 inline constexpr std::string_view kDeliveredFirst = "delivered_before_used";
 inline constexpr std::string_view kSameContent = "sent_is_logged";
 inline constexpr std::string_view kNeverWorse = "never_worse_than_alone";
+inline constexpr std::string_view kLikelyError = "likely_error";
 inline constexpr std::string_view kClaimsStated = "claims_stated";
 // A false claim is counted under this, followed by its kind.
 inline constexpr std::string_view kClaimPrefix = "claim ";

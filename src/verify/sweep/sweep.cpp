@@ -5,6 +5,7 @@
 #include "check/verdict.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
+#include "sweep/likely_errors.h"
 #include "sweep/workers.h"
 
 namespace canopy::sweep {
@@ -35,6 +36,7 @@ check::Tally judge(const world::World& world, const Setup& setup, bool solo) {
   const check::Summary summary = simulate_and_check(world, options, keep_in(pooled));
   check::Tally tally = check::conclude(summary).tally;
   tally.cluster_epochs = cluster_epochs(world.population(), summary);
+  check_likely_errors(world.scenario(), pooled, tally);
   if (!solo) return tally;
 
   options.solo = true;

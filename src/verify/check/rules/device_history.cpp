@@ -178,6 +178,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   second.available = error->available;
   second.peers = output.peers;
   second.confidence = output.confidence;
+  second.radius95_m = output.radius95_m;
   second.bound_h_m = output.bound_h_m;
   second.bound_v_m = output.bound_v_m;
   second.sound_bound_h_m = output.sound_bound_h_m;

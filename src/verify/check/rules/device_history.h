@@ -25,6 +25,7 @@ struct Second {
   double age_s = 0;
   double link_bytes = 0;
   double confidence = 0;
+  double radius95_m = 0;
   double bound_h_m = 0;
   double bound_v_m = 0;
   double sound_bound_h_m = 0;
