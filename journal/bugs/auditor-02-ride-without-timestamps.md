@@ -38,3 +38,26 @@ The mall ranges to only 40 m. Its median bounds rose from 48 and 38 m to 100 and
 **What failed:** I expected vouching to win the most. It gave two points, and two forgers can defeat it, so it was left out. The reach is the age of the newest own ranges, which no peer's window shortens.
 
 **The other levels:** A remembered place that the assistance carries also adds the own window's reach. One aimed run, of a ride of 300 m under that repeater, came to 0.68 of its bound, and it was left as it is.
+
+## Winning good fixes back
+
+A trace of every fusion showed that the ranges' reach until the fix set nearly every wide bound. In the mall it was 70 m, where the newest range was 0.25 s old. There were three causes.
+
+1. **A range fits again after a ride right past its partner.** That was excluded only if the whole ride until the fix was shorter, which it never is among partners within 40 m. The ranges now first limit the ride at their own time.
+2. **Only five of eight requests were answered,** partly since each newcomer was asked, however far off the layout had it.
+3. **The late half of a burst often missed the message.** The requests now come in one round of 63 ms.
+
+These are the mall's fixes from 24 to 34 s, on one seed, before the wider allowance for storms. The second and third rows were measured on trial forms of the changes.
+
+| | Bounds within 75 m | Median reach |
+|---|---|---|
+| The first change | 46% | 66 m |
+| And the second | 66% | 53 m |
+| And the third | 77% | 47 m |
+
+The first change alone took good fixes from 85 to 98% in `life/stragglers` on seed 2. From 30 to 40 s it took bounds within 75 m from 80 to 88% in `life/commute`, and from 7 to 40% in the mall, whose staff lose their signal at 35 s.
+
+**Test:** `DistancesAlone.ACrowdWithShortRangingHasMostlyGoodFixes` asks for 90%. Without the changes, 78% of its bounds are within 75 m.
+Forty-eight audited runs had no violation or false claim. Sixteen were this bug's scenario on a usual link, with other rides. In 32 on new seeds, a part of a crowd hopped at up to 100 m/s, half of them in a fade. The worst `pool_ride` was 0.96 of its claim.
+
+**Not built:** Two vouching peers may each stand at the antenna of a repeater of their own, which the envelope covers. More vouchers than can be wrong would gain about 5 m, by the trace.

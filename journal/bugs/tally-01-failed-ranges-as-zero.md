@@ -15,3 +15,8 @@
 **What failed:** I first dropped every distance under zero. Noise gives those to near radios, so that was too wide.
 
 **Left:** A driver that gives some other constant that is too short does the same harm. In a crowd, a device whose own grid disputes the layout may still take the pool's position.
+
+## Other constants
+
+A distance now counts as a failure once it has come eight times, to the last bit, from three peers or more, with no other within 1.5 m. The device then drops those that it holds. `FailureValue.*` tests that, and no run with such a driver was made.
+Peers keep those that were already reported, and a constant for one or two peers cannot be told from a steady radio that rounds. `FailureValue.Open…` shows the rest.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "relative_nav/measurements/survey.h"
+#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -22,6 +23,11 @@ std::size_t reported(const std::vector<double>& distances_m) {
 
 TEST(FailureValue, AConstantForManyPeersIsNoRange) {
   EXPECT_EQ(reported({1, 1, 1, 1, 1, 31.2, 1, 1, 1, 18.4, 1}), 2);
+}
+
+TEST(FailureValue, OpenNorAreItsFirstResults) {
+  const std::size_t ranges = reported({1, 1, 31.2});
+  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 1); });
 }
 
 TEST(FailureValue, ARadioMayRoundToWholeMetres) {
