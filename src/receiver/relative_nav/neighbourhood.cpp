@@ -174,12 +174,6 @@ DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers,
   const auto may_ask = [&](DeviceId peer) {
     return std::ranges::binary_search(peers, peer) && !std::ranges::binary_search(resting, peer);
   };
-  // Without timestamps only the newest ranges limit a ride, so newcomers who are out of reach get few turns.
-  if (ranging_state() == RangingState::kDistances) {
-    for (const DeviceId peer : peers) {
-      if (reach_share(peer) > 1) state.schedule.expect_miss(peer);
-    }
-  }
   const DeviceId target = [&] {
     if (state.session_places > 0 && std::ssize(peers) > state.session_places)
       return state.partners.next(peers, state.session_places, reach_share, state.read_at, resting);

@@ -43,10 +43,6 @@ DeviceId RangingSchedule::ask(DeviceId peer) {
   return peer;
 }
 
-void RangingSchedule::expect_miss(DeviceId peer) {
-  if (!misses_.empty()) misses_.insert(peer);
-}
-
 void RangingSchedule::note_answer(DeviceId peer) {
   misses_.erase(peer);
   unanswered_ = 0;
