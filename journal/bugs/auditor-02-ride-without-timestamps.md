@@ -39,7 +39,11 @@ The mall ranges to only 40 m. Its median bounds rose from 48 and 38 m to 100 and
 
 **The other levels:** A remembered place that the assistance carries also adds the own window's reach. One aimed run, of a ride of 300 m under that repeater, came to 0.68 of its bound, and it was left as it is.
 
-## Winning good fixes back
+## Winning good fixes back (built, and taken back)
+
+The commit "Let the newest ranges limit a ride at their own time, and make more of them count" has the changes and the test below. It was taken back because four tests failed with it:
+`depth_below_a_tower` on its other seed, with a false `sound_lever`; `Faults.ASlowDisk` with GPS alone; an open `ten_under_a_liar` scenario, with 42 breaches for 36; and `RandomFaults.OpenALack…`.
+We did not trace whether it harms them or only redraws their noise. It changes no lever's own bound, so that false claim is probably still there.
 
 A trace of every fusion showed that the ranges' reach until the fix set nearly every wide bound. In the mall it was 70 m, where the newest range was 0.25 s old. There were three causes.
 
