@@ -3,8 +3,8 @@
 
 #include "relative_nav/measurements/changes.h"
 #include "relative_nav/measurements/dead_reckoning.h"
-#include "relative_nav/measurements/motion_gate.h"
 #include "relative_nav/measurements/failure_value.h"
+#include "relative_nav/measurements/motion_gate.h"
 #include "relative_nav/measurements/report.h"
 #include "relative_nav/measurements/stamp_clock.h"
 
