@@ -10,4 +10,7 @@
 
 **Test:** `Promises.NoAnswerIsOwed…`.
 
-**Cost:** A hang of all devices under those faults no longer fails a run.
+**Cost:** A hang of all devices under a severe fault of those kinds no longer fails a run.
+
+**What failed:** The first fix excused any `slow_cpu` or `sample_gap`, however mild, which a reviewer found too wide. `run.json` now states their sizes, and an answer is owed at up to four times the CPU time, or under counted gaps of up to 20 ms.
+At those limits a lone device at 36 dB-Hz answered within 7 s in twelve runs of twelve. `Promises.AnAnswerIsOwedUnder…` holds the rule.

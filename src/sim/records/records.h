@@ -145,6 +145,8 @@ struct EventInfo {
   double time_s = 0;              // how wrong a bad_assist event makes the time
   std::string group{};            // events with one name draw the same devices
   bool only_bulletins = false;    // a forge that alters nothing else, so its devices stay sound
+  double factor = 0;              // by which a slow_cpu event slows the computing, or 0 if not recorded
+  double counted_gap_ms = 0;      // what a sample_gap drops in each second, if the samples' count shows it
 };
 
 struct CpuUse {

@@ -31,6 +31,8 @@ json event_to_json(const EventInfo& event) {
   if (event.time_s != 0) object["time_s"] = event.time_s;
   if (!event.group.empty()) object["group"] = event.group;
   if (event.only_bulletins) object["only_bulletins"] = true;
+  if (event.factor > 0) object["factor"] = event.factor;
+  if (event.counted_gap_ms > 0) object["counted_gap_ms"] = event.counted_gap_ms;
   return object;
 }
 
@@ -43,7 +45,9 @@ EventInfo event_from_json(const json& object) {
                   object.value("kbit_s", 0.0),
                   object.value("time_s", 0.0),
                   object.value("group", ""),
-                  object.value("only_bulletins", false)};
+                  object.value("only_bulletins", false),
+                  object.value("factor", 0.0),
+                  object.value("counted_gap_ms", 0.0)};
   for (const json& device : object.at("devices"))
     event.devices.push_back(parse_device(device.get<std::string>()));
   return event;

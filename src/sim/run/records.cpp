@@ -36,7 +36,9 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
                            .kbit_s = event.link.kbit_s.value_or(0),
                            .time_s = event.time_s,
                            .group = event.group,
-                           .only_bulletins = world::spoils_only_bulletins(event)});
+                           .only_bulletins = world::spoils_only_bulletins(event),
+                           .factor = event.kind == world::EventKind::kSlowCpu ? event.factor : 0,
+                           .counted_gap_ms = event.silent ? 0 : event.gap_ms});
   }
   return info;
 }

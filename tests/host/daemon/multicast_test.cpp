@@ -1,6 +1,7 @@
 // IP multicast and link-local IPv6 on real sockets. Each test runs itself again in a network namespace of its
 // own.
 #include <deque>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "local_link.h"
@@ -42,6 +43,23 @@ TEST_P(LocalLink, ASocketHearsAsManyGroupsAsItMayJoinAndNoneThatItHasLeft) {
     }
     EXPECT_EQ(received, expected);
   }
+  EXPECT_EQ(sender.send_errors() + receiver.send_errors(), 0);
+}
+
+TEST_P(LocalLink, ABurstOverManyGroupsArrivesWhole) {
+  if (!is_inside()) return;
+  UdpNetwork sender(os::parse_udp_address(any_address()), {}, {interface(1)});
+  UdpNetwork receiver(os::parse_udp_address(any_address()), {}, {interface(2)});
+  std::vector<hal::GroupId> groups(254);
+  std::iota(groups.begin(), groups.end(), 1);
+  sender.set_groups({});
+  receiver.set_groups(groups);
+  std::vector<Bytes> expected;
+  for (const hal::GroupId group : groups) {
+    ByteWriter(expected.emplace_back()).put(group);
+    sender.send_to_group(group, expected.back());
+  }
+  EXPECT_THAT(receive(receiver, groups.size()), ::testing::UnorderedElementsAreArray(expected));
   EXPECT_EQ(sender.send_errors() + receiver.send_errors(), 0);
 }
 

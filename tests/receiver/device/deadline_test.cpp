@@ -8,6 +8,7 @@
 #include "device/epoch_guard.h"
 #include "device/ranging_pace.h"
 #include "device/schedule.h"
+#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -291,6 +292,15 @@ TEST_F(DeafDevice, StillAnswersBesideAPeerThatStatesALongDelay) {
   run(2);
   EXPECT_NEAR(guard_.lead_s(), 0.442, 0.002);
   EXPECT_NEAR(due_s().value_or(1), 0.25 - 0.442, 0.002);
+}
+
+// So early a deadline costs signal that a sound assistance would let it keep.
+TEST_F(DeafDevice, OpenAllowsNoMoreForItsPeersTimestampsThanItsAssistanceDoes) {
+  asks_ = true;
+  join(0);
+  strongest_peers_stamps_.most_s = 0.44;
+  run(2);
+  testing::expect_failure("due_s", [&] { EXPECT_NEAR(due_s().value_or(1), 0.049, 0.002); });
 }
 
 // The peer's timestamps are behind, and the wall clock is as slow. The parameters are by how much, whether

@@ -145,6 +145,25 @@ TEST_F(Promises, NoAnswerIsOwedWithoutEphemeridesOrSamples) {
   EXPECT_THAT(check(), ElementsAre(promise::kAnswers));
 }
 
+TEST_F(Promises, AnAnswerIsOwedUnderAFaultTooMildToStopAStart) {
+  for (auto& [id, made] : run.devices) {
+    for (int second = 0; second < std::ssize(made.outputs); ++second)
+      made.withhold(second, hal::Status::kMissed);
+  }
+  device().truth[kAt].satellites.assign(8, {1, 0, 0, 40});
+  const auto check_under = [&](const char* kind, double factor, double counted_gap_ms) {
+    run.info.events = {{kind, 0, 1000, "", {device().truth[kAt].device}}};
+    run.info.events[0].factor = factor;
+    run.info.events[0].counted_gap_ms = counted_gap_ms;
+    return check();
+  };
+  EXPECT_THAT(check_under("slow_cpu", 4, 0), ElementsAre(promise::kAnswers));
+  EXPECT_THAT(check_under("slow_cpu", 5, 0), IsEmpty());
+  EXPECT_THAT(check_under("slow_cpu", 0, 0), IsEmpty());
+  EXPECT_THAT(check_under("sample_gap", 0, 20), ElementsAre(promise::kAnswers));
+  EXPECT_THAT(check_under("sample_gap", 0, 21), IsEmpty());
+}
+
 TEST_F(Promises, ARunWhollyOutsideTheEnvelopeIsNotCalledSound) {
   for (auto& [id, made] : run.devices) {
     for (TruthLine& truth : made.truth) truth.covered = false;

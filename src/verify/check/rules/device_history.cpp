@@ -58,6 +58,14 @@ bool has_open_sky(const TruthLine& truth) {
          }) >= kLeastSatellites;
 }
 
+// An event whose size the run does not state may be of any size.
+bool may_stop_a_start(const EventInfo& event) {
+  constexpr double kMildFactor = 4;
+  constexpr double kMildGapMs = 20;
+  if (event.kind == "slow_cpu") return event.factor <= 0 || event.factor > kMildFactor;
+  return event.kind == "sample_gap" && (event.counted_gap_ms <= 0 || event.counted_gap_ms > kMildGapMs);
+}
+
 }  // namespace
 
 bool excused(const RunInfo& run, Epoch epoch) {
@@ -142,8 +150,8 @@ void DeviceHistory::add_output(OutputLine output) {
 bool DeviceHistory::owes_answer(const TruthLine& truth) const {
   const auto at_s = static_cast<double>(truth.epoch - run_.start_epoch);
   const auto hinders = [&](const EventInfo& event) {
-    return (event.kind == "slow_cpu" || event.kind == "sample_gap") && drew(event, device_) &&
-           event.at_s < at_s + 1 && at_s < event.at_s + event.for_s + kEligibleAgeS;
+    return may_stop_a_start(event) && drew(event, device_) && event.at_s < at_s + 1 &&
+           at_s < event.at_s + event.for_s + kEligibleAgeS;
   };
   return has_ephemerides_ && truth.running && truth.age_s >= kEligibleAgeS && has_open_sky(truth) &&
          std::ranges::none_of(run_.events, hinders);
