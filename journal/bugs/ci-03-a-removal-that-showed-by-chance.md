@@ -11,3 +11,5 @@
 **Test:** The stage itself.
 
 **Cost:** None.
+
+**Removals that were missing (K49):** None covered the reuse of epochs, keys or the equipment. Five now do. The one for epochs found a gap: with `EpochGuard::oldest_unused` taken out, `Restarts.ReuseNoEpoch…` still passed on an empty disk with GPS alone, and no test called that function. `DeafDevice.AfterARestartUsesNoEpoch…` does. No whole cluster shows that removal.

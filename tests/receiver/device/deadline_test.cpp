@@ -108,6 +108,18 @@ TEST_F(DeafDevice, AllowsForTimestampsThatAreAheadAndStillAnswers) {
   EXPECT_TRUE(guard_.can_log(tracker_.clock(epoch())));
 }
 
+// With an empty disk, only the time of its start says which epochs an earlier process may have used.
+TEST_F(DeafDevice, AfterARestartUsesNoEpochWhoseShortestWindowHadPassed) {
+  join(0);
+  run(kWaited);
+  for (const double into_s : {0.0, kShortestWindowS, 0.99}) {
+    EpochGuard restarted(tracker_, local_at(5 + into_s));
+    const Epoch oldest = restarted.oldest_unused(local_at(second_));
+    EXPECT_GT(oldest, kFirst + 5) << into_s;
+    EXPECT_LE(oldest, kFirst + 8) << into_s;
+  }
+}
+
 TEST_F(DeafDevice, NamesNoGridBeforeItsEpochMustHaveBegun) {
   limit_s_ = 0.3;
   join(-0.25);
