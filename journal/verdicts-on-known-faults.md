@@ -31,7 +31,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 
 | | Subject | Verdict | What was tried | Entry |
 |---|---|---|---|---|
-| K20 | Fixes of b367a66, and some among forgers, do not replay | Open | Not tried. The changelog says to use the build that made the run | [Replay](bugs/breaker-a-guests-fix-did-not-replay.md) |
+| K20 | Fixes of b367a66, and some among forgers, do not replay | No fix possible | A replay must give every digit, and mended code gives other bounds on purpose. Runs of b367a66 and ef1c6463 were tried: each is refused with the build to use, and its logs still open. A forged grid is in no log | [Replay](bugs/breaker-a-guests-fix-did-not-replay.md) |
 | K21 | A crash forgets a new bulletin | Mended | It is used only once written, unless the disk is full or stalls for over 10 s | [Bulletin](bugs/crash-forgets-a-new-bulletin.md) |
 | K22 | A torn page loses published grids | Mended | Two mirrors keep the last page, for pages of up to 4 KiB | [Torn page](bugs/log-torn-page-loses-published-grids.md) |
 | K23 | The operator's clock decides whether a roll has begun | Open | A device that has had a fix keeps ended keys ended, and [a revocation needs no clock](bugs/caveat-w22-revoked-device-reads-multicasts.md). One without a fix still goes back | [Slow clock](bugs/known-23-a-slow-clock-brings-ended-keys-back.md) |
@@ -50,7 +50,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K31 | Churn and arrivals ruin bounds | Open | Sixty that become 180 have no good fix in their worst 5 s, and an attempt gave 23%. Eight that a crowd leaves are an expected failure. The churn was not tried | [Crowds](system/crowds-asked-and-measured.md) |
 | K32 | `corridor` and `concrete` lost good fixes | Open | The storm's allowance cost `concrete` more, and it has a row. `corridor` was only measured again, at 40% | [Storm](bugs/open-storm-without-a-roof.md) |
 | K33 | The large searches were old | Open | Five million fixes near ef1c6463 had no violation. The fixes since then have had only small searches | [Hunt](testing/hunt-of-five-million-fixes.md) |
-| K34 | Four small faults | Open | `deadline_early`, the audit's ports and the bench's budget are mended. [The reason `late` after a suspend](testing/hand-started-daemons.md) was not tried | [Equipment](testing/breaking-the-equipment.md) |
+| K34 | Four small faults | Mended | `deadline_early`, the audit's ports and the bench's budget are mended. The reason `late` after a suspend is no bug: its sentence begins with a pause | [Equipment](testing/breaking-the-equipment.md) |
 
 ## Tests, checks and documents
 
@@ -58,8 +58,8 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 |---|---|---|---|---|
 | K35 | Three loosened tests had been put back | No bug | Nothing was owed. The ceilings of `timely_by_chance` have since risen from 2 to 24, as the cost of a fix | [Tenth review](testing/tenth-review-of-changed-tests.md) |
 | K36 | A seed moved, and two regressions were deleted | Mended | The unlisted fifth allows no breach on all three seeds. `pilots_doppler_wraps` is back, with two runs as expected failures | [Deleted regressions](bugs/known-36-deleted-regressions.md) |
-| K37 | Passing tests became expected failures | Open | The one of keys passes again, as K58 says. The other three were not tried, and `Open.FifteenFaintDevices…` still has no floor | [Fourth review](testing/fourth-review-of-changed-tests.md) |
-| K38 | Seven limits were eased | Open | Not tried. `LinkSample.ANewcomer…` has been eased again | [Tenth review](testing/tenth-review-of-changed-tests.md) |
+| K37 | Passing tests became expected failures | Open | The one of keys passes again, as K58 says. The other three are costs of true bounds, and keep their old assertions | [Eased tests](testing/eased-tests-before-ef1c6463.md) |
+| K38 | Seven limits were eased | Open | One is back and passes, and three are expected failures. Three pinned something that is no promise | [Eased tests](testing/eased-tests-before-ef1c6463.md) |
 | K39 | The simulator was changed after failures | Mended | The roof has no head start, and searches draw the steepest storms. [The tunnel's change](bugs/world-signal-reaches-into-a-tunnel.md) mended the world, and stays | [Storm](bugs/open-storm-without-a-roof.md) |
 | K40 | `canopy check` passes what it only counts | Open | Crashes, silent runs, false counts and [far too many missed rungs](bugs/known-40-missed-rungs-pass.md) now fail. Runs without a fix, untraced grids and wrong figures still exit with 0 | [Checker](bugs/known-check-passes-a-crash-or-an-empty-run.md) |
 | K41 | Some rules are kind | Open | A velocity is owed again after a repeater. Holding a limit to every instant was tried, and not kept. The rest was not tried | [Checker](bugs/known-check-passes-a-crash-or-an-empty-run.md) |
@@ -70,7 +70,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K46 | Tests in real time fail under load | Open | Not tried. Earlier fixes made them cheaper, and no rate of failures has been measured since | [Sanitizers](bugs/ci-01-deadlines-under-the-sanitizers.md) |
 | K47 | Seeded tests flip with their noise | Open | The faint witnesses now have 20 fixes or more on twelve seeds. The late links became expected failures. The rest was not tried | [Faint witnesses](bugs/search-07-faint-witnesses-after-a-ride.md) |
 | K48 | The safeguards' stage fails for unrelated reasons | Open | It allows 900 s, and prints why a first run fails. Its edits still need exact text | [Removals](bugs/ci-03-a-removal-that-showed-by-chance.md) |
-| K49 | That stage passes by chance | Open | A removal must break its own promise, and a hang does not count. Removals for epoch reuse, keys and equipment were not tried | [Removals](bugs/ci-03-a-removal-that-showed-by-chance.md) |
+| K49 | That stage passes by chance | Mended | A removal must break its own promise, and a hang does not count. Five more cover epoch reuse, keys and equipment | [Removals](bugs/ci-03-a-removal-that-showed-by-chance.md) |
 
 ## The twelve wrong answers of that README
 

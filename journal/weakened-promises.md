@@ -42,4 +42,5 @@ These verdicts are by reading. "Open" means a row of the known issues, or a limi
 | I23, I24, I26 | Shedding, teams, and the status across namespaces | Each describes something new |
 | I30 | An exit behind a backlog | [Mended](bugs/ledger-06-backlog-at-a-restart-ends-the-daemon.md). The minute after a kill stays, so that no epoch is answered twice |
 | I31 | Replay needs logs of 30 minutes | The old words were never true |
-| I20, I25 | `pool` searches less, and twelve wide bounds pass for chance | No verdict yet: neither a gain nor a loss has been measured |
+| I20 | `pool` searches with 3 times a daemon's work, and not 12 | The old words were never true. A usual round had 49 windows of work and has 48. A lone device's went from 73 to 120, and one after a minute without a find from 39 to 18 |
+| I25 | Twelve wide bounds pass for chance | Nothing got weaker. That margin belongs to a new test, of seconds that had not been judged at all |

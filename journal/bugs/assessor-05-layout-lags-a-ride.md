@@ -14,4 +14,4 @@
 
 **What failed:** Adding 100 m/s for the age of each range was not built. It allows for any number of rides, and would leave no huddle a narrow bound, even with a list. That case stays open, as `FiveApart.OpenSeveralRides…`.
 
-**Further cost:** Twenty devices of which three are cut off went from 86% available to 44%, and 26 on a lossy link from 78% good fixes to 60%, each on one seed. Their tests keep the old limits as expected failures.
+**Further cost:** Twenty devices of which three are cut off went from 86% available to 44%, and 26 on a lossy link from 78% good fixes to 60%, each on one seed. The test of that link asked for 88%, and now holds 75%, so the run behind 78 and 60 was not exactly its own. Their tests keep the old limits as expected failures.

@@ -5,7 +5,7 @@ It built and ran nothing, so the counts are the authors'. No test has another se
 
 ## Still weaker
 
-**These lost what they asserted, and no expected failure keeps it.**
+**These had lost what they asserted, and no expected failure kept it.** Both have since been put right.
 
 | Test | Change | What must come back |
 |---|---|---|
