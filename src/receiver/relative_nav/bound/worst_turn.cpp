@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "relative_nav/bound/sky_pull.h"
+#include "relative_nav/bound/weights.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -135,6 +136,23 @@ Swing WorstTurn::swing_of(const Candidate& candidate) const {
           {length_m * angle.offset_m, square(length_m) * angle.variance_m2}};
 }
 
+// The peers whose absence makes the lever longest.
+WorstTurn::Candidate WorstTurn::for_longest_lever(int wrong_peers) const {
+  Faults faults = problem_.faults;
+  faults.peers = wrong_peers;
+  Weights weights;
+  for (const int slot : peers_) weights.peers[slot] = parts_[slot].share;
+  const Weights left = with_longest_lever(weights, faults, problem_.layout());
+  Candidate candidate{{}, all_};
+  for (const int slot : peers_) {
+    if (weights.peers[slot] <= 0 || left.peers[slot] > 0) continue;
+    candidate.wrong.set(slot);
+    candidate.rest.add(parts_[slot], -1);
+  }
+  candidate.level_m = rough_level_m(candidate.rest);
+  return candidate;
+}
+
 // A peer of a wrong room matters little while the others remain, so no exchange would find that room. The
 // starts take whole sides of the layout: this device's, which lengthens the lever, and then any end, or
 // the peers with the most evidence, which hold the rotation. Wrong peers that have turned the layout pull
@@ -186,6 +204,15 @@ std::vector<WorstTurn::Candidate> WorstTurn::starts(int wrong_peers) const {
         candidates.push_back(filled(partial, second, wrong_peers));
     }
     candidates.push_back(filled({{}, all_}, first, wrong_peers));
+  }
+  // Where most of the pool may be wrong, the starts above take all of it or leave too much. This one leaves
+  // the farthest peers, and spends the rest of the set on those who have no share.
+  const Candidate longest = for_longest_lever(wrong_peers);
+  candidates.push_back(longest);
+  for (std::vector<int> second : for_rotation) {
+    std::erase_if(second, [&](int slot) { return parts_[slot].share > 0; });
+    if (std::cmp_less(longest.wrong.count(), wrong_peers))
+      candidates.push_back(filled(longest, second, wrong_peers));
   }
   std::vector<int> by_pull = ordered(
       peers_, [&](int slot) { return parts_[slot].groups[0].pull_m2 + parts_[slot].groups[1].pull_m2; });

@@ -63,6 +63,7 @@ class WorstTurn {
   Term angle_of(const Sums& rest, double sky_variance) const;
   double rough_level_m(const Sums& rest) const;
   Swing swing_of(const Candidate& candidate) const;
+  Candidate for_longest_lever(int wrong_peers) const;
   std::vector<Candidate> starts(int wrong_peers) const;
   void climb(Candidate& candidate, int wrong_peers) const;
 
