@@ -2,6 +2,7 @@
 
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -10,6 +11,25 @@ namespace {
 constexpr double kClimbM = 0.3;
 // The deviation of a device's true height about the middle of its pool, in a venue of three floors.
 constexpr double kFloorsSigmaM = 4;
+
+// Across a gap of half the layout's width, a few devices can move aside and hide all of a height.
+bool can_absorb(double range_m, double width_m) { return !(2 * range_m < width_m); }
+
+// Every path to a peer whose barometer errs otherwise crosses from one group of barometers to the other. The
+// height that they show across that range may have the wrong sign, and the range's residual may be more of
+// it.
+BySlot<double> crossing_errors_m(const RangeGraph& graph, const Layout& layout, double width_m) {
+  std::vector<double> errors_m;
+  errors_m.reserve(graph.ranges().size());
+  for (const Range& range : graph.ranges()) {
+    const double length_m = std::max(range.range_m, 0.0);
+    const bool is_held = layout.holds(range) && !can_absorb(length_m, width_m);
+    const double residual_m = is_held ? layout.misfit(range).residual_m : length_m;
+    const double true_m = std::sqrt(range.height_m2 + 2 * length_m * std::max(residual_m, 0.0));
+    errors_m.push_back(std::abs(range.rise_m) + std::min(true_m, length_m));
+  }
+  return bottlenecks_m(graph, errors_m);
+}
 
 }  // namespace
 
@@ -24,6 +44,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
   const Layout& layout = tracker.layout();
   const BySlot<double>& bottleneck_m = tracker.bottlenecks_m();
   const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1e-6));
+  const BySlot<double> crossing_m = crossing_errors_m(tracker.graph(), layout, width_m);
   const auto correction_m = [&](int slot) {
     const std::optional<double>& reading_m = estimates.survey.node(slot).height_m;
     return heights_m[slot] && reading_m ? *heights_m[slot] - *reading_m : 0;
@@ -37,8 +58,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     const double fit_sigma_m = std::sqrt(square(tracker.noise().sigma_m(range_m)) + layout.spread_m2);
     const double bias_m = layout.places[slot].bias_m + layout.places[kSelf].bias_m;
     const double hidden_m = std::sqrt(range_m * fit_sigma_m);
-    // Across a gap of half the layout's width, a few devices can also move aside and hide all of it.
-    const double absorbed_m2 = 2 * range_m < width_m ? 2 * range_m * bias_m : square(range_m + bias_m);
+    const double absorbed_m2 = can_absorb(range_m, width_m) ? square(range_m + bias_m) : 2 * range_m * bias_m;
     const Term fitted{std::sqrt(square(shown_m) + absorbed_m2 + square(hidden_m)), square(hidden_m / 2)};
     // The reach is a limit that the truth can lie at, so no part of it may pass for noise.
     const Term reach{reach_of(layout, slot, tracker.quality(slot).reach_m, link_range_m_), 0};
@@ -49,6 +69,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     const double levelled_m = correction_m(slot) - correction_m(kSelf);
     const bool may_be_right = std::abs(above_m - levelled_m) <= reach.offset_m;
     offsets_m_[slot] = std::max(shown_m + height.offset_m, may_be_right ? std::abs(levelled_m) : 0);
+    offsets_m_[slot] = std::max(offsets_m_[slot], std::min(crossing_m[slot], shown_m + reach.offset_m));
     for (const SolidLayout& solid :
          layout.places[slot].placed ? tracker.solids() : std::span<SolidLayout>()) {
       const double rise_m = std::min(std::abs(solid[slot].z() - solid[kSelf].z()), reach.offset_m);

@@ -138,8 +138,14 @@ SlotSet lately_joined(const RangeGraph& graph, const Layout& layout, double age_
   return joined;
 }
 
-// Prim's algorithm.
 BySlot<double> bottlenecks_m(const RangeGraph& graph) {
+  std::vector<double> lengths_m(graph.ranges().size());
+  std::ranges::transform(graph.ranges(), lengths_m.begin(), &Range::range_m);
+  return bottlenecks_m(graph, lengths_m);
+}
+
+// Prim's algorithm.
+BySlot<double> bottlenecks_m(const RangeGraph& graph, std::span<const double> lengths_m) {
   BySlot<double> longest_m;
   longest_m.fill(std::numeric_limits<double>::infinity());
   longest_m[kSelf] = 0;
@@ -153,9 +159,8 @@ BySlot<double> bottlenecks_m(const RangeGraph& graph) {
     const int slot = open.back();
     open.pop_back();
     for (const int i : graph.at(slot)) {
-      const Range& range = graph.ranges()[i];
-      double& other_m = longest_m[range.other(slot)];
-      other_m = std::min(other_m, std::max(longest_m[slot], range.range_m));
+      double& other_m = longest_m[graph.ranges()[i].other(slot)];
+      other_m = std::min(other_m, std::max(longest_m[slot], lengths_m[i]));
     }
   }
   return longest_m;

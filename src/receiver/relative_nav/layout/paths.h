@@ -21,6 +21,8 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const By
 
 // For each device, the longest range on the path from this one that keeps that shortest.
 BySlot<double> bottlenecks_m(const RangeGraph& graph);
+// The same for any other length, of which `lengths_m` has one for each range.
+BySlot<double> bottlenecks_m(const RangeGraph& graph, std::span<const double> lengths_m);
 
 // This device, and all that a chain of fitting ranges from the last `age_s` joins to it.
 SlotSet lately_joined(const RangeGraph& graph, const Layout& layout, double age_s);
