@@ -19,6 +19,7 @@ double loss_of(const Alternative& alternative, const Faults& faults) {
 Ambiguity other_minima(const Problem& problem, double linear_m) {
   Ambiguity result;
   Vec2 moved_m = Vec2::Zero();
+  Vec2 jumped_m = Vec2::Zero();
   const std::optional<Alternative>& alternative = problem.tracker.alternative();
   const SlotSet disputed = problem.faults.peers > 0 ? problem.tracker.residuals().too_short : SlotSet();
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -41,6 +42,7 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
     if (coefficient != 0)
       result.add(place_if_raised(problem.graph(), problem.layout(), slot), std::abs(coefficient));
     if (alternative) moved_m += coefficient * alternative->moves_m[slot];
+    jumped_m += coefficient * problem.tracker.quality(slot).jump_m;
   }
   // A device has another place only if some of its pairs are blocked, and the linear analysis has already
   // left out the pairs that matter most. Of the two variances for that one event, the larger counts.
@@ -48,6 +50,9 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   const double blocked_m2 = std::max(0.0, square(linear_m / kSigmas) - own_m2);
   if (problem.faults.peers == 0) result.variance_m2 = std::max(0.0, result.variance_m2 - blocked_m2);
   if (alternative) result.include(moved_m.norm(), loss_of(*alternative, problem.faults));
+  // The last epoch's layout is one too. New ranges that bend several places at once can draw the fit out of
+  // it, and no search that moves one device finds the way back.
+  result.include(jumped_m.norm(), 0);
   result.include(folds(problem));
   return result;
 }

@@ -226,6 +226,7 @@ void LayoutTracker::assess() {
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
                         steady_since_[slot] > instant_ - kChangeNs};
+    if (kept && !continuous) qualities_[slot].jump_m = place.position_m - before[slot].position_m;
     // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
     const bool is_seen_there = !(slot == kSelf && is_deserted()) && confirms(guides_[slot], place);
     if (place.placed && (is_seen_there || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;

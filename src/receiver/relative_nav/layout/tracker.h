@@ -17,9 +17,10 @@ inline constexpr double kJumpM = 8;
 struct PlaceQuality {
   double variance_m2 = 0;  // sums over both axes
   double drift_m2_s2 = 0;
-  double reach_m = 0;        // from this device, at most; infinite if no ranges join them
-  bool continuous = false;   // it lies where the last epoch's place and its steps put it
-  bool has_changed = false;  // its ranges have lately stopped fitting, and the older ones have been dropped
+  double reach_m = 0;          // from this device, at most; infinite if no ranges join them
+  bool continuous = false;     // it lies where the last epoch's place and its steps put it
+  bool has_changed = false;    // its ranges have lately stopped fitting, and the older ones have been dropped
+  Vec2 jump_m = Vec2::Zero();  // from where it was expected, if it has moved to another minimum
 };
 
 // Another layout of the same devices that fits nearly as well.
