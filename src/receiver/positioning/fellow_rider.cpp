@@ -30,9 +30,7 @@ double fit_at(std::span<const Carrier> carriers, const Vec2& velocity_m_s) {
   return std::norm(sum) / information / 2;
 }
 
-}  // namespace
-
-double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky& sky) {
+std::vector<Carrier> carriers_of(const Contribution& own, const Sky& sky) {
   std::vector<Carrier> carriers;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     const ShiftedSlice& slice = own.slices[s];
@@ -42,6 +40,13 @@ double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky
     carriers.push_back({sky[s].direction.head<2>() / gnss::kWavelengthM,
                         weight * std::complex<double>(slice.turn), weight * size});
   }
+  return carriers;
+}
+
+}  // namespace
+
+double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky& sky) {
+  const std::vector<Carrier> carriers = carriers_of(own, sky);
   const Vec2& pools_m_s = pool.solution.velocity_m_s;
   double other = 0;
   for (int heading = 0; heading < kHeadings; ++heading) {
@@ -50,6 +55,20 @@ double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky
       other = std::max(other, fit_at(carriers, pools_m_s + speed_m_s * way));
   }
   return fit_at(carriers, pools_m_s) - other;
+}
+
+// A few faint carriers always fit some far velocity, so only two are tried: the ground's, and that at which
+// the own window looked.
+std::optional<Vec2> likelier_velocity_m_s(const Contribution& own, const Sum& pool, const Sky& sky,
+                                          const Vec2& aligned_m_s) {
+  // The log odds against each, before the carriers.
+  constexpr double kGroundLoss = 2.5;
+  constexpr double kWindowLoss = 4;
+  const std::vector<Carrier> carriers = carriers_of(own, sky);
+  const double ground = fit_at(carriers, -aligned_m_s) - kGroundLoss;
+  const double window = fit_at(carriers, -own.alignment.velocity_m_s) - kWindowLoss;
+  if (!(std::max(ground, window) > fit_at(carriers, pool.solution.velocity_m_s))) return std::nullopt;
+  return ground > window ? Vec2::Zero() : Vec2(aligned_m_s - own.alignment.velocity_m_s);
 }
 
 }  // namespace canopy::device

@@ -9,4 +9,9 @@ namespace canopy::device {
 // The log odds of the own grid for the pool's velocity, against any that a fix may not state in its place.
 double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky& sky);
 
+// This device's velocity by its own grid, if that makes any likelier than the pool's. The alignments took it
+// to be `aligned_m_s`.
+std::optional<Vec2> likelier_velocity_m_s(const Contribution& own, const Sum& pool, const Sky& sky,
+                                          const Vec2& aligned_m_s);
+
 }  // namespace canopy::device

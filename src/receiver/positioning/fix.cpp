@@ -329,7 +329,7 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
         satellite, sum.joint.images[solution.used[i]],
         satellite.direction.dot(offset_m) - satellite.direction.head<2>().dot(choice.correction.step_m) +
             solution.residuals_m[i],
-        satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + residuals_hz[i]));
+        satellite.direction.dot(velocity.doppler_m_s) / gnss::kWavelengthM + residuals_hz[i]));
   }
   return fix;
 }

@@ -2,6 +2,8 @@
 // What the reference merely carries on from earlier epochs is not known.
 #include "positioning/velocity.h"
 
+#include "positioning/fellow_rider.h"
+
 namespace canopy::device {
 namespace {
 
@@ -86,6 +88,14 @@ bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
   return setting.has_barometer && up_m_s == sensed_climb_m_s(setting);
 }
 
+std::optional<Vec2> apart_from_pool_m_s(const Setting& setting, const Sums& sums, const Sum& sum) {
+  if (!sums.pool || &sum != &*sums.pool || setting.doubt.is_displaced) return std::nullopt;
+  for (const Contribution* grid : sums.grids()) {
+    if (grid->id.device == setting.self) return likelier_velocity_m_s(*grid, sum, setting.sky, setting.velocity_m_s);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_tied_to_pool(const Setting& setting) {
@@ -113,6 +123,12 @@ Velocity velocity_of(const Setting& setting, const Sums& sums, const Sum& sum) {
   velocity.enu_m_s << (velocity.is_outrun ? setting.sighted_m_s : believed_m_s), climb_m_s(setting, sums);
   velocity.knows_level = knows_level(setting, sums, sum, velocity);
   velocity.knows_climb = knows_climb(setting, sums, velocity.enu_m_s.z());
+  velocity.doppler_m_s = velocity.enu_m_s;
+  if (velocity.knows_level || velocity.is_outrun) return velocity;
+  if (const std::optional<Vec2> own_m_s = apart_from_pool_m_s(setting, sums, sum)) {
+    velocity.doppler_m_s.head<2>() = *own_m_s;
+    velocity.is_outrun = true;
+  }
   return velocity;
 }
 

@@ -194,6 +194,18 @@ TEST(Open, DopplerShiftsAreTrueInTheWindowAfterASmallStepOfTheOscillator) {
   testing::expect_failure("error_hz", [&] { EXPECT_LT(error_hz, 8); });
 }
 
+// Four devices in two side rooms stay behind. A window that follows the train loses their own carriers.
+TEST(Open, DopplerShiftsAreTrueBesideALeavingTrain) {
+  const check::Tally tally = run(R"(duration_s = 28
+      ranging = {timestamps = false}
+      venue = [{name = "train", devices = 16, radius_m = 15, north_m = 78, cn0_dbhz = [18, 23], churn_per_min = 0},
+               {name = "faint", devices = 2, radius_m = 40, cn0_dbhz = [12, 17], churn_per_min = 0},
+               {name = "narrow", devices = 2, radius_m = 15, cn0_dbhz = [24, 29], sky_blocked_deg = [195, 55]}]
+      event = [{kind = "carry", venue = "train", at_s = 15, for_s = 20, speed_m_s = 25, accel_m_s2 = 1.2}])",
+                                 false, {}, {.from_s = 17, .to_s = 28});
+  for (double p : {90., 92., 94., 95., 96., 97., 98.}) std::cout << p << " " << tally.doppler_hz.percentile(p) << "\n";
+}
+
 double available_after_the_crowd_has_left(const std::string& listed) {
   return run("link = {multicast = true, listed = " + listed + R"(}
       duration_s = 34

@@ -40,5 +40,38 @@ TEST(FellowRider, StatesThePoolsVelocityAndConfidenceOnlyIfItsOwnCarriersAgree) 
   }
 }
 
+// The pool rides east at 9 m/s, and so does the layout's own device.
+double worst_doppler_error_hz(double own_m_s, unsigned seed) {
+  Cluster cluster(seed, some_sky(12));
+  cluster.add(2);
+  Contribution own = *cluster.all().front();
+  for (std::size_t s = 0; s < cluster.sky.size(); ++s) {
+    const double hz = (own_m_s - 9) * cluster.sky[s].direction.x() / gnss::kWavelengthM;
+    own.slices[s].turn *= std::polar(1.0F, static_cast<float>(2 * kPi * kHalfBlockS * hz));
+  }
+  cluster.add_scattered(20, 30);
+  std::vector<const Contribution*> grids = cluster.all();
+  grids.front() = &own;
+  Setting setting = cluster.setting();
+  setting.velocity_m_s = {9, 0};
+  setting.travel_m.head<2>() = setting.velocity_m_s * kMiddleToFixS;
+  setting.fellow_rider_log_odds = 0;
+  const hal::Fix fix = make_fix(setting, cluster.sums(grids)).fix;
+  double worst_hz = fix.satellites.empty() ? INFINITY : 0;
+  for (const hal::SatelliteReading& reading : fix.satellites) {
+    const Satellite& satellite = *std::ranges::find(cluster.sky, reading.id, &Satellite::id);
+    const double true_hz = (own_m_s * satellite.direction.x() - satellite.rate_m_s) / gnss::kWavelengthM;
+    worst_hz = std::max(worst_hz, std::abs(reading.doppler_hz - true_hz));
+  }
+  return worst_hz;
+}
+
+TEST(FellowRider, StatesItsOwnDopplerShiftsOnBoardAndOnThePlatform) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    EXPECT_LT(worst_doppler_error_hz(9, seed), 8) << seed;
+    EXPECT_LT(worst_doppler_error_hz(0, seed), 8) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace canopy::device
