@@ -91,7 +91,8 @@ bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
 std::optional<Vec2> apart_from_pool_m_s(const Setting& setting, const Sums& sums, const Sum& sum) {
   if (!sums.pool || &sum != &*sums.pool || setting.doubt.is_displaced) return std::nullopt;
   for (const Contribution* grid : sums.grids()) {
-    if (grid->id.device == setting.self) return likelier_velocity_m_s(*grid, sum, setting.sky, setting.velocity_m_s);
+    if (grid->id.device == setting.self)
+      return likelier_velocity_m_s(*grid, sum, setting.sky, setting.velocity_m_s);
   }
   return std::nullopt;
 }

@@ -203,7 +203,9 @@ TEST(Open, DopplerShiftsAreTrueBesideALeavingTrain) {
                {name = "narrow", devices = 2, radius_m = 15, cn0_dbhz = [24, 29], sky_blocked_deg = [195, 55]}]
       event = [{kind = "carry", venue = "train", at_s = 15, for_s = 20, speed_m_s = 25, accel_m_s2 = 1.2}])",
                                  false, {}, {.from_s = 17, .to_s = 28});
-  for (double p : {90., 92., 94., 95., 96., 97., 98.}) std::cout << p << " " << tally.doppler_hz.percentile(p) << "\n";
+  const double error_hz = tally.doppler_hz.percentile(97);
+  EXPECT_LT(error_hz, 15);
+  testing::expect_failure("error_hz", [&] { EXPECT_LT(error_hz, 8); });
 }
 
 double available_after_the_crowd_has_left(const std::string& listed) {

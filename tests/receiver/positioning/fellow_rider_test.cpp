@@ -53,13 +53,14 @@ double worst_doppler_error_hz(double own_m_s, unsigned seed) {
   std::vector<const Contribution*> grids = cluster.all();
   grids.front() = &own;
   Setting setting = cluster.setting();
+  setting.self = own.id.device;
   setting.velocity_m_s = {9, 0};
   setting.travel_m.head<2>() = setting.velocity_m_s * kMiddleToFixS;
   setting.fellow_rider_log_odds = 0;
   const hal::Fix fix = make_fix(setting, cluster.sums(grids)).fix;
   double worst_hz = fix.satellites.empty() ? INFINITY : 0;
   for (const hal::SatelliteReading& reading : fix.satellites) {
-    const Satellite& satellite = *std::ranges::find(cluster.sky, reading.id, &Satellite::id);
+    const Satellite& satellite = *std::ranges::find(cluster.sky, reading.id(), &Satellite::id);
     const double true_hz = (own_m_s * satellite.direction.x() - satellite.rate_m_s) / gnss::kWavelengthM;
     worst_hz = std::max(worst_hz, std::abs(reading.doppler_hz - true_hz));
   }

@@ -1,0 +1,25 @@
+# Devices that stayed behind stated a leaving train's Doppler shifts (partly open)
+
+**Found by:** the tester `commuter`, a model.
+
+**How it showed:** Sixteen riders left at 1.2 m/s². Four devices in two side rooms had shifts up to 71 Hz off for ten seconds.
+
+**Cause:** [An earlier fix](rider-01-a-leaving-trains-velocity.md) only kept the pool's velocity from being stated. The shifts were still computed from it.
+
+**Fix:** Where that velocity is not stated, the own carriers choose between it, the ground's and that of the own window. Only the shifts follow their choice, so no position or bound changes.
+
+These are fixes whose median shift was over 15 Hz off, in virtual time.
+
+| | Before | Ground at odds of 3 to 1 | **At 12 to 1** |
+|---|---|---|---|
+| Those who stay, on three seeds by distances alone | 56 of 211 | 16 | 22 |
+| With timestamps, one seed | 14 of 124 | 3 | 5 |
+| Riders at 5 to 12 dB-Hz, two seeds | 0 of 360 | 3 | 1 |
+
+**Cost:** The last row. A very faint rider's noise can favour the ground.
+
+**What is left:** The window follows the pool, so it can lose the own signal, and under a third of the sky an error of the clock fits as well as the ground.
+
+**What failed:** A search over 112 other velocities. With eight satellites or a lost signal, a far velocity nearly always fitted best, and gave shifts up to 130 Hz off.
+
+**Tests:** `FellowRider.StatesItsOwnDopplerShifts…`. `Open.DopplerShiftsAreTrueBeside…` had 19 Hz at the 97th percentile, and now has 12, against 8.
