@@ -218,6 +218,7 @@ std::optional<Received> Admission::take(const Sealed& sealed, std::size_t datagr
   Contact* contact = admit(header, waited_s, now);
   if (contact == nullptr) return std::nullopt;
   end_.network.note_clock(header, now.local);
+  contact->is_early = end_.sealer.is_early(sealed, stamp(now));
 
   bool is_new = contact->guard.follows_echo(header);
   if (header.cast == Cast::kMulticast) {

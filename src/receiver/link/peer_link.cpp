@@ -264,9 +264,13 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
   } else {
     multicast.introduce(now);
     warn_of_crowd(now);
-    // A peer by unicast costs as much as two by multicast, so a link that those fill seeks none.
-    greeter.greet(now,
-                  !end.knows_few(now.local) && (!unicast.is_multicasting() || multicast.has_trial_places()));
+    // A peer by unicast costs as much as two by multicast, so a link that those fill seeks none. But a device
+    // that starts early reads no beacon, and has only the neighbours that greet it.
+    const std::span<Contact* const> listed = end.roster.listed();
+    const bool seeks =
+        !unicast.is_multicasting() || multicast.has_trial_places() ||
+        std::ranges::any_of(listed.first(std::min(listed.size(), unicast.places())), &Contact::is_early);
+    greeter.greet(now, !end.knows_few(now.local) && seeks);
     herald.set_guests(desk.guests());
   }
   herald.tell(now);

@@ -71,6 +71,7 @@ struct Contact {
   DeviceId id = 0;
   bool listed = false;    // it is in the neighbour list
   bool is_given = false;  // by the hardware's list, and not by beacons alone
+  bool is_early = false;  // it lacks the keys of this device's multicasts, and uses those of a coming roll
   int listed_epochs = 0;
   int ring_rank = 0;    // by ring distance, among the listed
   int rank = kMaxRank;  // the same, but that the preferred come first

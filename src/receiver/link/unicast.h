@@ -57,7 +57,8 @@ class Unicast {
   bool is_multicasting() const { return allowance_.multicasting; }
   // A listed neighbour may be beyond the reach of multicast, as on another access point.
   bool relies_on_multicast(const Contact& contact, LocalNs now) const {
-    return allowance_.multicasting && !(contact.is_given && contact.group.is_missed(now));
+    return allowance_.multicasting && !contact.is_early &&
+           !(contact.is_given && contact.group.is_missed(now));
   }
   // Two that get each other's multicasts need no link.
   bool is_needless(const Contact& contact, const Terms& terms, LocalNs now) const {

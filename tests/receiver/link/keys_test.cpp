@@ -299,6 +299,32 @@ TEST(Generations, APeerThatStartsEarlyOnTheThirdGenerationIsAnswered) {
   for (DeviceId id = 1; id <= 3; ++id) EXPECT_EQ(cluster.node(id).grids[9].size(), 2) << id;
 }
 
+// Devices 1 and 2 have only the keys of the next roll. The larger crowd fills its links with multicasts.
+TEST(Generations, DevicesThatStartEarlyFindPeersWithoutAList) {
+  for (const int devices : {4, 60}) {
+    Membership membership = membership_of(devices);
+    membership.generations.push_back({1, kStartSecond + 86400, membership.generations[0].issuer});
+    const MemberList list(sign(membership));
+    MockCluster cluster(1);
+    cluster.kbit_s = 100;
+    cluster.offer.multicast = cluster.offer.needs_discovery = cluster.offer.groups_are_public = true;
+    cluster.keyring_of = [&](DeviceId id) {
+      Keyring keyring = list.keyring(std::array{device_key(id)});
+      if (id <= 2) keyring.erase(keyring.begin());
+      return keyring;
+    };
+    for (MockCluster::Node* node : cluster.add(devices)) node->listed = false;
+    cluster.run(25);
+    for (const DeviceId id : {1, 2}) {
+      std::set<DeviceId> heard = cluster.node(id).grids[22];
+      heard.merge(cluster.node(id).grids[23]);
+      EXPECT_GE(heard.size(), std::min(devices - 1, 12)) << id << " of " << devices;
+    }
+    EXPECT_TRUE(cluster.node(3).link->counters().multicast);
+    EXPECT_LE(cluster.peak_load(), 1);
+  }
+}
+
 TEST_P(LinkKeys, NothingIsSealedUnderAnExposedGroupKey) {
   cluster.keyring_of = [](DeviceId id) {
     Keyring keyring = certified(id);

@@ -297,6 +297,11 @@ bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) const {
   return std::max(second, now_second) >= std::uint64_t{opened_until_} + kGraceS + kInFlightS;
 }
 
+bool Sealer::is_early(const Sealed& sealed, std::uint32_t now_second) const {
+  return sealed.generation > 0 && generations_.at(sealed.generation).credentials.from_second >
+                                      std::max(sealed.header.second, now_second);
+}
+
 std::optional<Opened> Sealer::open(const Sealed& sealed) {
   const DeviceId from = sealed.header.from;
   if (sealed.generation >= generations_.size() || from == self_) return std::nullopt;

@@ -55,6 +55,9 @@ class Sealer {
   std::optional<Parcel> open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to = 0);
   // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
   bool is_retired(std::uint32_t second, std::uint32_t now_second) const;
+  // Whether its sender lacks the keys in force at `now_second`, and has started on later ones before their
+  // time.
+  bool is_early(const Sealed& sealed, std::uint32_t now_second) const;
   // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks a
   // signature only to find the message key.
   std::optional<Opened> read(DeviceId peer, ByteView datagram);
