@@ -6,10 +6,11 @@
 
 **Cause:** The signer believes the date in the file that it replaces.
 
-**Fix:** Only the error is mended: it is true, and says to delete the file. The refusal stays.
+**Fix:** It signs with the present date, and warns. A date under ten minutes ahead is followed by the next second instead, since it would come before an earlier one had spread.
+It still refuses if the navigation file has records of every system that are not yet on the air, which shows that the clock is slow now.
 
-**Test:** None is new.
+**Test:** `Bulletins.OneThatIsDatedAhead…`.
 
-**Cost:** None.
+**Cost:** A clock that is slow by up to about two hours gives a warning in place of the refusal. Devices keep their bulletin in either case.
 
-**What failed:** Passing over a date that lies ahead was rejected on paper. A clock that is slow now has the same inputs as one that was fast then, and would replace a live bulletin with a dead one, in silence.
+**What failed:** Taking any one record from the future as evidence refused generated files, whose Galileo and BeiDou records are dated ahead.

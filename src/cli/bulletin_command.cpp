@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <ctime>
+#include <map>
 
 #include "bulletin/all_clear.h"
 #include "bulletin/bulletin.h"
@@ -23,6 +24,9 @@ namespace {
 namespace fs = std::filesystem;
 
 using bulletin::kMostAheadS;
+
+// Time for a bulletin to reach every device.
+constexpr int kSpreadS = 600;
 
 struct Arguments {
   fs::path file;
@@ -95,9 +99,18 @@ void describe(const bulletin::Item& item) {
   for (const bulletin::Venue& venue : readable(bulletin::decode_venues(item.content))) describe(venue);
 }
 
-// Devices take only a bulletin that was issued later than the one they have, so a time that is too early or
-// too late would make this one, or the next ones, useless.
-std::uint32_t time_of_issue(const Arguments& arguments) {
+// No receiver has a record before it is on the air. One system's may be predicted, or wrongly dated.
+bool shows_slow_clock(const gnss::NavigationData& navigation, std::uint32_t now) {
+  std::map<gnss::System, bool> is_ahead;
+  for (const gnss::Ephemeris& record : navigation.ephemerides) {
+    if (record.sent) is_ahead[record.system] |= record.sent->seconds > now + kSpreadS;
+  }
+  return !is_ahead.empty() && std::ranges::all_of(is_ahead, [](const auto& entry) { return entry.second; });
+}
+
+// Devices take only a bulletin that was issued later than the one they have, unless that is dated ahead. So a
+// time that is too early or too late would make this one, or the next ones, useless.
+std::uint32_t time_of_issue(const Arguments& arguments, const gnss::NavigationData& navigation) {
   const auto now =
       static_cast<std::uint32_t>(gnss::gps_from_unix(static_cast<double>(std::time(nullptr))).seconds);
   std::int64_t issued = arguments.at.empty() ? now : gnss::parse_utc(arguments.at).seconds;
@@ -111,7 +124,16 @@ std::uint32_t time_of_issue(const Arguments& arguments) {
   ByteReader in(bytes);
   const std::optional<bulletin::Head> head = bulletin::Head::read(in);
   const std::int64_t last = head ? head->label().issued : 0;
-  if (arguments.at.empty() && last < now + kMostAheadS) issued = std::max(issued, last + 1);
+  // A date that is little ahead would come before a bulletin with an earlier one had spread.
+  if (arguments.at.empty() && last < now + kSpreadS) issued = std::max(issued, last + 1);
+  const bool is_last_ahead = arguments.at.empty() && last >= now + kMostAheadS;
+  if (is_last_ahead && !shows_slow_clock(navigation, now)) {
+    fmt::print(stderr,
+               "canopy: the last bulletin is dated {}, and it is now {}. Look at the clock: if it is slow, "
+               "devices keep that bulletin\n",
+               gnss::utc_text({last, 0}), utc(now));
+    return static_cast<std::uint32_t>(issued);
+  }
   if (issued > last) return static_cast<std::uint32_t>(issued);
   throw InputError(fmt::format(
       "{} was issued at {}, and once that time has come, devices that have it take only a later one. Look at "
@@ -164,8 +186,8 @@ void warn_of_missing_keys(const link::MemberList& list, const link::SigningKey& 
 
 void sign(const Arguments& arguments) {
   const link::SigningKey key = daemon::read_signing_key(arguments.key, arguments.members);
-  const std::uint32_t issued = time_of_issue(arguments);
   const gnss::NavigationData navigation = gnss::read_navigation(arguments.navigation);
+  const std::uint32_t issued = time_of_issue(arguments, navigation);
   gnss::require_coverage(gnss::vetted(navigation), {issued, 0}, arguments.navigation, gnss::SystemSet::all());
   const bulletin::Venues venues = arguments.venues.empty() ? bulletin::Venues() : read_venues(arguments);
   auto expires = static_cast<std::uint32_t>(issued + std::lround(3600 * arguments.hours));

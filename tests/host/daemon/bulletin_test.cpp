@@ -44,6 +44,31 @@ class Bulletins : public Daemons {
   }
 };
 
+// The last run had a fast clock, unless the navigation file shows that this one's is slow.
+TEST_F(Bulletins, OneThatIsDatedAheadDoesNotStopTheSigner) {
+  prepare(1, 0.1);
+  const auto now = static_cast<std::uint32_t>(gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds);
+  const auto sign_after = [&](std::uint32_t last, std::uint32_t true_second) {
+    const auto scenario = dir_.write(
+        "now.toml", fmt::format("start = {}\n[[venue]]\ndevices = 1\n", gnss::utc_text({true_second, 0})));
+    EXPECT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "now", "--seconds", "0.1"}).err, "");
+    const Bytes item = bulletin::sign_item(bulletin::Kind::kVenues, last, last + 7200, Bytes{0},
+                                           read_signing_key(key(9), {}));
+    dir_.write("bulletin", std::string(item.begin(), item.end()));
+    return run_canopy(
+        {"bulletin", "sign", dir_ / "bulletin", "--key", key(9), "--navigation", dir_ / "now.rnx"});
+  };
+  const auto issued = [&] {
+    const std::string text = testing::read_text(dir_ / "bulletin");
+    return bulletin::split_items(Bytes(text.begin(), text.end())).at(0).label.issued;
+  };
+  EXPECT_THAT(sign_after(now + 7200, now).err, HasSubstr("Look at the clock"));
+  EXPECT_NEAR(issued(), now, 100);
+  EXPECT_EQ(sign_after(now + 300, now).status, 0);
+  EXPECT_EQ(issued(), now + 301);
+  expect_refusal(sign_after(now + 7 * 3600, now + 7 * 3600), "take only a later one");
+}
+
 TEST_F(Bulletins, TheCommandSaysWhyItRefusesAndChangesNoFile) {
   prepare(1, 0.1);
   ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);
