@@ -14,3 +14,6 @@
 
 **What failed:** That left a roof that starts beside a damaged list exiting, as the tester `steward`, a model, found. It now keeps a copy of its list in its data folder, and starts on that.
 `SurveyedDaemon.RestartsBesideADamagedList` tests it.
+
+That copy was made only at an output, and never without `--members`. It is now made at the start (`SurveyedDaemon.KeepsACopy…`). With no copy, the roof runs and waits for a list (`…WithoutAnyGoodList…`).
+The same tester read that a roof took a list of a replaced operator's key, which it now refuses (`…TakesNoListOfAReplaced…`).

@@ -5,6 +5,7 @@
 #include "bulletin/item.h"
 #include "daemon/drafts.h"
 #include "daemon/keys/key_file.h"
+#include "daemon/keys/succession.h"
 #include "daemon/note.h"
 #include "os/file.h"
 
@@ -54,16 +55,26 @@ AllClearWriter::AllClearWriter(const Options& options, std::function<Navigation(
       sink_(sink),
       kept_list_(options.data / "members.signer") {
   if (!options.surveyed) return;
+  require_statement_or_nothing(options.all_clear);
   try {
-    read_key(options.members);
+    read_key(list_file());
+    keep_list();
   } catch (const InputError& error) {
     // As a running roof keeps its key. A list that can be read has the last word.
-    if (!os::has_content(kept_list_) || is_member_list(options.members)) throw;
-    read_key(kept_list_);
+    const bool has_copy = is_member_list(kept_list_);
+    if (is_member_list(list_file()) || (!has_copy && !std::filesystem::exists(list_file()))) throw;
+    if (has_copy) {
+      read_key(kept_list_);
+    } else {
+      read_key_file(options.signing_key);
+    }
     note_old_list(error);
   }
-  require_statement_or_nothing(options.all_clear);
   remove_drafts_of(options.all_clear);
+}
+
+std::filesystem::path AllClearWriter::list_file() const {
+  return signers_list_file(options_.signing_key, options_.members);
 }
 
 void AllClearWriter::read_key(const std::filesystem::path& members) {
@@ -74,7 +85,10 @@ void AllClearWriter::read_key(const std::filesystem::path& members) {
                     options_.signing_key.string(), link::role_name(key.role)));
   }
   const link::Membership list = read_signers_list(options_.signing_key, members).membership();
-  if (list.generations.back().issuer == issuer_ && list.revision < revision_)
+  const link::PublicKey& issuer = list.generations.back().issuer;
+  if (const std::uint32_t term = term_in(terms_, issuer); term != 0 && term < term_in(terms_, issuer_))
+    throw InputError("the member list is signed only with an operator's key that has been replaced");
+  if (issuer == issuer_ && list.revision < revision_)
     throw InputError(fmt::format("the member list is older than revision {}, which is in use", revision_));
   const std::optional<KeyEnd> end = end_of(key, list);
   if (end && !key_end_) note(end->in_words());
@@ -82,18 +96,22 @@ void AllClearWriter::read_key(const std::filesystem::path& members) {
   is_list_old_ = end.has_value();
   key_ = std::move(key);
   revision_ = list.revision;
-  issuer_ = list.generations.back().issuer;
+  issuer_ = issuer;
+  terms_ = list.terms;
 }
 
 void AllClearWriter::renew_key() try {
-  read_key(options_.members);
+  read_key(list_file());
   keep_list();
 } catch (const InputError& error) {
   note_old_list(error);
 }
 
 void AllClearWriter::note_old_list(const InputError& error) {
-  if (!is_list_old_.exchange(true)) note(fmt::format("{}. The key in use stays", error.what()));
+  if (is_list_old_.exchange(true)) return;
+  note(fmt::format(
+      "{}. {}", error.what(),
+      key_.identities.empty() ? "This roof signs nothing until that is mended" : "The key in use stays"));
 }
 
 // The list may be replaced at any moment, so the copy itself is checked. After a failure, the next renewal
@@ -102,7 +120,7 @@ void AllClearWriter::keep_list() {
   if (kept_ == std::pair(issuer_, revision_)) return;
   const std::filesystem::path draft = kept_list_.string() + ".new";
   std::error_code ignored;
-  if (std::filesystem::copy_file(options_.members, draft, std::filesystem::copy_options::overwrite_existing,
+  if (std::filesystem::copy_file(list_file(), draft, std::filesystem::copy_options::overwrite_existing,
                                  ignored) &&
       is_member_list(draft) && os::rename_durably(draft, kept_list_))
     kept_ = {issuer_, revision_};
@@ -121,6 +139,7 @@ void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData
     renew_key();
     key_read_in_ = output.epoch;
   }
+  if (key_.identities.empty()) return;
   const std::optional<bulletin::AllClear> statement =
       surveyed::measure_ionosphere(output, *options_.surveyed, navigation);
   if (!statement && output.status == hal::Status::kFix) {

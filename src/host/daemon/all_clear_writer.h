@@ -30,6 +30,7 @@ class AllClearWriter final : public hal::OutputSink {
   bool is_list_old() const { return is_list_old_; }
 
  private:
+  std::filesystem::path list_file() const;
   void read_key(const std::filesystem::path& members);
   void note_old_list(const InputError& error);
   void keep_list();
@@ -42,11 +43,12 @@ class AllClearWriter final : public hal::OutputSink {
   hal::OutputSink& sink_;
   std::filesystem::path kept_list_;
   std::pair<link::PublicKey, std::uint32_t> kept_{};  // its issuer and revision
-  link::SigningKey key_;
+  link::SigningKey key_;                              // without identities until a list has been read
   std::optional<KeyEnd> key_end_;
   Epoch key_read_in_ = 0;
   std::uint32_t revision_ = 0;
   link::PublicKey issuer_{};  // of that revision
+  std::vector<link::Term> terms_;
   std::atomic<bool> is_list_old_ = false;
   std::atomic<std::uint64_t> statements_ = 0;
   std::string reported_;

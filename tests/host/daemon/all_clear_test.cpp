@@ -123,6 +123,37 @@ TEST_F(SurveyedDaemon, RestartsBesideADamagedList) {
   EXPECT_THAT(status(2)["problems"].dump(), HasSubstr("members_old"));
 }
 
+// The first daemon ends before it has an output, and finds its list without --members.
+TEST_F(SurveyedDaemon, KeepsACopyOfItsListFromItsStart) {
+  prepare(1);
+  dir_.write("canopyd.toml", "navigation = '1.rnx'\nsamples = '1.sigmf-meta'\n");
+  std::filesystem::copy(dir_ / "metro/members", dir_ / "metro/devices");
+  Running(roof(key(2), dir_ / "all-clear")).ending();
+  std::filesystem::resize_file(dir_ / "metro/devices/members", 100);
+  const Running second(roof(key(2), dir_ / "all-clear"));
+  EXPECT_TRUE(second.prints("The key in use stays")) << second.printed();
+}
+
+TEST_F(SurveyedDaemon, WithoutAnyGoodListWaitsForOne) {
+  prepare(24);
+  const std::string list = testing::read_text(dir_ / "metro/members");
+  dir_.write("metro/members", list.substr(0, 100));
+  const Running surveyed(roof(key(2), dir_ / "all-clear"));
+  ASSERT_TRUE(surveyed.prints("signs nothing until")) << surveyed.printed();
+  dir_.write("metro/members", list);
+  EXPECT_TRUE(surveyed.prints("signing all-clears")) << surveyed.printed();
+}
+
+TEST_F(SurveyedDaemon, TakesNoListOfAReplacedOperatorsKey) {
+  prepare(24);
+  const std::string old_list = testing::read_text(dir_ / "metro/members");
+  ASSERT_EQ(testing::run_canopy({"keys", "roll", dir_ / "metro", "--operator-key"}).status, 0);
+  const Running surveyed(roof(key(2), dir_ / "all-clear"));
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(file(2, ".data") + "/members.signer"); }));
+  dir_.write("metro/members", old_list);
+  EXPECT_TRUE(surveyed.prints("has been replaced. The key in use stays")) << surveyed.printed();
+}
+
 TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
   prepare(1);
   const auto draft = dir_.write("all-clear.123.part", "x");

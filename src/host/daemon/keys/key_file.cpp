@@ -242,11 +242,15 @@ link::MemberList parse_member_list(std::string_view bytes, const fs::path& file)
   }
 }
 
-link::MemberList read_signers_list(const std::filesystem::path& key, const std::filesystem::path& members) {
+fs::path signers_list_file(const fs::path& key, const fs::path& members) {
   std::filesystem::path list = members.empty() ? key.parent_path() / kMemberListName : members;
   const std::filesystem::path operators = key.parent_path() / ".." / kMemberListName;
   if (members.empty() && !os::has_content(list) && os::has_content(operators)) list = operators;
-  return read_member_list(list);
+  return list;
+}
+
+link::MemberList read_signers_list(const fs::path& key, const fs::path& members) {
+  return read_member_list(signers_list_file(key, members));
 }
 
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members) {

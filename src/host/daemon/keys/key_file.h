@@ -70,6 +70,8 @@ link::MemberList read_member_list(const std::filesystem::path& file);
 link::MemberList parse_member_list(std::string_view bytes, const std::filesystem::path& file);
 // For a signer of bulletins or all-clears. With no `members` the list is beside the key, or else in the
 // folder above, as in the operator's folder.
+std::filesystem::path signers_list_file(const std::filesystem::path& key,
+                                        const std::filesystem::path& members);
 link::MemberList read_signers_list(const std::filesystem::path& key, const std::filesystem::path& members);
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members);
 
