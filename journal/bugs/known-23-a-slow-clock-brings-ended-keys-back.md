@@ -8,8 +8,11 @@
 
 **Fix:** The daemon tells its record the epoch of its fixes, which no clock moves. A generation whose ten minutes of grace are over by then stays ended under any later list, in both copies of the record. The device uses the next generation early, and says why.
 
-**Test:** `EndedKeys.StayEnded…` and `EndedKeys.AreLearnt…`. `Keys.OpenARollUnderASlowClock…` keeps what is left: a device that has had no fix since the roll.
+A device that was switched off has had no fix. Its wall clock now decides, but only at the moment when a list puts off a roll that its record has. A fast reading at any other time ends nothing.
 
-**Cost:** A rightful postponement that reaches a device over ten minutes late leaves it with unicast alone until the new time.
+**Test:** `EndedKeys.StayEnded…` and `EndedKeys.AreLearnt…`. `Keys.OpenARollUnderASlowClock…` keeps what is left: a device with neither a fix nor a right clock. Its twin is `Keys.ADeviceThatMissedARollsPostponement…`,
+which gives the device the same lists. A new device has no record of the first time either.
 
-**What failed:** Two cures at the operator's were rejected on paper. Never putting a roll off ends a documented use, and an earlier time by default can leave minutes to hand out a list. The device's wall clock was not used, since one fast reading would end the keys in force.
+**Cost:** A rightful postponement that reaches a device over ten minutes late leaves it with unicast alone until the new time, and a guest without a list with no hosts.
+
+**What failed:** Two cures at the operator's were rejected on paper. Never putting a roll off ends a documented use, and an earlier time by default can leave minutes to hand out a list.

@@ -6,10 +6,15 @@
 
 **Cause:** The fleet's key did not name the folder's, so `reconcile` took its list for a thief's.
 
-**Fix:** None yet.
+**Fix:** A record of a later key is believed, since a device has that key from a key file. A list has a twin: a thief of the first key can sign the same bytes, even naming the folder's key, which is public.
+So where doubting such a list would revoke a signer, or put the folder's own generation in force, the command changes nothing and asks for the record or `--trust`.
 
-**Test:** `EndedKeys.OpenASecondRestore…`, an expected failure.
+**Test:** `EndedKeys.ASecondRestoreStarts…`. The tester's script gives a list, and so now ends in that refusal.
 
-**Cost:** None.
+**Cost:** That refusal, also for a thief's list.
 
-**What failed:** Believing any record of a higher term, which a device has from a key file, mended this case. But `Revocation.IsFinal…` then found a replaced key's generation in force, in its history 7, so it was undone. A list cannot be believed in that way at all: it states its own term, and a thief of the first key can sign its twin.
+**What failed:** The first attempt was undone because `Revocation.IsFinal…` called the fleet's generation a replaced key's. Its rule was this bug: only a list that names the folder's key could vouch.
+It now also accepts a generation that no device can start, if a device uses it under a later key from a key file. Under that rule, 384 histories found one true fault of the fix: with the folder's list lost,
+a later key with a pending roll brought back a generation that the folder had ended. Each device now keeps what it has in that case.
+
+**What stays:** If the folder's own roll is still pending, and the list names no new signer, the list is doubted in silence. Its generation is then disputed, and the devices that have it keep it.

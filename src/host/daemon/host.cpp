@@ -130,7 +130,8 @@ Host::Host(const Options& options)
                      ? nullptr
                      : std::make_unique<NmeaPort>(options.nmea, options.readers, options.nmea_bound)),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
-      keys_(options.id, options.key, options.members, options.data, note, options.key_record),
+      keys_(options.id, options.key, options.members, options.data, note, options.key_record,
+            [] { return gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds; }),
       standalone_(open_front_end(options, keys_.signers())),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
       inputs_(front_end_, options.systems, options.correlator.empty() && !options.guest,

@@ -107,7 +107,7 @@ TEST_F(EndedKeys, UnlockNoFileOfASignersThatOthersCanRead) {
 }
 
 // The second backup has a key whose roll was cancelled by a restore of the first.
-TEST_F(EndedKeys, OpenASecondRestoreStartsNoCancelledGeneration) {
+TEST_F(EndedKeys, ASecondRestoreStartsNoCancelledGeneration) {
   const auto restore = [&](const auto& backup) {
     for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
   };
@@ -120,16 +120,57 @@ TEST_F(EndedKeys, OpenASecondRestoreStartsNoCancelledGeneration) {
   keys("certify", {"9", "--role", "bulletin"});
   const std::uint32_t in_use = watcher(1).keyring().back().number;
   fs::copy(members_, dir_ / "latest");
-  const auto keeps_the_fleets_keys = [&](const fs::path& account) {
+  const auto keeps_the_fleets_keys = [&](const std::vector<fs::path>& accounts, bool are_trusted = false) {
     restore(second);
-    at(kNow + 200'000).reconcile(std::array{account}, kLater);
+    at(kNow + 200'000).reconcile(accounts, kLater, are_trusted);
     const link::Membership list = read_member_list(members_).membership();
     return list.generations.front().number == in_use && list.revoked.empty();
   };
-  testing::expect_failure("keeps_the_fleets_keys", [&] {
-    EXPECT_TRUE(keeps_the_fleets_keys(data_of(1) / "members.revision"));
-    EXPECT_TRUE(keeps_the_fleets_keys(dir_ / "latest"));
-  });
+  EXPECT_TRUE(keeps_the_fleets_keys({data_of(1) / "members.revision"}));
+  EXPECT_TRUE(keeps_the_fleets_keys({dir_ / "latest", data_of(1) / "members.revision"}));
+  EXPECT_TRUE(keeps_the_fleets_keys({dir_ / "latest"}, true));
+  // A thief of the first key can sign the same list.
+  restore(second);
+  const auto restored = folder_content();
+  EXPECT_THAT(keys("reconcile", {dir_ / "latest"}).err, HasSubstr("Give the device's record"));
+  EXPECT_EQ(folder_content(), restored);
+}
+
+// The device is switched off at the time of the roll, and so has had no fix since.
+TEST_F(EndedKeys, StayEndedByTheClockOfADeviceThatGetsAPostponementLate) {
+  for (const std::uint32_t clock : {kRoll + link::kGraceS, kRoll + link::kGraceS + 1}) {
+    for (const fs::path& folder : {folder_, data_of(1)}) fs::remove_all(folder);
+    keys("certify", {"1-2"});
+    const auto first_generation = [&](std::uint32_t now) {
+      return KeyWatcher(
+                 1, key_of(1), members_, data_of(1), [](const std::string&) {}, {}, [now] { return now; })
+          .keyring()
+          .at(0)
+          .number;
+    };
+    at(kNow).roll(kRoll, false);
+    EXPECT_EQ(first_generation(kNow), 0);
+    // A fast clock ends no keys unless a list puts their end off.
+    at(kNow + 1).revoke(Ids{2});
+    EXPECT_EQ(first_generation(kLater), 0);
+    at(kNow + 5).roll(kLater, false);
+    for (const std::uint32_t now : {clock, kNow})
+      EXPECT_EQ(first_generation(now) == 0, clock == kRoll + link::kGraceS);
+  }
+}
+
+TEST_F(EndedKeys, AreLearntFromADaemonsClock) {
+  keys("certify", {"1"});
+  const auto start = [&] {
+    Running daemon({kCanopyd, "--id", "1", "--key", key_of(1), "--members", members_, "--data", data_of(1),
+                    "--frontend", dir_ / "absent"});
+    daemon.ending();
+  };
+  at(kNow).roll(kRoll, false);
+  start();
+  at(kNow + 5).roll(kLater, false);
+  start();
+  EXPECT_NE(watcher(1).keyring().at(0).number, 0);
 }
 
 TEST_F(EndedKeys, AreLearntFromADaemonsFixes) {

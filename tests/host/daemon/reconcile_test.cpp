@@ -176,6 +176,18 @@ TEST_F(Reconcile, BelievesNoReplacedKeyThoughTheListIsLost) {
   EXPECT_EQ(watcher(1).keyring().at(0).from_second, kNow);
 }
 
+// The folder does not know what is in force, and so its list begins with a generation that no device has.
+TEST_F(Reconcile, RunAgainAfterALostListLeavesDevicesTheirKeys) {
+  start_afresh();
+  watcher(1);
+  at(kNow).roll(kNow + 10, true);
+  fs::remove(members_);
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_EQ(keys("reconcile", {record()}).status, 0);
+    EXPECT_EQ(watcher(1).keyring().at(0).number, 0) << run;
+  }
+}
+
 TEST_F(Reconcile, TakesTheKeyOfAKilledRunForUnusedThoughTheListIsLost) {
   start_afresh();
   back_up();

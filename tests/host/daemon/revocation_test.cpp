@@ -200,6 +200,10 @@ class Simulation {
       expect_same_roles(list);
       for (const DeviceId id : common(list.members, before.members))
         reached_["an id has had two roles"] += role_of(list.roles, id) != role_of(before.roles, id) ? 1 : 0;
+      // Nor has a later key been replaced, which the operator made from an older backup and handed out.
+      is_vouched_for = is_vouched_for ||
+                       (current.is_lost && device.obeyed && current.number == in_force(list, now_).number &&
+                        term_in(list.terms, *device.obeyed) > term_in(before.terms, own_key));
       // No thief of an earlier key knows the folder's.
       if (term_in(list.terms, own_key) == 0) continue;
       is_vouched_for = is_vouched_for || in_force(list, now_).number == current.number;

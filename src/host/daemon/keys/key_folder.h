@@ -90,6 +90,8 @@ class KeyFolder {
   void renew_pending_roll();
   link::PublicKey make_operator_key();
   bool continues_own_key(const Account& account) const;
+  bool has_later_key(const Account& account) const;
+  void require_no_harm_in_doubting(const link::Membership& list) const;
   void learn_term(const link::PublicKey& key, std::uint32_t term);
   // Returns the lists that have a say in which generation is in force, in the accounts' order.
   std::vector<const link::Membership*> learn_keys(std::span<const Account> accounts, bool are_trusted);

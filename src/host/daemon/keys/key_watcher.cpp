@@ -60,9 +60,9 @@ std::optional<std::uint32_t> last_disputed(std::span<const link::Generation> hel
 bool is_behind(std::span<const link::Generation> held, const link::Membership& list) {
   const link::Generation& first = list.generations.front();
   const std::uint32_t first_term = term_in(list.terms, first.issuer);
-  // A list that does not know what is in force begins with a key that has no term.
-  if (held.empty() || first_term == 0 ||
-      std::ranges::count(held, first.number, &link::Generation::number) > 0)
+  // A list that does not know what is in force begins with a generation that no roll has started.
+  const bool is_unknown = first_term == 0 || (first.number != 0 && first.from_second == 0);
+  if (held.empty() || is_unknown || std::ranges::count(held, first.number, &link::Generation::number) > 0)
     return false;
   const std::uint32_t held_term = term_in(list.terms, held.back().issuer);
   return list.knows_generation(held.back().number) || (held_term != 0 && held_term < first_term);
@@ -110,11 +110,12 @@ std::string in_words(const Forgotten& forgotten) {
 }  // namespace
 
 KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::path& data, Note note,
-                       const fs::path& second_record)
+                       const fs::path& second_record, Clock clock)
     : id_(id),
       key_(std::move(key)),
       members_(members.empty() ? key_.parent_path() / kMemberListName : std::move(members)),
       note_(std::move(note)),
+      clock_(std::move(clock)),
       keeper_(id,
               {data / "members.revision",
                second_record.empty() ? fs::path(key_.string() + ".revision") : second_record},
@@ -269,7 +270,7 @@ std::string KeyWatcher::take(const Look& found) {
   if (has_learnt) follow_record();
   if (!found.loaded) return found.error;
   const Loaded& loaded = *found.loaded;
-  const std::string refusal = keeper_.record().consider(loaded.offer);
+  const std::string refusal = keeper_.record().consider(loaded.offer, clock_ ? clock_() : 0);
   is_refused_ = !refusal.empty();
   if (!is_refused_) use(loaded);
   follow_record();

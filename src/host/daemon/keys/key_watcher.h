@@ -10,13 +10,15 @@ namespace canopy::daemon {
 class KeyWatcher {
  public:
   using Note = RecordKeeper::Note;
+  using Clock = std::function<std::int64_t()>;  // the GPS second by the wall clock
 
   // With no `key` the device has no keys. With no `members` the list is beside the key. The ListRecord is
   // kept in the folder `data`, and again in `second_record`, by default beside the key, so that it outlasts
   // either. If it or the list is damaged, or it refuses the list, the device has no keys. Throws InputError
-  // if the key is unusable or the list is absent.
+  // if the key is unusable or the list is absent. The clock only says whether a postponement comes too late.
   KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::path members,
-             const std::filesystem::path& data, Note note, const std::filesystem::path& second_record = {});
+             const std::filesystem::path& data, Note note, const std::filesystem::path& second_record = {},
+             Clock clock = {});
 
   const link::Keyring& keyring() const { return keyring_; }
   // For checking bulletins. A device that has started beside an unusable list does that by its last good one.
@@ -87,6 +89,7 @@ class KeyWatcher {
   const std::filesystem::path key_;
   const std::filesystem::path members_;
   const Note note_;
+  const Clock clock_;
   RecordKeeper keeper_;
   const std::filesystem::path earlier_list_file_;
   const std::filesystem::path earlier_keys_file_;

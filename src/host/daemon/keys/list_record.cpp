@@ -114,7 +114,7 @@ std::string ListRecord::objection_to(const Authority& signer) const {
       kMigrate);
 }
 
-std::string ListRecord::consider(const Offer& offer) {
+std::string ListRecord::consider(const Offer& offer, std::int64_t now_second) {
   const link::Membership& list = offer.membership;
   if (list.generations.empty()) {
     if (!last) return {};
@@ -135,12 +135,24 @@ std::string ListRecord::consider(const Offer& offer) {
     refusal = fmt::format(
         "is from release 0.2.0, so its revocations would reach no neighbour. {} signs it anew", kMigrate);
   } else {
+    refuse_late_postponement(list, now_second);
     take({*signer, list.revision, offer.digest, list.generations, list.past,
           runs_of(united(list.members, list.revoked)), list.revoked, runs_by_role(list.roles),
           list.disputed});
   }
   revoked = united(revoked, list.revoked);
   return refusal;
+}
+
+// The operator's clock may have been slow, so that the roll had taken place. This device's may be fast, but
+// that costs it only multicasts.
+void ListRecord::refuse_late_postponement(const link::Membership& list, std::int64_t now_second) {
+  if (!last || last->generations.size() < 2) return;
+  const std::uint32_t number = last->generations.front().number;
+  const std::uint32_t end = last->generations.back().from_second;
+  if (list.generations.front().number == number && list.generations.back().from_second > end &&
+      now_second > std::int64_t{end} + link::kGraceS)
+    outlived.emplace(number, end);
 }
 
 void ListRecord::take(Summary list) {

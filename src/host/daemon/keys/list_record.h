@@ -65,12 +65,13 @@ struct ListRecord {
   std::map<link::PublicKey, End> ends;
   // The generations that the lists of earlier terms had left behind, in increasing order.
   std::vector<std::uint32_t> left_behind{};
-  // The generations that had ended by the time of a fix, and when. They stay ended under any later list.
+  // The generations that had ended by the time of a fix, or before their end was put off, and when. They stay
+  // ended under any later list.
   std::map<std::uint32_t, std::uint32_t> outlived{};
 
   // Learns the offer's revocations, unless its signer has been replaced. Returns why it is refused, to follow
-  // the file's name, or nothing if it is taken.
-  std::string consider(const Offer& offer);
+  // the file's name, or nothing if it is taken. It cannot put off a roll that is over by `now_second`.
+  std::string consider(const Offer& offer, std::int64_t now_second = 0);
   // Learns a notice that has come from a neighbour, or in a list that its issuer has not signed. True if it
   // is news.
   bool obey(const link::Notice& notice);
@@ -101,6 +102,7 @@ struct ListRecord {
   std::optional<Authority> signer_of(const Offer& offer) const;
   std::string objection_to(const Authority& signer) const;
   void take(Summary list);
+  void refuse_late_postponement(const link::Membership& list, std::int64_t now_second);
   bool learn_end(const link::PublicKey& issuer, const End& end);
   std::uint32_t end_of(const link::Credentials& keys) const;
 };

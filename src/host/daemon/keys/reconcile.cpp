@@ -32,6 +32,29 @@ bool KeyFolder::continues_own_key(const Account& account) const {
          (std::ranges::count(account.signer.after, own) > 0 && (known == 0 || known > term_of(own)));
 }
 
+// Whether its key is later than the folder's. If it does not continue that one, it was made from an older
+// backup, or by a thief of an older key.
+bool KeyFolder::has_later_key(const Account& account) const {
+  const std::uint32_t term = term_in(account.list.terms, account.signer.key);
+  return !account.is_replaced && !account.list.generations.empty() && term_of(account.signer.key) == 0 &&
+         term > term_of(newest_used_key_) &&
+         is_credible(term, account.signed_list ? new_term() : kLatestDatedTerm);
+}
+
+// If the list is the operator's own, doubt would revoke sound signers for good, or put a generation in force
+// that the devices have never used.
+void KeyFolder::require_no_harm_in_doubting(const link::Membership& list) const {
+  const Ids unknown = without(list.members, united(membership_.members, membership_.revoked));
+  if (current_generation().issuer != newest_used_key_ &&
+      std::ranges::none_of(unknown, [&](DeviceId id) { return is_signer(role_of(list.roles, id)); }))
+    return;
+  throw InputError(
+      "a list has a later operator's key that does not follow this folder's. Either it was made from an "
+      "older "
+      "backup, or it is a thief's. Give the device's record, members.revision, in place of its list, or add "
+      "--trust to believe that key");
+}
+
 void KeyFolder::learn_term(const link::PublicKey& key, std::uint32_t term) {
   if (term <= term_of(key) || holds(key)) return;
   const auto known = std::ranges::find(membership_.terms, key, &link::Term::key);
@@ -75,7 +98,16 @@ std::vector<const link::Membership*> KeyFolder::learn_keys(std::span<const Accou
                                                            bool are_trusted) {
   std::vector<const Account*> heirs;
   for (const Account& account : accounts) {
-    if (continues_own_key(account) && !is_far_ahead(account.list, membership_)) heirs.push_back(&account);
+    // A record has its key from a key file, which no thief can give to a device.
+    const bool is_vouched_for = has_later_key(account) && (!account.signed_list || are_trusted);
+    if ((continues_own_key(account) || is_vouched_for) && !is_far_ahead(account.list, membership_))
+      heirs.push_back(&account);
+  }
+  for (const Account& account : accounts) {
+    const auto has_its_key = [&](const Account* heir) { return heir->signer.key == account.signer.key; };
+    if (account.signed_list && has_later_key(account) && !is_far_ahead(account.list, membership_) &&
+        std::ranges::none_of(heirs, has_its_key))
+      require_no_harm_in_doubting(account.list);
   }
   // A record has its term from a key file, but a list states its own.
   for (const Account& account : accounts) {
@@ -182,9 +214,12 @@ void KeyFolder::reconcile(std::span<const fs::path> files, std::optional<std::ui
   Succession found = succession_of(own, believed, membership_.terms, now_second_);
   const std::uint32_t roll_second =
       from_second.value_or(std::min(now_second_ + kRollLeadS, found.key_ends_at));
-  // Without its list, the folder may not know what is in force. Each device then keeps what it has until the
-  // roll.
-  if (believed.empty() && own.generations.back().issuer != newest_used_key_) {
+  // Without its list, the folder may not know what is in force. Nor does a key that has not followed the
+  // folder's know whether older keys have ended. Each device then keeps what it has until the roll.
+  const bool is_continued = std::ranges::any_of(accounts, [&](const Account& account) {
+    return std::ranges::count(believed, &account.list) > 0 && continues_own_key(account);
+  });
+  if (!is_continued && holds(found.current.issuer) && own.generations.back().issuer != newest_used_key_) {
     found.current = {draw_generation(), 0, link::issuer_of(link::random_secret()).public_key()};
     membership_.ends[newest_used_key_] = roll_second;
     for (const Account& account : accounts) membership_.ends[account.signer.key] = roll_second;
