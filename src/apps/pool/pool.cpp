@@ -230,9 +230,10 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
 Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder) {
   check_formats(trial, options);
   Outcome outcome;
+  outcome.faults = remove_movers(trial);
   const bool pools = !options.solo && trial.receivers.size() > 1;
   const SignalHeights heights = pools ? check_alone(trial, options) : SignalHeights{};
-  outcome.faults = remove_wrong_heights(trial, heights);
+  std::ranges::move(remove_wrong_heights(trial, heights), std::back_inserter(outcome.faults));
   const auto has_slips = [&](const SignalPlaces& places) {
     const std::vector<std::string> slips = remove_slips(trial, places);
     outcome.faults.insert(outcome.faults.end(), slips.begin(), slips.end());

@@ -22,12 +22,12 @@ RecordedHardware::RecordedHardware(const Trial& trial, const Receiver& receiver)
   if (file.empty()) return;
   log_.open(file, std::ios::binary);
   if (!log_) os::fail("cannot read " + file.string());
-  require_order();
+  read_through();
   next_line_ = read_line();
 }
 
 // A line waits until it is due, so one that is dated too late would hold back all after it.
-void RecordedHardware::require_order() {
+void RecordedHardware::read_through() {
   const std::string file = receiver_.settings.sensors;
   std::optional<LocalNs> last_at;
   while (const std::optional<standalone::SensorLine> line = read_line()) {
@@ -36,6 +36,8 @@ void RecordedHardware::require_order() {
           fmt::format("{}:{}: the lines are out of order: `at_ns` is earlier than the line's before", file,
                       line_number_));
     }
+    if (const auto* motion = std::get_if<hal::MotionSample>(&line->reading)) moves_.add(*motion);
+    if (const auto* height = std::get_if<hal::BarometerSample>(&line->reading)) moves_.add(*height);
   }
   if (!last_at) throw InputError(file + " holds no readings");
   log_.clear();

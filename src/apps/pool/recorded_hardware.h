@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "pool/move_meter.h"
 #include "pool/trial.h"
 #include "standalone/recorded_stamps.h"
 #include "standalone/sensor_line.h"
@@ -20,13 +21,16 @@ class RecordedHardware final : public hal::Hardware {
     pending_.neighbours_are_exact = true;
   }
 
+  // Over the whole sensor log.
+  double logged_move_m() const { return moves_.farthest_m(); }
+
   LocalNs now() override { return now_; }
   // Throws InputError if the sensor log can no longer be read.
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override;
 
  private:
-  void require_order();
+  void read_through();
   void add_assistance();
   void add_logged_readings();
   void add_standing_readings();
@@ -45,6 +49,7 @@ class RecordedHardware final : public hal::Hardware {
   std::optional<standalone::RoughPosition> position_;
   std::optional<standalone::SensorLine> next_line_;
   standalone::RecordedStamps stamps_;
+  MoveMeter moves_;
 };
 
 }  // namespace canopy::pool

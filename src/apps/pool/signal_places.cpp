@@ -35,10 +35,27 @@ std::optional<double> overbound_of_median(std::span<const relative_nav::SkyPosit
                    kMedianInefficiency * passing_m2 / static_cast<double>(whole_m2.size()));
 }
 
+Vec2 middle_of(std::span<const relative_nav::SkyPosition> sightings) {
+  return {median_of(sightings, [](const auto& seen) { return seen.position_m.x(); }),
+          median_of(sightings, [](const auto& seen) { return seen.position_m.y(); })};
+}
+
+// A median over the whole trial hides a move that lasts for under half of it.
+std::optional<Stray> stray_from(const Vec2& middle_m, std::span<const relative_nav::SkyPosition> sightings) {
+  constexpr std::size_t kPart = 2 * kLeastSightings - 1;
+  std::optional<Stray> worst;
+  for (; sightings.size() >= kPart; sightings = sightings.subspan(1)) {
+    const auto part = sightings.first(kPart);
+    const Stray stray{(middle_of(part) - middle_m).norm(),
+                      median_of(part, [](const auto& seen) { return seen.sigma_m; })};
+    if (!worst || stray.apart_m * worst->sigma_m > worst->apart_m * stray.sigma_m) worst = stray;
+  }
+  return worst;
+}
+
 // The part of the stated variance that does not show as scatter between epochs is the same in all of them.
 SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
-  const Vec2 middle_m(median_of(sightings, [](const auto& seen) { return seen.position_m.x(); }),
-                      median_of(sightings, [](const auto& seen) { return seen.position_m.y(); }));
+  const Vec2 middle_m = middle_of(sightings);
   const double scatter_m2 =
       median_of(sightings, [&](const auto& seen) { return (seen.position_m - middle_m).squaredNorm(); }) /
       kMedianSquaredDistance;
@@ -46,7 +63,7 @@ SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
   return {middle_m,
           std::sqrt(std::max(stated_m2 - scatter_m2, square(kLeastLastingM)) +
                     kMedianInefficiency * scatter_m2 / static_cast<double>(sightings.size())),
-          overbound_of_median(sightings)};
+          overbound_of_median(sightings), stray_from(middle_m, sightings)};
 }
 
 }  // namespace

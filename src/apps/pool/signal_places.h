@@ -10,12 +10,19 @@ namespace canopy::pool {
 // A standing antenna's echoes hardly change, so they leave at least this error in any average.
 inline constexpr double kLeastLastingM = 3;
 
+// The part of a trial in which a receiver's signal stands out most from its usual place.
+struct Stray {
+  double apart_m = 0;
+  double sigma_m = 0;  // of one epoch in that part, on each axis
+};
+
 // East and north of a point that is the same for all. Errors that all receivers share are left in.
 struct SignalPlace {
   Vec2 position_m = Vec2::Zero();
   double sigma_m = 0;  // on each axis
   // One that covers the tails, whichever satellites are reflections. None if too few satellites vouch for it.
   std::optional<double> overbound_m{};
+  std::optional<Stray> stray{};
 };
 using SignalPlaces = std::map<DeviceId, SignalPlace>;
 // Above the ellipsoid.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/statistics.h"
+#include "pool/recorded_hardware.h"
 
 namespace canopy::pool {
 namespace {
@@ -137,6 +138,26 @@ void forget_place(Trial& trial, DeviceId id) {
   receiver.truth_is_void = receiver.truth_is_surveyed;
 }
 
+bool is_surveyed(const Trial& trial, const Receiver& receiver) {
+  return receiver.offset_m || trial.distances.includes(receiver.id);
+}
+
+std::vector<std::string> remove_strays(Trial& trial, const SignalPlaces& seen) {
+  std::vector<std::string> slips;
+  for (const Receiver& receiver : trial.receivers) {
+    const auto place = seen.find(receiver.id);
+    if (place == seen.end() || !place->second.stray || !is_surveyed(trial, receiver)) continue;
+    const Stray& stray = *place->second.stray;
+    if (stray.apart_m <= kSigmas * stray.sigma_m + trial.site.limit_m) continue;
+    slips.push_back(
+        fmt::format("receiver {}'s signal comes from {:.0f} m away for a part of its recording, and a survey "
+                    "holds only for an antenna that stands still. Its place was left out",
+                    receiver.id, stray.apart_m));
+    forget_place(trial, receiver.id);
+  }
+  return slips;
+}
+
 // How far each signal's height lies above the surveyed one times `sign`, beyond what all have in common.
 std::map<DeviceId, double> height_misfits_m(const Trial& trial, const SignalHeights& seen, double sign) {
   std::map<DeviceId, double> misfits;
@@ -154,6 +175,21 @@ std::map<DeviceId, double> height_misfits_m(const Trial& trial, const SignalHeig
 }
 
 }  // namespace
+
+std::vector<std::string> remove_movers(Trial& trial) {
+  std::vector<std::string> slips;
+  for (const Receiver& receiver : trial.receivers) {
+    if (!is_surveyed(trial, receiver)) continue;
+    const double moved_m = RecordedHardware(trial, receiver).logged_move_m();
+    if (moved_m <= trial.site.limit_m) continue;
+    slips.push_back(
+        fmt::format("receiver {}'s `sensors` say that it moves by {:.0f} m or more, and a survey holds only "
+                    "for an antenna that stands still. Its place was left out",
+                    receiver.id, moved_m));
+    forget_place(trial, receiver.id);
+  }
+  return slips;
+}
 
 std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights& seen) {
   const std::map<DeviceId, double> misfits = height_misfits_m(trial, seen, 1);
@@ -202,17 +238,20 @@ std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights&
 
 void note_checks(Trial& trial, const SignalPlaces& seen) {
   for (const Receiver& receiver : trial.receivers) {
-    const bool is_surveyed = trial.distances.includes(receiver.id);
+    const bool has_distances = trial.distances.includes(receiver.id);
     const auto place = seen.find(receiver.id);
     const std::optional<double> overbound_m = place == seen.end() ? std::nullopt : place->second.overbound_m;
-    if (overbound_m && is_surveyed) trial.site.seen[receiver.id] = {place->second.position_m, *overbound_m};
+    if (overbound_m && has_distances) trial.site.seen[receiver.id] = {place->second.position_m, *overbound_m};
     // Its peers' guess and its true place both lie within the limit of the rough position.
-    if (!overbound_m && (is_surveyed || !receiver.is_start_checked))
+    if (!overbound_m && (has_distances || !receiver.is_start_checked))
       trial.site.unchecked_m[receiver.id] = 2 * receiver.settings.position_limit_m;
   }
 }
 
 std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen) {
+  // A receiver that moved may have misled its peers, so the rest is judged by places that are found without
+  // it.
+  if (std::vector<std::string> strays = remove_strays(trial, seen); !strays.empty()) return strays;
   const SignalPlaces places = sharpened(trial, seen);
   if (const std::optional<double> scale = wrong_scale(pairs_of(trial, places))) {
     for (const Receiver& receiver : trial.receivers) forget_place(trial, receiver.id);

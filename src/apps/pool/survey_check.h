@@ -8,6 +8,9 @@
 
 namespace canopy::pool {
 
+// A survey holds only for an antenna that stands still. Takes out of `trial` the place of each receiver whose
+// sensor log says that it moved. Returns a sentence for each, and throws InputError for a bad log.
+std::vector<std::string> remove_movers(Trial& trial);
 // Takes out of `trial` each offset and distance that the places `seen` contradict, and the truth that came
 // from such an offset. Returns a sentence for each slip.
 std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen);

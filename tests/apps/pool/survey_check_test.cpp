@@ -74,6 +74,14 @@ TEST_F(SurveyCheck, NamesTwoOffsetsThatWereExchanged) {
   EXPECT_THAT(remove_slips(trial, places), IsEmpty());
 }
 
+TEST_F(SurveyCheck, NamesAnAntennaThatWasElsewhereForAPartOfTheTrial) {
+  places[5].stray = {60, 10};
+  places[6].stray = {40, 10};
+  EXPECT_THAT(slips(), ElementsAre(HasSubstr("receiver 5's signal comes from 60 m away for a part")));
+  EXPECT_FALSE(trial.distances.includes(5));
+  EXPECT_THAT(remove_slips(trial, places), IsEmpty());
+}
+
 TEST_F(SurveyCheck, NamesAWrongSign) {
   offsets_m[2].y() *= -1;
   EXPECT_THAT(slips(), ElementsAre(HasSubstr("receiver 2's")));

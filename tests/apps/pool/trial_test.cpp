@@ -1,8 +1,10 @@
 #include "pool/trial.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "pool/recorded_hardware.h"
+#include "pool/survey_check.h"
 #include "support/program.h"
 #include "support/refusal.h"
 
@@ -54,6 +56,33 @@ TEST_F(TrialFile, OffsetsGiveDistancesHeightsAndTruth) {
   EXPECT_EQ(second.settings.frequency_limit_ppm, 0.5);
   EXPECT_EQ(trial.receivers[0].settings.frequency_limit_ppm, 5);
   EXPECT_THAT(warnings_, AllOf(HasSubstr("using GPS and BeiDou"), Not(HasSubstr("cannot pool"))));
+}
+
+// Ten minutes of a log that drifts, and that moves by so much in ten seconds near its end and then back.
+std::string sensor_log(double east_m, double up_m) {
+  std::string lines;
+  double height_m = 20;
+  for (int step = 0; step < 6000; ++step) {
+    const int way = static_cast<int>(step / 100 == 57) - static_cast<int>(step / 100 == 58);
+    const double noise = step % 2 == 0 ? 0.5 : -0.5;
+    height_m += 0.001 + way * up_m / 100;
+    lines += fmt::format(R"({{"at_ns":{0},"kind":"motion","east_m_s":{1},"north_m_s":0.015}}
+{{"at_ns":{0},"kind":"barometer","height_m":{2}}}
+)",
+                         step * (100 * kNsPerMs), way * east_m / 10 + noise, height_m + noise);
+  }
+  return lines;
+}
+
+TEST_F(TrialFile, AReceiverWhoseSensorsSayThatItMovesLosesItsPlaceInTheSurvey) {
+  for (const auto& [east_m, up_m] : {std::pair(0, 0), {6, 0}, {0, 6}}) {
+    dir_.write("log.jsonl", sensor_log(east_m, up_m));
+    Trial trial = read("", "offset_m = [0, 0, 0]\nsensors = 'log.jsonl'", "offset_m = [30, 0, 0]");
+    const bool stands = east_m + up_m == 0;
+    EXPECT_EQ(remove_movers(trial).empty(), stands) << east_m << " " << up_m;
+    EXPECT_EQ(trial.distances.includes(1), stands);
+    EXPECT_EQ(trial.site.offsets_m.contains(1), stands);
+  }
 }
 
 TEST_F(TrialFile, HeightsCountFromOneOriginWhateverEachRoughPosition) {

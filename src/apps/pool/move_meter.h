@@ -1,0 +1,25 @@
+// How far a receiver's own sensors say that it has left the place where they began.
+#pragma once
+
+#include "hal/hardware.h"
+
+namespace canopy::pool {
+
+class MoveMeter {
+ public:
+  void add(const hal::MotionSample& motion);
+  void add(const hal::BarometerSample& height);
+
+  // Beyond what the sensors' noise and drift explain.
+  double farthest_m() const { return farthest_m_; }
+
+ private:
+  void move(Vec3& away_m, const Vec3& step_m, double span_s);
+
+  Vec3 walked_m_ = Vec3::Zero();
+  Vec3 climbed_m_ = Vec3::Zero();
+  std::optional<hal::BarometerSample> last_height_;
+  double farthest_m_ = 0;
+};
+
+}  // namespace canopy::pool
