@@ -64,15 +64,16 @@ void Departures::stop_rides(const Vec2& hop_from_m, double hop_m) {
 void Departures::add(const Epoch& epoch, const OwnOffset& stay) {
   const integrity::ThreatRow& ride = integrity::row_of(integrity::Threat::kRide);
   const double least_log_odds = std::log(ride.risk / ride.prior);
-  stop_rides(stay.place_m, epoch.unseen_m);
-  begin_rides(stay.place_m);
+  const Vec2 stay_m = stay.place_m.head<2>();
+  stop_rides(stay_m, epoch.unseen_m);
+  begin_rides(stay_m);
   work::count_us(0.3, ways_.size());
-  const double stayed = epoch.own.fit(stay, stay.place_m, -epoch.window_m_s);
+  const OwnPower::Fit stayed = epoch.own.fit(stay, stay_m, -epoch.window_m_s);
   for (Way& way : ways_) {
     way.place_m += (kMiddleS + kMiddleToFixS) * way.velocity_m_s - epoch.step_m;
-    const double gone = epoch.own.fit(stay, way.place_m, way.velocity_m_s - epoch.window_m_s);
+    const OwnPower::Fit gone = epoch.own.fit(stay, way.place_m, way.velocity_m_s - epoch.window_m_s);
     // A way that has passed the true place earns no credit by that.
-    way.log_odds = std::min(way.log_odds + gone - stayed, 0.0);
+    way.log_odds = std::min(way.log_odds + epoch.own.log_odds(gone, stayed), 0.0);
   }
   std::erase_if(ways_, [&](const Way& way) { return way.log_odds < least_log_odds; });
 }

@@ -255,7 +255,7 @@ PoolCheck check_pool(const FusionInput& input, std::span<const Contribution> con
       std::ranges::find(contributions, input.self, [](const Contribution& each) { return each.id.device; });
   sighting.unseen_m = setting.own_ride.unseen_m();
   const auto look_at = [&](const Contribution& grid) {
-    sighting.own = {grid, pool, setting.sky};
+    sighting.own = {grid, pool, setting.sky, gnss::to_geodetic(sighting.solved.ecef).height_m};
     sighting.window_m_s = -grid.alignment.velocity_m_s - solution.velocity_m_s;
   };
   if (own != contributions.end()) look_at(*own);

@@ -274,9 +274,8 @@ void Monitor::doubt_pool(Setting& setting, const Solution& pool, const PoolCheck
   // One neighbour that goes unheard can double a small group's fifth, and the check is not at the fix's risk.
   setting.doubts_all_peers = witnesses_.neighbours < integrity::kEnvelope.sound_neighbours;
   if (setting.doubts_all_peers) return;
-  // The check is of the horizontal position. A pool that has that right is taken to have the height right.
   if (const double reach_m = check.reach_m(); std::isfinite(reach_m))
-    setting.without_peers.push_back({pool.position_m, reach_m, 0});
+    setting.without_peers.push_back({pool.position_m, reach_m, check.vertical_m()});
   setting.doubts_all_peers = !check.is_settled();
   if (!setting.vouched) return;
   for (Region& region : setting.without_peers) {

@@ -1,6 +1,6 @@
 #include "positioning/own_offset.h"
 
-#include <numeric>
+#include <Eigen/LU>
 
 #include "base/statistics.h"
 #include "base/work.h"
@@ -16,7 +16,10 @@ constexpr int kHeadings = 24;
 // Without timestamps the own clock is not the pool's, and a repeater delays the pool's.
 constexpr int kClocks = 32;
 using Clocks = Eigen::Array<float, kClocks, 1>;
-constexpr int kPaddedSteps = static_cast<int>(kRingsM.back() / OwnPower::kStepM) + 2 + kClocks / 2;
+// Beyond so many steps, a profile is empty at every clock.
+constexpr int kEmptySteps = OwnPower::kReachSteps + kClocks / 2 + 1;
+constexpr int kPaddedSteps = kEmptySteps + kClocks / 2;
+constexpr int kMostWrong = integrity::kSeveralSystems.wrong_satellites;
 
 // The true place's log-likelihood is this far under the highest in four epochs of a thousand.
 constexpr double kImplausible = 5.5;
@@ -35,56 +38,170 @@ const std::array<Vec2, kHeadings>& headings() {
   return all;
 }
 
-// A profile as it enters the sum over satellites.
-struct Row {
-  const Profile* profile = nullptr;
-  double weight = 1;
-  Eigen::Array<float, 2 * kPaddedSteps + 1, 1> sums = decltype(sums)::Zero();
-
-  auto by_clock(const Vec2& place_m) const {
-    const long steps = std::lrint(profile->direction.dot(place_m) / OwnPower::kStepM);
-    return sums.segment<kClocks>(kPaddedSteps - kClocks / 2 + steps);
-  }
-};
-
 // One satellite through a window must not speak for the rest.
-std::vector<Row> rows_of(std::span<const Profile> profiles) {
+std::vector<Profile> levelled(std::vector<Profile> profiles) {
   constexpr double kMostOverMedian = 3;
   constexpr double kNoiseSigmas = 4;
+  if (profiles.empty()) return profiles;
   std::vector<double> levels_hz;
   levels_hz.reserve(profiles.size());
   for (const Profile& each : profiles) levels_hz.push_back(each.sums.maxCoeff() / each.per_hz);
   const double most_hz = kMostOverMedian * std::max(median(levels_hz), 0.0);
-  std::vector<Row> rows;
-  rows.reserve(profiles.size());
-  for (const Profile& each : profiles) {
+  for (Profile& each : profiles) {
     const double most = most_hz * each.per_hz + kNoiseSigmas * std::sqrt(each.variance);
-    Row& row = rows.emplace_back(Row{&each, most / std::max<double>(each.sums.maxCoeff(), most)});
-    row.sums.segment(kPaddedSteps - OwnPower::kReachSteps, each.sums.size()) =
-        static_cast<float>(row.weight) * each.sums;
+    each.scale(most / std::max<double>(each.sums.maxCoeff(), most));
   }
-  return rows;
+  return profiles;
 }
 
 struct Cell {
-  Vec2 place_m = Vec2::Zero();
+  Vec3 place_m = Vec3::Zero();
   double sum = -integrity::kUnbounded;
   int clock = 0;
 };
 
-Cell best_on_ring(std::span<const Row> rows, double radius_m) {
-  Cell best;
-  for (const Vec2& heading : std::span(headings()).first(radius_m > 0 ? kHeadings : 1)) {
-    Clocks sums = Clocks::Zero();
-    for (const Row& row : rows) sums += row.by_clock(radius_m * heading);
-    if (sums.maxCoeff() <= best.sum) continue;
-    best.place_m = radius_m * heading;
-    best.sum = sums.maxCoeff(&best.clock);
+// A profile as it enters the sum over satellites.
+struct Row {
+  const Profile* profile = nullptr;
+  Vec3 direction = Vec3::Zero();  // less the rise that all satellites share, which the clock takes up
+  Eigen::Array<float, 2 * kPaddedSteps + 1, 1> sums = decltype(sums)::Zero();
+
+  auto by_clock(const Vec3& place_m) const {
+    const long steps = std::lrint(direction.dot(place_m) / OwnPower::kStepM);
+    return sums.segment<kClocks>(kPaddedSteps - kClocks / 2 +
+                                 std::clamp<long>(steps, -kEmptySteps, kEmptySteps));
   }
-  return best;
+  float at(const Cell& cell) const { return by_clock(cell.place_m)[cell.clock]; }
+};
+using Rows = std::vector<const Row*>;
+
+// The sum over satellites at any place and clock.
+class Map {
+ public:
+  explicit Map(std::span<const Profile> profiles) {
+    double per_hz = 0;
+    for (const Profile& each : profiles) {
+      per_hz += each.per_hz;
+      mean_ += each.per_hz * each.direction;
+    }
+    mean_ /= per_hz;
+    // No sky is so narrow, and the slopes stay finite.
+    Mat3 spread = 1e-4 * Mat3::Identity();
+    rows_.reserve(profiles.size());
+    for (const Profile& each : profiles) {
+      spread += each.per_hz / per_hz * (each.direction - mean_) * (each.direction - mean_).transpose();
+      Row& row = rows_.emplace_back(Row{&each, each.direction - mean_.z() * Vec3::UnitZ()});
+      row.sums.segment(kPaddedSteps - OwnPower::kReachSteps, each.sums.size()) = each.sums;
+    }
+    slope_ = -spread.topRightCorner<2, 1>() / spread(2, 2);
+    upward_ << -spread.topLeftCorner<2, 2>().inverse() * spread.topRightCorner<2, 1>(), 1;
+  }
+
+  Rows rows() const {
+    Rows all(rows_.size());
+    std::ranges::transform(rows_, all.begin(), [](const Row& row) { return &row; });
+    return all;
+  }
+  double clock_m(const Cell& cell) const {
+    return (cell.clock - kClocks / 2.0) * OwnPower::kStepM - mean_.z() * cell.place_m.z();
+  }
+
+  // Under a lopsided sky, a wrong height makes up for a part of a wrong place. So the places of a ring lie at
+  // the heights that are hardest to tell from `from_m`, and another height lies at the place that is.
+  std::vector<Vec3> ring(const Vec3& from_m, double radius_m) const {
+    std::vector<Vec3> places_m;
+    places_m.reserve(kHeadings);
+    for (const Vec2& heading : std::span(headings()).first(radius_m > 0 ? kHeadings : 1)) {
+      const Vec2 place_m = radius_m * heading;
+      places_m.emplace_back(place_m.x(), place_m.y(), from_m.z() + slope_.dot(place_m - from_m.head<2>()));
+    }
+    return places_m;
+  }
+  Vec3 raised(const Vec3& from_m, double up_m) const { return from_m + up_m * upward_; }
+
+  Cell best_of(std::span<const Vec3> places_m) const {
+    Cell best;
+    for (const Vec3& place_m : places_m) {
+      Clocks sums = Clocks::Zero();
+      for (const Row& row : rows_) sums += row.by_clock(place_m);
+      if (sums.maxCoeff() <= best.sum) continue;
+      best.place_m = place_m;
+      best.sum = sums.maxCoeff(&best.clock);
+    }
+    return best;
+  }
+
+  // The least by which any of these places falls short of a cell, if so many satellites are wrong.
+  double shortfall(std::span<const Vec3> places_m, const Cell& cell, int wrong) const {
+    std::vector<float> at_cell(rows_.size());
+    std::ranges::transform(rows_, at_cell.begin(), [&](const Row& row) { return row.at(cell); });
+    double least = integrity::kUnbounded;
+    for (const Vec3& place_m : places_m) {
+      Clocks sums = Clocks::Zero();
+      std::array<Clocks, kMostWrong> largest{Clocks::Zero(), Clocks::Zero()};
+      for (std::size_t i = 0; i < rows_.size(); ++i) {
+        const Clocks lacking = at_cell[i] - rows_[i].by_clock(place_m);
+        sums += lacking;
+        largest[1] = largest[1].max(largest[0].min(lacking));
+        largest[0] = largest[0].max(lacking);
+      }
+      for (int k = 0; k < wrong; ++k) sums -= largest.at(k);
+      least = std::min<double>(least, sums.minCoeff());
+    }
+    return least;
+  }
+
+ private:
+  std::vector<Row> rows_;
+  Vec3 mean_ = Vec3::Zero();  // of the directions
+  Vec2 slope_ = Vec2::Zero();
+  Vec3 upward_ = Vec3::UnitZ();
+};
+
+using RingCells = std::array<Cell, kRingsM.size()>;
+
+const Cell& best_of(const RingCells& cells) { return *std::ranges::max_element(cells, {}, &Cell::sum); }
+
+// The best cell of each ring, at the height that fits best.
+RingCells search(const Map& map) {
+  RingCells cells;
+  const auto search_through = [&](const Vec3& place_m) {
+    std::ranges::transform(kRingsM, cells.begin(),
+                           [&](double m) { return map.best_of(map.ring(place_m, m)); });
+  };
+  search_through(Vec3::Zero());
+  std::vector<Vec3> column_m;
+  for (const double up_m : std::span(kRingsM).subspan(1)) {
+    for (const double sign : {-1, 1})
+      column_m.emplace_back(best_of(cells).place_m + sign * up_m * Vec3::UnitZ());
+  }
+  if (const Cell other = map.best_of(column_m); other.sum > best_of(cells).sum) search_through(other.place_m);
+  return cells;
 }
 
-// Some satellites' power at one cell.
+// Where the rings' sums first rise to this.
+double nearest_m(const RingCells& cells, double least_sum) {
+  std::size_t in = 0;
+  while (cells[in].sum < least_sum) ++in;
+  if (in == 0) return 0;
+  return std::lerp(kRingsM[in], kRingsM[in - 1],
+                   (cells[in].sum - least_sum) / (cells[in].sum - cells[in - 1].sum));
+}
+
+// The greatest distance at which the shortfall is at most `allowed`. Infinite if the last ring's is.
+double furthest_m(double allowed, const auto& shortfall_at) {
+  double outer = shortfall_at(kRingsM.back());
+  if (outer <= allowed) return integrity::kUnbounded;
+  for (std::size_t out = kRingsM.size() - 1; out > 0; --out) {
+    const double inner = shortfall_at(kRingsM[out - 1]);
+    if (inner <= allowed)
+      return std::lerp(kRingsM[out - 1], kRingsM[out], (allowed - inner) / (outer - inner));
+    outer = inner;
+  }
+  return 0;
+}
+
+// Some satellites' power at one cell, without so many of the strongest.
 struct Total {
   double sum = 0;
   double per_hz = 0;
@@ -92,73 +209,105 @@ struct Total {
   double skew = 0;
   double variance_per_hz = 0;
 
-  void add(const Row& row, const Cell& cell) {
-    sum += row.by_clock(cell.place_m)[cell.clock];
-    per_hz += row.weight * row.profile->per_hz;
-    variance += square(row.weight) * row.profile->variance;
-    skew += row.weight * square(row.weight) * row.profile->skew;
-    variance_per_hz += square(row.weight) * row.profile->variance_per_hz;
+  Total(Rows rows, const Cell& cell, int left_out) {
+    for (int k = 0; k < left_out && !rows.empty(); ++k)
+      rows.erase(std::ranges::max_element(rows, {}, [&](const Row* row) { return row->at(cell); }));
+    for (const Row* row : rows) {
+      sum += row->at(cell);
+      per_hz += row->profile->per_hz;
+      variance += row->profile->variance;
+      skew += row->profile->skew;
+      variance_per_hz += row->profile->variance_per_hz;
+    }
   }
   double level_hz() const { return sum / per_hz; }
   bool stands_out() const {
     const double sigma = std::sqrt(variance);
-    return sum > kShownSigmas * sigma * tail_factor(skew / (variance * sigma));
+    return variance > 0 && sum > kShownSigmas * sigma * tail_factor(skew / (variance * sigma));
+  }
+  // How far under this sum the true place's can lie. With the level unknown, a place's log-likelihood is half
+  // its squared deviations.
+  double allowed_shortfall() const {
+    const double with_signal = variance + variance_per_hz * level_hz();
+    return sum - std::sqrt(std::max(square(sum) - 2 * kImplausible * with_signal, 0.0));
   }
 };
 
-// The satellites that lie across a long move keep their peaks. So whatever its heading, the half that lies
-// most along it must show the signal.
-bool shows_on_every_heading(std::span<const Row> rows, const Cell& cell, const Total& all) {
-  std::vector<std::pair<double, const Row*>> by_reach(rows.size());
-  for (const Vec2& heading : std::span(headings()).first(kHeadings / 2)) {
-    std::ranges::transform(rows, by_reach.begin(), [&](const Row& row) {
-      return std::pair(std::abs(row.profile->direction.dot(heading)), &row);
-    });
-    std::ranges::sort(by_reach, std::greater{});
-    Total along;
-    for (const auto& [reach, row] : by_reach) {
-      if (2 * along.per_hz < all.per_hz) along.add(*row, cell);
-    }
-    if (!along.stands_out() || along.level_hz() < kLeastShare * all.level_hz()) return false;
-  }
-  return true;
+// The satellites that lie across a long move keep their peaks, and so do those of one elevation if it is up
+// or down. So whatever the move, the half of the sound ones that it shifts most must show the signal.
+bool shows_whatever_the_move(Rows rows, const Cell& cell, int wrong) {
+  const double least_hz = kLeastShare * Total(rows, cell, wrong).level_hz();
+  const double half_per_hz = Total(rows, cell, 0).per_hz * (1 + wrong / static_cast<double>(rows.size())) / 2;
+  const auto shows_by = [&](const auto& shift_of) {
+    std::ranges::sort(rows, std::greater{}, [&](const Row* row) { return shift_of(row->direction); });
+    auto end = rows.begin();
+    for (double per_hz = 0; end != rows.end() && per_hz < half_per_hz; ++end)
+      per_hz += (*end)->profile->per_hz;
+    const Total half({rows.begin(), end}, cell, wrong);
+    return half.stands_out() && half.level_hz() >= least_hz;
+  };
+  return shows_by([](const Vec3& to) { return to.z(); }) &&
+         shows_by([](const Vec3& to) { return -to.z(); }) &&
+         std::ranges::all_of(std::span(headings()).first(kHeadings / 2), [&](const Vec2& heading) {
+           return shows_by([&](const Vec3& to) { return std::abs(to.head<2>().dot(heading)); });
+         });
 }
 
-}  // namespace
-
-OwnPower::OwnPower(const Contribution& own, const Sum& pool, const Sky& sky) {
-  const bool are_tied =
-      std::ranges::all_of(pool.grids, [](const Contribution* grid) { return grid->alignment.clock_known; });
-  profiles_.reserve(pool.solution.used.size());
-  for (const std::size_t s : pool.solution.used) {
+std::vector<Profile> profiles_of(const Contribution& own, const Sum& pool, const Sky& sky) {
+  const Solution& solution = pool.solution;
+  const double untied_m = are_tied(pool.grids) ? 0 : solution.clock_m;
+  std::vector<Profile> profiles;
+  profiles.reserve(solution.used.size());
+  for (std::size_t i = 0; i < solution.used.size(); ++i) {
+    const std::size_t s = solution.used[i];
     const ShiftedSlice& slice = own.slices[s];
     if (!slice.usable) continue;
     const double power_per_hz = gnss::kBitS * gnss::signal_of(sky[s].id).tracked_share();
     const double weight = slice.looks * power_per_hz;
-    Profile& profile = profiles_.emplace_back(Profile{sky[s].id, sky[s].direction.head<2>()});
+    Profile& profile = profiles.emplace_back(Profile{sky[s].id, sky[s].direction});
     profile.variance = profile.per_hz = weight * power_per_hz;
     profile.skew = profile.variance * (slice.gain - 1) * power_per_hz;
     profile.variance_per_hz = profile.variance * slice.gain * power_per_hz;
-    const double peak_m = pool.joint.images[s].advance_m - (are_tied ? 0 : pool.solution.clock_m);
-    for (int k = -kReachSteps; k <= kReachSteps; ++k) {
-      const double advance_m = peak_m + k * kStepM;
+    // The pool's own peak may be wrong, beside those that are wrong here.
+    const double peak_m =
+        pool.joint.images[s].advance_m - solution.residuals_m[i] - solution.clocks_m[i] - untied_m;
+    for (int k = -OwnPower::kReachSteps; k <= OwnPower::kReachSteps; ++k) {
+      const double advance_m = peak_m + k * OwnPower::kStepM;
       if (std::abs(advance_m) <= hal::kPromptTap * slice.shape->tap_m())
-        profile.sums[k + kReachSteps] =
+        profile.sums[k + OwnPower::kReachSteps] =
             static_cast<float>(weight) * slice.shape->value_weights(advance_m).dot(slice.taps);
     }
   }
+  return profiles;
 }
+
+}  // namespace
+
+void Profile::scale(double weight) {
+  sums *= static_cast<float>(weight);
+  per_hz *= weight;
+  variance *= square(weight);
+  skew *= weight * square(weight);
+  variance_per_hz *= square(weight);
+}
+
+OwnPower::OwnPower(const Contribution& own, const Sum& pool, const Sky& sky, double height_m)
+    : OwnPower(profiles_of(own, pool, sky), venue_limits(sky).wrong_satellites, height_m) {}
+
+// Other satellites may be wrong in other epochs, so a strong one must not outlast its own in the sums.
+OwnPower::OwnPower(std::vector<Profile> profiles, int wrong_satellites, double height_m)
+    : profiles_(levelled(std::move(profiles))),
+      wrong_satellites_(wrong_satellites),
+      epochs_(1),
+      height_m_(height_m) {}
 
 void OwnPower::add(const OwnPower& later, double kept) {
   // A hundredth of what the shortest window gives. The satellite has set, or left the pool's solutions.
   constexpr double kLeastPerHz = 1e-5;
-  for (Profile& each : profiles_) {
-    each.sums *= static_cast<float>(kept);
-    each.per_hz *= kept;
-    each.variance *= square(kept);
-    each.skew *= kept * square(kept);
-    each.variance_per_hz *= square(kept);
-  }
+  epochs_ = kept * epochs_ + later.epochs_;
+  if (later.epochs_ > 0) height_m_ = std::lerp(height_m_, later.height_m_, later.epochs_ / epochs_);
+  wrong_satellites_ = std::max(wrong_satellites_, later.wrong_satellites_);
+  for (Profile& each : profiles_) each.scale(kept);
   std::erase_if(profiles_, [](const Profile& each) { return each.per_hz < kLeastPerHz; });
   for (const Profile& added : later.profiles_) {
     const auto held = std::ranges::find(profiles_, added.id, &Profile::id);
@@ -176,74 +325,86 @@ void OwnPower::add(const OwnPower& later, double kept) {
 }
 
 std::optional<OwnOffset> OwnPower::offset() const {
-  // Fewer fit a place and a clock anywhere.
-  constexpr std::size_t kLeastProfiles = 4;
-  if (profiles_.size() < kLeastProfiles) return std::nullopt;
+  // Fewer sound ones fit a place and a clock anywhere.
+  constexpr int kLeastProfiles = 4;
+  if (std::ssize(profiles_) < kLeastProfiles + wrong_satellites_) return std::nullopt;
   work::count_us(2, profiles_.size());
-  const std::vector<Row> rows = rows_of(profiles_);
-  std::array<Cell, kRingsM.size()> cells;
-  std::ranges::transform(kRingsM, cells.begin(), [&](double m) { return best_on_ring(rows, m); });
-  const Cell& best = *std::ranges::max_element(cells, {}, &Cell::sum);
-  Total all;
-  for (const Row& row : rows) all.add(row, best);
-  if (!all.stands_out() || !shows_on_every_heading(rows, best, all)) return std::nullopt;
+  const std::vector<Profile> profiles = levelled(profiles_);
+  const Map map(profiles);
+  const RingCells cells = search(map);
+  const Cell& best = best_of(cells);
+  const Total sound(map.rows(), best, wrong_satellites_);
+  if (!sound.stands_out() || !shows_whatever_the_move(map.rows(), best, wrong_satellites_))
+    return std::nullopt;
 
-  // With the level unknown, a place's log-likelihood is half its squared deviations.
-  const double variance = all.variance + all.variance_per_hz * all.level_hz();
-  const double least_sum = std::sqrt(std::max(square(best.sum) - 2 * kImplausible * variance, 0.0));
-  // Where the sums fall to that, between a ring that is plausible and one that is not.
-  const auto edge_m = [&](std::size_t in, std::size_t out) {
-    return std::lerp(kRingsM[in], kRingsM[out],
-                     (cells[in].sum - least_sum) / (cells[in].sum - cells[out].sum));
+  const double allowed = sound.allowed_shortfall();
+  const auto reach_m = [&](double sign) {
+    return furthest_m(allowed, [&](double up_m) {
+      return map.shortfall(std::array{map.raised(best.place_m, sign * up_m)}, best, wrong_satellites_);
+    });
   };
-  std::size_t first = 0;
-  while (cells[first].sum < least_sum) ++first;
-  std::size_t last = cells.size() - 1;
-  while (cells[last].sum < least_sum) --last;
-  return OwnOffset{first > 0 ? edge_m(first, first - 1) : 0,
-                   best.place_m.norm(),
-                   last + 1 < cells.size() ? edge_m(last, last + 1) : integrity::kUnbounded,
-                   all.level_hz(),
-                   best.place_m,
-                   (best.clock - kClocks / 2.0) * kStepM};
+  const Total all(map.rows(), best, 0);
+  return OwnOffset{.least_m = nearest_m(cells, best.sum - all.allowed_shortfall()),
+                   .likeliest_m = best.place_m.head<2>().norm(),
+                   .most_m = furthest_m(allowed,
+                                        [&](double ring_m) {
+                                          return map.shortfall(map.ring(best.place_m, ring_m), best,
+                                                               wrong_satellites_);
+                                        }),
+                   .lowest_m = height_m_ + best.place_m.z() - reach_m(-1),
+                   .highest_m = height_m_ + best.place_m.z() + reach_m(1),
+                   .level_hz = all.level_hz(),
+                   .place_m = best.place_m,
+                   .clock_m = map.clock_m(best)};
 }
 
-double OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const {
+OwnPower::Fit OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const {
   // All satellites fade or swell by this factor from one epoch to the next, and one alone by the other.
   constexpr double kFading = 2;
   constexpr double kMostOverMean = 6;
   constexpr double kNoiseSigmas = 3;
-  double sum = 0;
-  double per_hz = 1e-12;
+  const Vec3 there_m(place_m.x(), place_m.y(), known.place_m.z());
+  Fit sums = Fit::Zero(std::ssize(profiles_));
+  Fit per_hz = sums;
   double all_per_hz = 1e-12;
   double variance = 1e-12;
-  for (const Profile& each : profiles_) {
+  for (Eigen::Index i = 0; i < sums.size(); ++i) {
+    const Profile& each = profiles_[static_cast<std::size_t>(i)];
     all_per_hz += each.per_hz;
     variance += each.variance + each.variance_per_hz * known.level_hz;
-    const double steps = kReachSteps + (each.direction.dot(place_m) + known.clock_m) / kStepM;
+    const double steps = kReachSteps + (each.direction.dot(there_m) + known.clock_m) / kStepM;
     if (!(steps >= 0 && steps < 2 * kReachSteps)) continue;
     const auto below = static_cast<int>(steps);
     const double power = each.sums[below] + (steps - below) * (each.sums[below + 1] - each.sums[below]);
-    const double turn = kPi * gnss::kBitS * each.direction.dot(velocity_m_s) / gnss::kWavelengthM;
+    const double turn = kPi * gnss::kBitS * each.direction.head<2>().dot(velocity_m_s) / gnss::kWavelengthM;
     const double kept = std::abs(turn) > 1e-3 ? square(std::sin(turn) / turn) : 1;
-    sum += kept * std::min(power, kMostOverMean * known.level_hz * each.per_hz +
-                                      kNoiseSigmas * std::sqrt(each.variance));
-    per_hz += square(kept) * each.per_hz;
+    sums[i] = kept * std::min(power, kMostOverMean * known.level_hz * each.per_hz +
+                                         kNoiseSigmas * std::sqrt(each.variance));
+    per_hz[i] = square(kept) * each.per_hz;
   }
-  const double level_hz = std::clamp(sum / per_hz, known.level_hz / kFading, known.level_hz * kFading);
-  return level_hz * (sum - level_hz * per_hz / 2) * all_per_hz / variance;
+  const double level_hz =
+      std::clamp(sums.sum() / (per_hz.sum() + 1e-12), known.level_hz / kFading, known.level_hz * kFading);
+  return level_hz * (sums - level_hz * per_hz / 2) * all_per_hz / variance;
+}
+
+double OwnPower::log_odds(const Fit& fit, const Fit& other) const {
+  Fit gains = fit - other;
+  for (int k = 0; k < wrong_satellites_ && gains.size() > 0; ++k) {
+    double& least = *std::ranges::min_element(gains);
+    least = std::max(least, 0.0);
+  }
+  return gains.sum();
 }
 
 bool OwnPower::lacks(double level_hz, double within_m) const {
   constexpr double kGoneShare = 0.4;
   constexpr double kGoneSigmas = 3;
   if (profiles_.empty()) return false;
-  const std::vector<Row> rows = rows_of(profiles_);
+  const std::vector<Profile> profiles = levelled(profiles_);
+  const Map map(profiles);
   return std::ranges::all_of(kRingsM, [&](double ring_m) {
     if (ring_m > within_m) return true;
-    const Cell best = best_on_ring(rows, ring_m);
-    Total all;
-    for (const Row& row : rows) all.add(row, best);
+    const Total all(map.rows(), map.best_of(map.ring(Vec3::Zero(), ring_m)), 0);
     return all.level_hz() < kGoneShare * level_hz &&
            level_hz * all.per_hz - all.sum > kGoneSigmas * std::sqrt(all.variance);
   });

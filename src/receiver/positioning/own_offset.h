@@ -1,26 +1,30 @@
 // Where the own signal lies from a pool's solution. It sums the own power beside the pool's peaks over all
-// satellites and over epochs, so it needs no own peak and no search.
+// satellites and over epochs, so it needs no own peak and no search. Whatever excludes a place does so
+// without the satellites that speak most against it, as many as may be wrong.
 #pragma once
 
 #include "positioning/sum.h"
 
 namespace canopy::device {
 
-// Horizontal distances from the pool's position.
 struct OwnOffset {
-  double least_m = 0;
+  // Horizontal distances from the pool's position.
+  double least_m = 0;  // by all satellites, so it may only object to the pool
   double likeliest_m = 0;
-  double most_m = 0;            // infinite if the slices do not reach far enough to limit it
-  double level_hz = 0;          // the signal's C/N0 there
-  Vec2 place_m = Vec2::Zero();  // the likeliest
+  double most_m = 0;  // infinite if the slices do not reach far enough to limit it
+  // Above the ellipsoid, and infinite likewise.
+  double lowest_m = 0;
+  double highest_m = 0;
+  double level_hz = 0;          // the signal's C/N0 at the likeliest place
+  Vec3 place_m = Vec3::Zero();  // that place
   double clock_m = 0;           // which advances all satellites there
 };
 
 class OwnPower {
  public:
   OwnPower() = default;
-  // Of one epoch.
-  OwnPower(const Contribution& own, const Sum& pool, const Sky& sky);
+  // Of one epoch, in which the pool's position has this height.
+  OwnPower(const Contribution& own, const Sum& pool, const Sky& sky, double height_m);
 
   // Keeps this share of the sums, and adds a later epoch's.
   void add(const OwnPower& later, double kept);
@@ -29,25 +33,35 @@ class OwnPower {
   // Whether a signal of this C/N0 has clearly gone from the places within this distance of the pool's.
   bool lacks(double level_hz, double within_m) const;
 
-  // Of one epoch: the log-likelihood that the signal of `known` is at this place, and moves so against the
-  // window's reference.
-  double fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const;
+  // Of one epoch: each satellite's log-likelihood that the signal of `known` is at this place, and moves so
+  // against the window's reference.
+  using Fit = Eigen::Array<double, Eigen::Dynamic, 1, 0, kMaxSatellites>;
+  Fit fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const;
+  // For one fit against another, if the satellites that speak most for the other are wrong.
+  double log_odds(const Fit& fit, const Fit& other) const;
 
   static constexpr double kStepM = 8;
   static constexpr int kReachSteps = 36;
-  // One satellite's power at each advance on the pool's peak, weighed by what each hertz of C/N0 adds to it.
+  // One satellite's power at each advance on the pool's solution, weighed by what each hertz of C/N0 adds to
+  // it.
   struct Profile {
     gnss::SatelliteId id;
-    Vec2 direction = Vec2::Zero();
+    Vec3 direction = Vec3::Zero();
     Eigen::Array<float, 2 * kReachSteps + 1, 1> sums = decltype(sums)::Zero();
     double per_hz = 0;           // the mean of a sum at the signal's peak
     double variance = 0;         // of a sum without signal
     double skew = 0;             // what coherent integration adds to its third moment
     double variance_per_hz = 0;  // what the signal adds to the variance, beside its peak
+
+    void scale(double weight);
   };
+  OwnPower(std::vector<Profile> profiles, int wrong_satellites, double height_m);
 
  private:
   std::vector<Profile> profiles_;
+  int wrong_satellites_ = 0;
+  double epochs_ = 0;    // each by its share in the sums
+  double height_m_ = 0;  // the pool's mean over those
 };
 
 }  // namespace canopy::device

@@ -91,6 +91,14 @@ double PoolCheck::reach_m() const {
          std::hypot(std::max(most_m - confirmed_->likeliest_m, last_unseen_m_), sound_m_);
 }
 
+double PoolCheck::vertical_m() const {
+  // Satellites give a height about this many times less well than a place.
+  constexpr double kDilution = 2;
+  if (!confirmed_ || !shown_) return integrity::kUnbounded;
+  const double height_m = gnss::to_geodetic(last_->ecef).height_m;
+  return std::max(shown_->highest_m - height_m, height_m - shown_->lowest_m) + kDilution * sound_m_;
+}
+
 bool PoolCheck::is_settled() const {
   return confirmed_ && confirmed_->most_m <= kSettledM && std::isfinite(departures_.furthest_m());
 }

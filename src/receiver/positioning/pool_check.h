@@ -25,6 +25,8 @@ class PoolCheck {
 
   // How far from the pool's position the own samples let the device be. Infinite until they confirm it.
   double reach_m() const;
+  // The same, above or below it.
+  double vertical_m() const;
   // Whether no move is left that would take the device out of a crowd's usual bound.
   bool is_settled() const;
   // How often the own signal has shown at another place, since it last confirmed the pool.
