@@ -364,27 +364,29 @@ OwnPower::Fit OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const V
   constexpr double kMostOverMean = 6;
   constexpr double kNoiseSigmas = 3;
   const Vec3 there_m(place_m.x(), place_m.y(), known.place_m.z());
-  Fit sums = Fit::Zero(std::ssize(profiles_));
-  Fit per_hz = sums;
-  double all_per_hz = 1e-12;
-  double variance = 1e-12;
-  for (Eigen::Index i = 0; i < sums.size(); ++i) {
+  Fit seen_hz = Fit::Zero(std::ssize(profiles_));
+  Fit kept = seen_hz;
+  Fit noise_hz2 = Fit::Ones(seen_hz.size());
+  for (Eigen::Index i = 0; i < seen_hz.size(); ++i) {
     const Profile& each = profiles_[static_cast<std::size_t>(i)];
-    all_per_hz += each.per_hz;
-    variance += each.variance + each.variance_per_hz * known.level_hz;
     const double steps = kReachSteps + (each.direction.dot(there_m) + known.clock_m) / kStepM;
     if (!(steps >= 0 && steps < 2 * kReachSteps)) continue;
     const auto below = static_cast<int>(steps);
     const double power = each.sums[below] + (steps - below) * (each.sums[below + 1] - each.sums[below]);
     const double turn = kPi * gnss::kBitS * each.direction.head<2>().dot(velocity_m_s) / gnss::kWavelengthM;
-    const double kept = std::abs(turn) > 1e-3 ? square(std::sin(turn) / turn) : 1;
-    sums[i] = kept * std::min(power, kMostOverMean * known.level_hz * each.per_hz +
-                                         kNoiseSigmas * std::sqrt(each.variance));
-    per_hz[i] = square(kept) * each.per_hz;
+    kept[i] = std::abs(turn) > 1e-3 ? square(std::sin(turn) / turn) : 1;
+    seen_hz[i] = std::min(power / each.per_hz, kMostOverMean * known.level_hz +
+                                                   kNoiseSigmas * std::sqrt(each.variance) / each.per_hz);
+    noise_hz2[i] = (each.variance + each.variance_per_hz * known.level_hz) / square(each.per_hz);
   }
-  const double level_hz =
-      std::clamp(sums.sum() / (per_hz.sum() + 1e-12), known.level_hz / kFading, known.level_hz * kFading);
-  return level_hz * (sums - level_hz * per_hz / 2) * all_per_hz / variance;
+  const double common_hz = (kept * seen_hz / noise_hz2).sum() / ((kept.square() / noise_hz2).sum() + 1e-12);
+  const Fit mean_hz = kept * std::clamp(common_hz, known.level_hz / kFading, known.level_hz * kFading);
+  // Each satellite's level scatters by as much as its mean. So one in a fade says little, and any that shows
+  // where it should not says much.
+  const Fit scatter = mean_hz.square() / noise_hz2;
+  return (mean_hz * (seen_hz - mean_hz / 2) + scatter * seen_hz.max(0).square() / 2) /
+             (noise_hz2 * (1 + scatter)) -
+         (1 + scatter).log() / 2;
 }
 
 double OwnPower::log_odds(const Fit& fit, const Fit& other) const {
