@@ -363,6 +363,8 @@ OwnPower::Fit OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const V
   constexpr double kFading = 2;
   constexpr double kMostOverMean = 6;
   constexpr double kNoiseSigmas = 3;
+  // Of a faint signal's mean level, once its strongest satellites are left out.
+  constexpr double kSoundShare = 0.5;
   const Vec3 there_m(place_m.x(), place_m.y(), known.place_m.z());
   Fit seen_hz = Fit::Zero(std::ssize(profiles_));
   Fit kept = seen_hz;
@@ -380,7 +382,8 @@ OwnPower::Fit OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const V
     noise_hz2[i] = (each.variance + each.variance_per_hz * known.level_hz) / square(each.per_hz);
   }
   const double common_hz = (kept * seen_hz / noise_hz2).sum() / ((kept.square() / noise_hz2).sum() + 1e-12);
-  const Fit mean_hz = kept * std::clamp(common_hz, known.level_hz / kFading, known.level_hz * kFading);
+  const Fit mean_hz =
+      kSoundShare * kept * std::clamp(common_hz, known.level_hz / kFading, known.level_hz * kFading);
   // Each satellite's level scatters by as much as its mean. So one in a fade says little, and any that shows
   // where it should not says much.
   const Fit scatter = mean_hz.square() / noise_hz2;
