@@ -305,7 +305,11 @@ void OwnPower::add(const OwnPower& later, double kept) {
   // A hundredth of what the shortest window gives. The satellite has set, or left the pool's solutions.
   constexpr double kLeastPerHz = 1e-5;
   epochs_ = kept * epochs_ + later.epochs_;
-  if (later.epochs_ > 0) height_m_ = std::lerp(height_m_, later.height_m_, later.epochs_ / epochs_);
+  if (later.epochs_ > 0) {
+    const double share = later.epochs_ / epochs_;
+    height_m2_ = (1 - share) * (height_m2_ + share * square(later.height_m_ - height_m_));
+    height_m_ = std::lerp(height_m_, later.height_m_, share);
+  }
   wrong_satellites_ = std::max(wrong_satellites_, later.wrong_satellites_);
   for (Profile& each : profiles_) each.scale(kept);
   std::erase_if(profiles_, [](const Profile& each) { return each.per_hz < kLeastPerHz; });
@@ -338,10 +342,12 @@ std::optional<OwnOffset> OwnPower::offset() const {
     return std::nullopt;
 
   const double allowed = sound.allowed_shortfall();
+  // If the pool's height has changed, the peaks may be of any fifth of the epochs.
+  const double unsteady_m = 2 * std::sqrt(height_m2_);
   const auto reach_m = [&](double sign) {
-    return furthest_m(allowed, [&](double up_m) {
-      return map.shortfall(std::array{map.raised(best.place_m, sign * up_m)}, best, wrong_satellites_);
-    });
+    return unsteady_m + furthest_m(allowed, [&](double up_m) {
+             return map.shortfall(std::array{map.raised(best.place_m, sign * up_m)}, best, wrong_satellites_);
+           });
   };
   const Total all(map.rows(), best, 0);
   return OwnOffset{.least_m = nearest_m(cells, best.sum - all.allowed_shortfall()),

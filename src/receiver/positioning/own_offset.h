@@ -60,8 +60,9 @@ class OwnPower {
  private:
   std::vector<Profile> profiles_;
   int wrong_satellites_ = 0;
-  double epochs_ = 0;    // each by its share in the sums
-  double height_m_ = 0;  // the pool's mean over those
+  double epochs_ = 0;     // each by its share in the sums
+  double height_m_ = 0;   // the pool's mean over those
+  double height_m2_ = 0;  // and its variance
 };
 
 }  // namespace canopy::device

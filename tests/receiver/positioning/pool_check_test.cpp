@@ -26,8 +26,8 @@ class OwnPowerTest : public ::testing::Test {
  protected:
   // The device is at `place_m` from the pool. The satellites in `wrong` show at the pool's place, and are as
   // strong as `wrong_sigmas`.
-  void add_epoch(const Vec3& place_m, double sigmas, std::vector<int> wrong = {}, double wrong_sigmas = 0,
-                 double pool_height_m = kPoolHeightM) {
+  OwnPower power_of(const Vec3& place_m, double sigmas, const std::vector<int>& wrong = {},
+                    double wrong_sigmas = 0, double pool_height_m = kPoolHeightM) {
     constexpr double kHalfWidthM = 110;
     std::vector<OwnPower::Profile> profiles;
     for (int s = 0; s < kSatellites; ++s) {
@@ -45,10 +45,15 @@ class OwnPowerTest : public ::testing::Test {
         profile.sums[k] = static_cast<float>((is_wrong ? wrong_sigmas : sigmas) * shape + noise);
       }
     }
+    return {std::move(profiles), kWrong, pool_height_m};
+  }
+
+  void add_epoch(const Vec3& place_m, double sigmas, const std::vector<int>& wrong = {},
+                 double wrong_sigmas = 0, double pool_height_m = kPoolHeightM) {
     Reference solved;
     solved.ecef = gnss::to_ecef({47.6, -122.3, pool_height_m});
     solved.middle = ++epochs_ * kNsPerSecond;
-    check_.add({solved, 2, 2, OwnPower(std::move(profiles), kWrong, pool_height_m)});
+    check_.add({solved, 2, 2, power_of(place_m, sigmas, wrong, wrong_sigmas, pool_height_m)});
   }
 
   // The two whose sound peaks would lie furthest from the pool's.
@@ -84,13 +89,13 @@ TEST_F(OwnPowerTest, TwoWrongSatellitesHideNoMove) {
   }
 }
 
-TEST_F(OwnPowerTest, TwoWrongSatellitesHideNoDeparture) {
-  for (int epoch = 0; epoch < 30; ++epoch) add_epoch(Vec3::Zero(), 5);
-  ASSERT_LT(check_.reach_m(), 150);
-  for (int epoch = 1; epoch < 6; ++epoch) {
-    const Vec3 place_m(100 * (epoch - 0.5), 0, 0);
-    add_epoch(place_m, 0, most_along(place_m), 30);
-    EXPECT_GT(check_.reach_m(), place_m.x()) << epoch;
+TEST_F(OwnPowerTest, TwoWrongSatellitesExcludeNoRide) {
+  const OwnOffset known{.level_hz = 2};
+  const std::vector<int> wrong = most_along(Vec3::UnitX());
+  for (int epoch = 0; epoch < 20; ++epoch) {
+    const OwnPower own = power_of(Vec3::Zero(), 0, wrong, 30);
+    const OwnPower::Fit riding = own.fit(known, {50, 0}, {100, 0});
+    EXPECT_GT(own.log_odds(riding, own.fit(known, Vec2::Zero(), Vec2::Zero())), -5.5) << epoch;
   }
 }
 
