@@ -7,7 +7,7 @@
 **Cause:** The fleet's key did not name the folder's, so `reconcile` took its list for a thief's.
 
 **Fix:** A record of a later key is believed, since a device has that key from a key file. A list has a twin: a thief of the first key can sign the same bytes, even naming the folder's key, which is public.
-So where doubting such a list would revoke a signer, or put the folder's own generation in force, the command changes nothing and asks for the record or `--trust`.
+So where doubting such a list would revoke a signer, or put another generation in force than the list's, the command changes nothing and asks for the record or `--trust`.
 
 **Test:** `EndedKeys.ASecondRestoreStarts…`. The tester's script gives a list, and so now ends in that refusal.
 
@@ -17,4 +17,4 @@ So where doubting such a list would revoke a signer, or put the folder's own gen
 It now also accepts a generation that no device can start, if a device uses it under a later key from a key file. Under that rule, 384 histories found one true fault of the fix: with the folder's list lost,
 a later key with a pending roll brought back a generation that the folder had ended. Each device now keeps what it has in that case.
 
-**What stays:** If the folder's own roll is still pending, and the list names no new signer, the list is doubted in silence. Its generation is then disputed, and the devices that have it keep it.
+Refusing only once the folder's own key had started was too little. Seed 90040 of the random histories then put an ended generation back in force (`EndedKeys.ASecondRestoreBringsNo…`).

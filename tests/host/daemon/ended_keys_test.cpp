@@ -136,6 +136,22 @@ TEST_F(EndedKeys, ASecondRestoreStartsNoCancelledGeneration) {
   EXPECT_EQ(folder_content(), restored);
 }
 
+// As before, but the second backup's own roll is still to come.
+TEST_F(EndedKeys, ASecondRestoreBringsNoEndedGenerationBack) {
+  keys("certify", {"1"});
+  const auto first = folder_content();
+  at(kNow).roll(kLater, true);
+  const auto second = folder_content();
+  for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, first.at(file));
+  at(kNow + 3600).roll(kNow + 3610, true);
+  const std::uint32_t in_use = watcher(1).keyring().back().number;
+  fs::copy(members_, dir_ / "latest");
+  for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, second.at(file));
+  EXPECT_THROW(at(kNow + 9000).reconcile(std::array{dir_ / "latest"}, kLater), InputError);
+  reconcile(kNow + 9000, kLater);
+  EXPECT_EQ(read_member_list(members_).membership().generations.front().number, in_use);
+}
+
 // The device is switched off at the time of the roll, and so has had no fix since.
 TEST_F(EndedKeys, StayEndedByTheClockOfADeviceThatGetsAPostponementLate) {
   for (const std::uint32_t clock : {kRoll + link::kGraceS, kRoll + link::kGraceS + 1}) {

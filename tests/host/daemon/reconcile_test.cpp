@@ -94,7 +94,12 @@ TEST_F(Reconcile, NeitherAdoptsNorCancelsAThiefsRollAndKeepsTheStolenKeysEnd) {
       thief(kNow + 10).roll(kNow + 10, makes_a_key);
       mislead();
       ASSERT_TRUE(watcher(1).is_list_old());
-      at(kNow + 20).reconcile(std::array{account}, std::nullopt);
+      // The operator's own key from an older backup gives the same list, so the command asks for the record.
+      const bool is_in_doubt = makes_a_key && account != record();
+      if (is_in_doubt) {
+        EXPECT_THROW(at(kNow + 20).reconcile(std::array{account}, std::nullopt), InputError);
+      }
+      at(kNow + 20).reconcile(std::array{is_in_doubt ? record() : account}, std::nullopt);
       EXPECT_EQ(list().generations.front(), before.generations.front());
       EXPECT_EQ(list().generations.back().from_second, kNow + 3600);
       EXPECT_EQ(watcher(2).keyring().at(0).until_second, kNow + 3600);

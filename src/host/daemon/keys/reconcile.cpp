@@ -42,10 +42,10 @@ bool KeyFolder::has_later_key(const Account& account) const {
 }
 
 // If the list is the operator's own, doubt would revoke sound signers for good, or put a generation in force
-// that the devices have never used.
+// that the devices have left or never used.
 void KeyFolder::require_no_harm_in_doubting(const link::Membership& list) const {
   const Ids unknown = without(list.members, united(membership_.members, membership_.revoked));
-  if (current_generation().issuer != newest_used_key_ &&
+  if (current_generation().number == in_force(list, now_second_).number &&
       std::ranges::none_of(unknown, [&](DeviceId id) { return is_signer(role_of(list.roles, id)); }))
     return;
   throw InputError(
