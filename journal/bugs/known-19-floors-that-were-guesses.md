@@ -21,4 +21,12 @@ These are runs of 50 s with 25 solo devices on four floors, at 22 to 30 dB-Hz:
 **Cost:** The last column.
 
 **What stays:** A barometer that is a whole storey off gives the inputs of an exact one on the next floor, and the satellites cannot tell the two apart. `Floors.OpenNoneIsWrong…` shows it.
-A chance of 99% would, on paper, leave most devices without a floor where storeys are 3.5 m high.
+So no rule can name the floor for an exact barometer, and never for this one. Asking for a higher chance was built and measured, on 1,500 modelled devices that each stay 50 s on one of four floors, and not kept:
+
+| Chance | Wrong, storeys of 5 m | No floor | Wrong, storeys of 4 m | No floor |
+|---|---|---|---|---|
+| 95% | 0.15% | 13% | 0.34% | 34% |
+| 99.9% | 0.05% | 50% | 0 | 84% |
+| 99.999% | 0 | 88% | 0 | 98% |
+
+Even the last names the wrong floor for a barometer that is exactly a storey off.

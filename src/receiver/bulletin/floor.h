@@ -20,7 +20,7 @@ struct FloorClues {
 class FloorFinder {
  public:
   // The name of the floor that has a chance of 95% or more. Empty if none has, or if the position is
-  // clearly outside every venue, or far above or below their floors.
+  // clearly outside every venue, or may be on a level that it does not list.
   std::string likely_floor(const Venues& venues, const FloorClues& fix) const;
   // Call with each fix.
   void learn(const Venues& venues, const FloorClues& fix);
@@ -29,11 +29,18 @@ class FloorFinder {
   static constexpr int kBiasSteps = 81;
   using ByBias = Eigen::Array<double, kBiasSteps, 1>;
 
-  static ByBias fit_by_bias(double above_m, double sigma_m);
-  ByBias bias_weights() const;
+  // A height at which the device has been. A stay there shows nothing new, however long it lasts.
+  struct Level {
+    double height_m = 0;
+    double epochs = 0;  // the older ones count less
+    ByBias likelihoods = ByBias::Ones();
+  };
 
-  ByBias log_likelihoods_ = ByBias::Zero();
-  double epochs_ = 0;  // that those sums hold
+  static ByBias fit_by_bias(double above_m, double sigma_m);
+  // The index of the level at that height, or the number of levels.
+  std::size_t level_at(double height_m) const;
+
+  std::vector<Level> levels_;
 };
 
 }  // namespace canopy::bulletin
