@@ -1,4 +1,4 @@
-#Verdicts on the known faults
+# Verdicts on the known faults
 
 A model listed 61 faults that the known issues of ef1c6463 lacked or understated. Another model judged each by the journal, the tests and the code. It ran nothing, so every figure is its author's.
 A fault is **open** if any part of it is left. "Not tried" means that no attempt has been recorded since the list was made.

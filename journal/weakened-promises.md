@@ -1,9 +1,7 @@
-#Promises that got weaker before ef1c6463
+# Promises that got weaker before ef1c6463
 
-Two models compared the manual with its earlier versions,
-    and listed 33 weaker promises of the core(W) and
-        33 of the interfaces(I here).These verdicts are by reading."Open" means a row of the known issues,
-    or a limit that the manual states; the old words are then still untrue.
+Two models compared the manual with its earlier versions, and listed 33 weaker promises of the core (W) and 33 of the interfaces (I here).
+These verdicts are by reading. "Open" means a row of the known issues, or a limit that the manual states; the old words are then still untrue.
 
 ## The core
 

@@ -1,4 +1,4 @@
-#The checker failed a run in which no device could have answered
+# The checker failed a run in which no device could have answered
 
 **Found by:** the tester `assessor`, a model.
 

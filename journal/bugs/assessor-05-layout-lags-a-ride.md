@@ -1,4 +1,4 @@
-#A wide repeater went unseen for some seconds after a ride
+# A wide repeater went unseen for some seconds after a ride
 
 **Found by:** the tester `assessor`, a model.
 

@@ -1,4 +1,4 @@
-#Changed tests, from fb41720f to eb70dc82
+# Changed tests, from fb41720f to eb70dc82
 
 The reviewer is a model that wrote none of the changes. It read each existing test, fixture, scenario, checker rule and part of the world that changed.
 It built and ran nothing, so the counts are the authors'. No test has another seed or timing, and the envelope and `tools/safeguards.toml` are unchanged.
