@@ -404,7 +404,7 @@ class Device::Core {
     resume();
   }
 
-  // Only a hurried device ever has to wait here: for the sync of its last part, and for the end of its
+  // A device that answers early has to wait here: for the sync of its last part, and for the end of its
   // second.
   void resume() {
     if (stage_ == Stage::kPrepared && (!publisher_.is_syncing() || now() >= resume_at_)) answer();
@@ -443,7 +443,12 @@ class Device::Core {
     schedule_.close(static_cast<double>(ready - (was_stopped ? closed_at_ : fuse_at_)) * 1e-9,
                     cpu_.is_hurried());
     stage_ = Stage::kAnswered;
-    resume_at_ = cpu_.is_hurried() ? std::min(guard_.window_end(clock_.epoch), ready + kIdleStepNs) : ready;
+    // No line leaves before its window has ended. An early one waits for that, unless it would then be late,
+    // or the clock is so far ahead that the wait would cost the next window.
+    const LocalNs window_end = guard_.window_end(clock_.epoch);
+    resume_at_ = window_end < std::min(guard_.deadline(clock_.epoch), clock_.local_at(kDeadlineS))
+                     ? window_end
+                     : ready;
   }
 
   void give_up() {
@@ -475,6 +480,7 @@ class Device::Core {
         navigator_.is_searching() || navigator_.tracker().lock_state() != LockState::kConfirmed;
     cpu_.note_processor(cpu_.is_hurried() && is_cpu_slow(ports_.hardware));
     cpu_.close_epoch(table_.may_search && needed_search, navigator_.neighbours() > kMostHeardInFull);
+    if (cpu_.has_recovered()) schedule_.forget_lateness();
     guard_.expect_waits(cpu_.is_hurried());
     pace_.expect_waits(cpu_.is_hurried());
     open_epoch();

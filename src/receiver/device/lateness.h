@@ -20,6 +20,7 @@ class Lateness {
     repeated_s_ = std::max(repeated_s_ * kMemory, std::min(late_s, before_spell_s_));
     worst_s_ = std::max({worst_s_ * memory_, late_s, repeated_s_});
   }
+  void forget() { *this = Lateness(memory_ == kShortMemory); }
   double worst_s() const { return worst_s_; }
 
  private:

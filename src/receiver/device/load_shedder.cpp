@@ -98,10 +98,16 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
   shedding_.signal = signal_.level > 0;
   shedding_.own_part = own_part_.level > 0;
   shedding_.most_peers = kMostPeers.at(peers_.level);
-  const bool is_short = is_busy || shedding_.fine_bounds;
-  hurried_epochs_ = is_short ? kHurriedEpochs : std::max(hurried_epochs_ - 1, 0);
-  epochs_behind_ += is_short ? 1 : 0;
+  follow_haste(is_busy || shedding_.fine_bounds);
   busy_ns_ = longest_step_ns_ = answer_ns_ = 0;
+}
+
+// Nothing shows whether other programs will want the cores again, but a processor's speed can be measured.
+void LoadShedder::follow_haste(bool is_short) {
+  has_recovered_ = blames_processor_ && !is_processor_slow_ && !is_short;
+  hurried_epochs_ = is_short ? kHurriedEpochs : has_recovered_ ? 0 : std::max(hurried_epochs_ - 1, 0);
+  blames_processor_ = is_hurried() && (blames_processor_ || is_processor_slow_);
+  epochs_behind_ += is_short ? 1 : 0;
 }
 
 // A search that loses its samples finds nothing, so devices that share a machine would keep one another

@@ -35,6 +35,9 @@ class LoadShedder {
   const Shedding& shedding() const { return shedding_; }
   // Whether it has lately been short of CPU, so that its answers may begin earlier than usual.
   bool is_hurried() const { return hurried_epochs_ > 0; }
+  // Whether the last epoch ended its haste because a slow processor is fast again. How late its answers were
+  // then says nothing of the next.
+  bool has_recovered() const { return has_recovered_; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
 
  private:
@@ -50,6 +53,7 @@ class LoadShedder {
     void set(int to_level);
   };
   void choose_searches(bool is_behind);
+  void follow_haste(bool is_short);
 
   std::mt19937_64 random_;
   Shedding shedding_;
@@ -63,6 +67,8 @@ class LoadShedder {
   int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
   bool is_processor_slow_ = false;
+  bool blames_processor_ = false;  // it has been slow during this haste
+  bool has_recovered_ = false;
 
   // Of the open epoch.
   LocalNs busy_ns_ = 0;  // for which the device wanted a core

@@ -77,6 +77,7 @@ class Schedule {
   void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
   void close(double late_s, bool is_hurried = false);
+  void forget_lateness() { lateness_.forget(); }
 
  private:
   struct Request {

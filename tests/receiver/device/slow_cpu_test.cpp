@@ -86,5 +86,25 @@ TEST(SlowCpu, ABriefLackOfItCostsDevicesWithSlowDisksNoLaterFix) {
   }
 }
 
+// The first stops hurry the devices, and the later ones keep them so. Their answers are then ready well
+// before their windows end.
+TEST(SlowCpu, DevicesThatAreStoppedAgainAndAgainGiveTheirFixesInBetween) {
+  std::string pauses;
+  for (const int at_s : {12, 13, 14, 20, 26, 32})
+    pauses += fmt::format("{{kind = 'pause', at_s = {}.85, for_s = 0.45}},", at_s);
+  const world::World world(world::parse_scenario(R"(
+    duration_s = 38
+    venue = [{devices = 3, cn0_dbhz = [38, 42], churn_per_min = 0}]
+    event = [)" + pauses + "]"));
+  sweep::SecondsByDevice devices;
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
+  EXPECT_EQ(summary.tally.breaches(), 0U);
+  for (const auto& [id, seconds] : devices) {
+    for (const int second : {16, 17, 18, 22, 23, 24, 28, 29, 30, 34, 35, 36})
+      EXPECT_TRUE(seconds.at(world.first_epoch() + second).fix) << "device " << id << " at " << second;
+  }
+}
+
 }  // namespace
 }  // namespace canopy::device

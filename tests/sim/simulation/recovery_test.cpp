@@ -6,7 +6,6 @@
 #include <random>
 
 #include "check/verdict.h"
-#include "support/expected_failure.h"
 #include "sweep/checked_run.h"
 
 namespace canopy::simulation {
@@ -105,11 +104,8 @@ TEST(RandomFaults, LeaveEachDeviceTheFixesAndPeersOfARunWithoutThem) {
   EXPECT_EQ(short_of_peers(2 + GTEST_FLAG_GET(random_seed)), 0);
 }
 
-// This seed draws a lack of CPU, after which a device answers early for 30 s and so misses the latest grids.
-TEST(RandomFaults, OpenALackOfCpuCostsNoPeerOnceItIsOver) {
-  const int lacking = short_of_peers(1);
-  testing::expect_failure("lacking", [&] { EXPECT_EQ(lacking, 0); });
-}
+// This seed draws a slow processor. A device that went on answering early would miss the latest grids.
+TEST(RandomFaults, ALackOfCpuCostsNoPeerOnceItIsOver) { EXPECT_EQ(short_of_peers(1), 0); }
 
 }  // namespace
 }  // namespace canopy::simulation
