@@ -64,6 +64,8 @@ std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now, bool has
   if (is_silent(contact, now)) return {group.joined ? now : group.silent_at, contact.rank};
   if (has_trial_places && group.silent_at != kLongAgo)
     return {group.joined ? kLongAgo + 1 : group.silent_at, contact.rank};
+  // One that has never been heard does not keep its trial at the cost of a peer.
+  if (has_trial_places && contact.heard_at == kLongAgo) return {kLongAgo + 3, contact.rank};
   return {kLongAgo, contact.standing(contact.group.joined)};
 }
 

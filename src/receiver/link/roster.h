@@ -59,11 +59,9 @@ struct Subscription {
   std::optional<LocalNs> unproven_since;  // since when its multicasts have not been known to be new
 
   bool is_heard(LocalNs now) const { return now - heard_at < kLeaseNs; }
-  // A group that was once heard has most likely been cut off, and a link by unicast would only slow its
-  // return.
   bool is_missed(LocalNs now) const {
     const bool was_tried = silent_at != kLongAgo || (joined && now - joined_at > kLeaseNs);
-    return was_tried && heard_at == kLongAgo && now - first_joined_at.value_or(now) > kUnheardNs;
+    return was_tried && now - std::max(first_joined_at.value_or(now), heard_at) > kUnheardNs;
   }
 };
 

@@ -201,6 +201,26 @@ TEST_F(LinkMulticast, ListedNeighboursThatAreSwitchedOffEvictNoPeer) {
   }
 }
 
+TEST_F(LinkMulticast, ADozenOnAListOf500FindEachOtherByBeaconsAndLoseNoOneWhileTheyTryTheRest) {
+  cluster.loss = 0;
+  cluster.offer.needs_discovery = true;
+  for (Node* node : cluster.add(500)) {
+    node->listed = true;
+    if (node->id > 12) node->link.reset();
+  }
+  cluster.run(7.2);
+  for (int second = 7; second < 50; ++second, cluster.run(1)) ASSERT_EQ(fewest(), 11) << second;
+}
+
+TEST_F(LinkMulticast, OpenADozenOnAListOf500FindEachOtherSoonWithoutBeacons) {
+  cluster.loss = 0;
+  for (Node* node : cluster.add(500)) {
+    if (node->id > 12) node->link.reset();
+  }
+  cluster.run(15.2);
+  canopy::testing::expect_failure("fewest", [&] { EXPECT_EQ(fewest(), 11); });
+}
+
 TEST_F(LinkMulticast, ListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMulticast) {
   cluster.loss = 0;
   for (Node* node : cluster.add(12)) node->access_point = static_cast<int>(node->id % 2);
@@ -208,14 +228,19 @@ TEST_F(LinkMulticast, ListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMul
   EXPECT_EQ(fewest(), 11);
 }
 
-TEST_F(LinkMulticast, OpenPeersThatMoveBeyondMulticastAreUsedByUnicast) {
+TEST_F(LinkMulticast, PeersThatMoveBeyondMulticastAreUsedByUnicast) {
   cluster.loss = 0;
   const std::vector<Node*> nodes = cluster.add(12);
   cluster.run(5);
   for (Node* node : nodes) node->access_point = static_cast<int>(node->id % 2);
   cluster.run(40.2);
-  EXPECT_GE(fewest(), 5);
-  canopy::testing::expect_failure("fewest", [&] { EXPECT_EQ(fewest(), 11); });
+  EXPECT_EQ(fewest(), 11);
+  for (Node* node : nodes) node->access_point = 0;
+  cluster.run(8);
+  const std::uint64_t sent = nodes[0]->link->counters().sent;
+  cluster.run(3);
+  EXPECT_EQ(fewest(), 11);
+  EXPECT_EQ(nodes[0]->link->counters().sent, sent + 3);
 }
 
 TEST_F(LinkMulticast, ListedPeersThatAreSwitchedOnLateKeepNoLinkByUnicast) {
