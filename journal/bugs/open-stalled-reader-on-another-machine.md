@@ -26,8 +26,8 @@ where a stalled Linux reader's window fell by 3 to 4 kB with each line after the
 
 ## The offered window, built
 
-`OfferedWindow` sees a window that has fallen by more than the last line and a segment. The reader then gets `missed`, and is not dropped, since a sound reader's kernel may also lower its window for a while.
-The line is padded to the length of the one that it replaces, because a short one does not move a rounded window.
+`OfferedWindow` sees a window that has fallen by more than the last line and a segment. The reader then gets `missed`, and is dropped only after ten epochs, since a sound reader's kernel may also lower its window for a while.
+Those lines were at first padded, which [hid the next stall](porter-02-second-stall-of-a-remote-reader.md).
 
 | Lines, at an MTU of 1,500 | A stalled Linux reader's window in KiB, line by line | A prompt one's |
 |---|---|---|

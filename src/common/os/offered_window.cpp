@@ -12,17 +12,20 @@ constexpr std::int64_t kSegmentBytes = 1460;
 
 }  // namespace
 
-bool OfferedWindow::shows_backlog(const Descriptor& socket) {
+int OfferedWindow::count_backlog(const Descriptor& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return false;
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
   const std::int64_t arrived = static_cast<std::int64_t>(info.tcpi_bytes_acked) - acknowledged_;
   const std::int64_t fall = window_ - info.tcpi_snd_wnd;
-  if (arrived < kSegmentBytes && fall >= 0) return shows_backlog_;
+  const bool had_backlog = backlog_calls_ > 0;
+  if (!had_backlog && arrived < kSegmentBytes && fall >= 0) return 0;
   acknowledged_ += arrived;
   window_ -= fall;
-  fallen_ = 4 * fall > arrived ? fallen_ + fall : 0;
-  return shows_backlog_ = fallen_ > arrived + kSegmentBytes;
+  fallen_ = had_backlog || 4 * fall > arrived ? fallen_ + fall : 0;
+  const bool has_backlog = fallen_ > kSegmentBytes + (had_backlog ? 0 : arrived);
+  if (had_backlog && !has_backlog) fallen_ = 0;
+  return backlog_calls_ = has_backlog ? backlog_calls_ + 1 : 0;
 }
 
 }  // namespace canopy::os

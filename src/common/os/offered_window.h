@@ -11,14 +11,15 @@ namespace canopy::os {
 // does so only once it has no spare room left, which short texts take long to fill.
 class OfferedWindow {
  public:
-  // Call before each sending. Whether the last text found an earlier one unread.
-  bool shows_backlog(const Descriptor& socket);
+  // Call before each sending. For how many calls the window has shown a backlog, or zero. A backlog begins
+  // when a text finds an earlier one unread, and ends when the room that they took is back.
+  int count_backlog(const Descriptor& socket);
 
  private:
   std::int64_t acknowledged_ = 0;
   std::int64_t window_ = 0;
   std::int64_t fallen_ = 0;  // over the latest texts that each took room
-  bool shows_backlog_ = false;
+  int backlog_calls_ = 0;
 };
 
 }  // namespace canopy::os

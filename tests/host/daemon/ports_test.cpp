@@ -220,7 +220,7 @@ class RemoteReaders : public ::testing::Test {
       if (::unshare(CLONE_NEWNET) != 0) return;
       set_second_address("192.0.2.10");
       const os::Endpoint endpoint("192.0.2.10:10110");
-      port_.emplace(endpoint, Door{.allows_padding = true}, [&] { return now_ns_; });
+      port_.emplace(endpoint, Door{}, [&] { return now_ns_; });
       stalled_ = os::connect_stream(endpoint);
       prompt_ = os::connect_stream(endpoint);
       EXPECT_TRUE(eventually([&] { return port_->accept(), port_->counts().connected == 2; }));
@@ -274,6 +274,26 @@ TEST_F(RemoteReaders, OneThatStallsOnLongLinesGetsNoMoreFixesUntilItHasReadThem)
   EXPECT_EQ(std::ranges::count(found, '\n'), 12);
   send_fixes(1);
   EXPECT_EQ(send_fixes(1), fix);
+}
+
+TEST_F(RemoteReaders, OneThatStallsAgainAndAgainFindsNoMoreOldFixesThanAtFirst) {
+  const std::string fix = "F" + std::string(4200, '.') + "\n";
+  const std::string missed = std::string(200, '.') + "\n";
+  const auto send_fixes = [&](int count) {
+    for (int k = 0; k < count; ++k) {
+      now_ns_ += kNsPerSecond;
+      port_->send_by(os::boottime_ns() + 100 * kNsPerSecond, fix, missed);
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));  // past a delayed acknowledgement
+      drain(prompt_);
+    }
+    return std::ranges::count(drain(stalled_), 'F');
+  };
+  for (const int stall : {12, 12, 20}) {
+    for (int k = 0; k < 12; ++k) send_fixes(1);
+    ASSERT_EQ(send_fixes(1), 1);
+    EXPECT_LE(send_fixes(stall), 4);
+  }
+  EXPECT_EQ(port_->counts().dropped, 1);
 }
 
 TEST_F(RemoteReaders, OpenOneThatStallsIsDroppedWithTwoEpochsAtMost) {

@@ -14,6 +14,8 @@ namespace {
 
 // An hour of `missed` lines fits.
 constexpr std::size_t kMostUnsentBytes = 2 << 20;
+// Linux enlarges the buffer of a reader that reads a long backlog, and its window then hides the next stall.
+constexpr int kMostBacklogEpochs = 10;
 
 // Sends what the socket takes of `unsent` and then `text`, and leaves the rest in `unsent`.
 bool send_after(const os::Descriptor& socket, std::string& unsent, std::string_view text) {
@@ -23,13 +25,6 @@ bool send_after(const os::Descriptor& socket, std::string& unsent, std::string_v
   if (sent < 0 && errno != EAGAIN) return false;
   unsent.erase(0, std::max<ssize_t>(sent, 0));
   return unsent.size() <= kMostUnsentBytes;
-}
-
-// A short line would not move the reader's window, and so would not show whether the stall goes on.
-std::string padded(std::string_view line, std::size_t size) {
-  std::string text(line);
-  if (text.ends_with('\n') && size > text.size()) text.insert(text.size() - 1, size - text.size(), ' ');
-  return text;
 }
 
 }  // namespace
@@ -127,10 +122,8 @@ bool Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
   bool any_sent = false;
   serve([&](Client& client) {
     if (!send_after(client.socket, client.unsent, "")) return false;
-    if (is_public_ && client.window.shows_backlog(client.socket)) {
-      return send_after(client.socket, client.unsent,
-                        padded(late_text, door_.allows_padding ? text.size() : 0));
-    }
+    if (const int backlog = is_public_ ? client.window.count_backlog(client.socket) : 0; backlog > 0)
+      return backlog <= kMostBacklogEpochs && send_after(client.socket, client.unsent, late_text);
     // `text` cannot wait here, where nothing would hold it to its deadline.
     const ssize_t sent = client.unsent.empty() ? message.send(client.socket) : 0;
     const bool none_sent = sent == 0 || (sent < 0 && errno == EAGAIN);

@@ -21,7 +21,6 @@ struct ClientCounts {
 struct Door {
   Admission admission{};
   std::string refusal{};
-  bool allows_padding = false;  // its readers pass over spaces at the end of a line
 };
 
 class Broadcaster {
@@ -47,8 +46,8 @@ class Broadcaster {
   void accept();
   void send(std::string_view text);
   // A client that cannot be sent `text` by the deadline (os::boottime_ns) gets `late_text` in its place.
-  // So does one on another machine that seems to have stalled, since that sign is too vague to drop it for.
-  // False if the deadline kept it from all of them.
+  // So does one on another machine that seems to have stalled. That sign is vague, so it is dropped only
+  // later. False if the deadline kept it from all of them.
   bool send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text);
   // Goes on with text that a client's socket had no room for.
   void flush();
