@@ -10,4 +10,6 @@
 
 **Test:** `Remote.ServerLooksForNewSamplesBeforeEachCall`.
 
-**Cost:** Not measured. `allow_sleep` is still not passed on.
+**Cost:** Not measured.
+
+**The same kind:** `allow_sleep` was not passed on either, so such a front end never slept. It is now one datagram an epoch, which older servers pass over. The test is `Remote.PassesOnWhen…`.

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace canopy::frontend {
 namespace {
@@ -16,12 +17,14 @@ constexpr std::uint32_t kScan = 2;
 constexpr std::uint32_t kShifts = 3;
 constexpr std::uint32_t kCapabilities = 4;
 constexpr std::uint32_t kScanShifts = 5;
+constexpr std::uint32_t kSleep = 6;  // its body is a plan, and it has no answer
 constexpr std::size_t kMaxReplicas = 256;
 constexpr std::size_t kMaxPrompts = 8192;
 // Of shifts, so that the answer fits a datagram, and of replicas, so that it comes in time.
 constexpr std::size_t kMaxScanned = 16;
 constexpr std::int64_t kPatienceNs = 200 * kNsPerMs;
 constexpr int kMaxCallsServed = 16;
+constexpr std::int64_t kMostSample = std::int64_t{1} << 54;
 
 // A call is this and its replicas. An answer is the same again, and then the grids, or lag profiles, or
 // the capabilities, or all the prompts and then each fill as a real part.
@@ -71,8 +74,17 @@ bool is_sound(const hal::Replica& replica, std::uint32_t kind, const hal::Capabi
   if (!hal::is_well_formed(replica) || !capabilities.systems.contains(replica.system)) return false;
   const gnss::Signal& signal = gnss::signal_of(replica.system);
   return (kind == kCorrelate || signal.has_pilot() == (kind != kScan)) && replica.first_sample >= 0 &&
-         replica.first_sample < std::int64_t{1} << 54 && replica.code_phase_chips >= 0 &&
+         replica.first_sample < kMostSample && replica.code_phase_chips >= 0 &&
          replica.code_phase_chips <= signal.tiered_period_ms() * gnss::kChipsPerMs;
+}
+
+void pass_on_sleep(hal::Correlator& correlator, std::span<const std::byte> body) {
+  hal::SleepPlan plan;
+  if (body.size() != sizeof plan) return;
+  std::memcpy(&plan, body.data(), sizeof plan);
+  const auto fits = [](std::int64_t sample) { return sample > -kMostSample && sample < kMostSample; };
+  const auto is_sane = [&](const hal::Interval& each) { return fits(each.first) && fits(each.end); };
+  if (std::ranges::all_of(plan.intervals, is_sane)) correlator.allow_sleep(plan);
 }
 
 std::vector<std::complex<float>> prompts_and_fills(hal::Correlator& correlator,
@@ -100,6 +112,10 @@ void CorrelatorServer::serve(hal::Correlator& correlator) {
     Datagram call;
     const ssize_t size = call.receive(socket_, std::as_writable_bytes(std::span(buffer)));
     if (size < 0) return;
+    if (call.header.kind == kSleep) {
+      pass_on_sleep(correlator, std::as_bytes(std::span(buffer)).first(size));
+      continue;
+    }
     const auto replicas = std::span(buffer).first(size / sizeof(hal::Replica));
     const hal::Capabilities capabilities = correlator.capabilities();
     const auto sound = [&](const hal::Replica& replica) {
@@ -146,6 +162,10 @@ hal::Capabilities RemoteCorrelator::capabilities() const {
 }
 
 std::int64_t RemoteCorrelator::end_sample() { return clock_.now() / kNsPerMs * hal::kSamplesPerMs; }
+
+void RemoteCorrelator::allow_sleep(const hal::SleepPlan& samples) {
+  send(kSleep, std::as_bytes(std::span(&samples, 1)));
+}
 
 void RemoteCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
   for (std::size_t at = 0; at < replicas.size(); at += kMaxReplicas) {
@@ -198,14 +218,17 @@ void RemoteCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::sp
   }
 }
 
+bool RemoteCorrelator::send(std::uint32_t kind, std::span<const std::byte> body, int shifts) const {
+  Datagram request{{kind, ++sequence_, static_cast<std::uint32_t>(shifts)}};
+  if (request.send(socket_, body)) return true;
+  is_gone_ = is_gone_ || errno == ECONNREFUSED;
+  return false;
+}
+
 bool RemoteCorrelator::call(std::uint32_t kind, std::span<const hal::Replica> replicas,
                             std::span<std::byte> answer, int shifts) const {
-  Datagram request{{kind, ++sequence_, static_cast<std::uint32_t>(shifts)}};
   is_answering_ = false;
-  if (!request.send(socket_, std::as_bytes(replicas))) {
-    is_gone_ = is_gone_ || errno == ECONNREFUSED;
-    return false;
-  }
+  if (!send(kind, std::as_bytes(replicas), shifts)) return false;
   const std::int64_t deadline_ns = os::monotonic_ns() + kPatienceNs;
   for (std::int64_t left_ns = kPatienceNs; left_ns > 0; left_ns = deadline_ns - os::monotonic_ns()) {
     pollfd readable{socket_.get(), POLLIN, 0};

@@ -33,6 +33,7 @@ class RemoteCorrelator final : public hal::Correlator {
   // GPS alone until the server has answered.
   hal::Capabilities capabilities() const override;
   std::int64_t end_sample() override;
+  void allow_sleep(const hal::SleepPlan& samples) override;
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills) override;
@@ -45,6 +46,7 @@ class RemoteCorrelator final : public hal::Correlator {
   bool is_gone() const { return is_gone_; }
 
  private:
+  bool send(std::uint32_t kind, std::span<const std::byte> body, int shifts = 0) const;
   bool call(std::uint32_t kind, std::span<const hal::Replica> replicas, std::span<std::byte> answer,
             int shifts = 0) const;
 

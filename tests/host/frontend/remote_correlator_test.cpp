@@ -15,6 +15,8 @@ struct Echo final : hal::Correlator {
   hal::Capabilities capabilities() const override { return {gnss::SystemSet::all(), hal::Band::kWide}; }
   std::atomic<int> looks = 0;
   std::int64_t end_sample() override { return ++looks; }
+  hal::SleepPlan sleep;
+  void allow_sleep(const hal::SleepPlan& samples) override { sleep = samples; }
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills) override {
     for (std::size_t r = 0; r < pilots.size(); ++r) {
@@ -64,6 +66,15 @@ class Remote : public ::testing::Test {
   std::unique_ptr<Receiver> clock_;
   std::unique_ptr<RemoteCorrelator> remote_;
 };
+
+TEST_F(Remote, PassesOnWhenTheFrontEndMaySleep) {
+  remote_->allow_sleep({{{{10, 20}, {}, {50, 90}}}});
+  remote_->allow_sleep({{{{0, std::numeric_limits<std::int64_t>::max()}}}});
+  server_.serve(echo_);
+  EXPECT_NE(echo_.sleep.around(15), nullptr);
+  EXPECT_EQ(echo_.sleep.around(30), nullptr);
+  EXPECT_NE(echo_.sleep.around(89), nullptr);
+}
 
 TEST_F(Remote, CarriesMoreReplicasThanFitInOneCall) {
   const std::jthread server = serve();
