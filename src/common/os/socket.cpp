@@ -19,6 +19,8 @@ namespace canopy::os {
 namespace {
 
 constexpr int kBacklog = 128;
+// An index that the kernel gives to none.
+constexpr int kNoInterface = std::numeric_limits<int>::max();
 
 Descriptor stream_socket(const Endpoint& endpoint) {
   return Descriptor(::socket(endpoint.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -44,12 +46,16 @@ UdpAddress from_ipv6(const sockaddr_in6& address) {
   return {0, ntohs(address.sin6_port), std::bit_cast<Ipv6Bytes>(address.sin6_addr), address.sin6_scope_id};
 }
 
-UdpAddress parse_ipv6(const std::string& host, std::uint16_t port) {
+UdpAddress parse_ipv6(const std::string& host, std::uint16_t port, NoInterface rule) {
   addrinfo wanted{};
   wanted.ai_family = AF_INET6;
   wanted.ai_flags = AI_NUMERICHOST;
   addrinfo* found = nullptr;
   if (::getaddrinfo(host.c_str(), nullptr, &wanted, &found) != 0) {
+    if (const std::size_t mark = host.find('%');
+        mark < host.size() - 1 && rule == NoInterface::kUnreachable) {
+      return parse_ipv6(fmt::format("{}%{}", host.substr(0, mark), kNoInterface), port, NoInterface::kRefuse);
+    }
     throw InputError(fmt::format("'{}' is not an IPv6 address, or names no interface of this host", host));
   }
   sockaddr_in6 address{};
@@ -80,7 +86,7 @@ SocketAddress::SocketAddress(const UdpAddress& address, bool for_ipv6_socket) {
               address.scope};
 }
 
-UdpAddress parse_udp_address(const std::string& text) {
+UdpAddress parse_udp_address(const std::string& text, NoInterface rule) {
   const std::size_t colon = text.rfind(':');
   std::string host = colon == std::string::npos ? "localhost" : text.substr(0, colon);
   if (host == "localhost") host = "127.0.0.1";
@@ -89,7 +95,7 @@ UdpAddress parse_udp_address(const std::string& text) {
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), port);
   const bool has_port = error == std::errc() && end == digits.data() + digits.size();
   if (has_port && host.starts_with('[') && host.ends_with(']'))
-    return parse_ipv6(host.substr(1, host.size() - 2), port);
+    return parse_ipv6(host.substr(1, host.size() - 2), port, rule);
   in_addr ip{};
   if (!has_port || ::inet_pton(AF_INET, host.c_str(), &ip) != 1) {
     throw InputError(fmt::format(

@@ -40,10 +40,12 @@ class SocketAddress {
 };
 
 enum class PortUse { kExclusive, kShared };
+// What becomes of an address that names an interface which the host lacks at present.
+enum class NoInterface { kRefuse, kUnreachable };
 
 // From "192.0.2.1:4710", "[2001:db8::1]:4710", "[fe80::1%wlan0]:4710", or a bare port on loopback. Throws
 // InputError.
-UdpAddress parse_udp_address(const std::string& text);
+UdpAddress parse_udp_address(const std::string& text, NoInterface rule = NoInterface::kRefuse);
 // Of an IPv4 address.
 sockaddr_in to_sockaddr(const UdpAddress& address);
 // Of an address of either IP family.

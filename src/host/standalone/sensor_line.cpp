@@ -150,7 +150,9 @@ Neighbours parse_neighbours(Object object) {
     throw InputError(fmt::format("`peers` must be a list of at most {}", frontend::kMaxNeighbours));
   }
   Neighbours neighbours;
-  for (const auto entry : list) neighbours.push_back(parse_neighbour(std::string_view(entry)));
+  // A neighbour behind an interface that has just gone is still in reach, and the others can be heard.
+  for (const auto entry : list)
+    neighbours.push_back(parse_neighbour(std::string_view(entry), os::NoInterface::kUnreachable));
   return neighbours;
 }
 
@@ -251,14 +253,14 @@ std::string request_json(const frontend::RangingRequest& request) {
          "\n";
 }
 
-frontend::Neighbour parse_neighbour(std::string_view text) {
+frontend::Neighbour parse_neighbour(std::string_view text, os::NoInterface rule) {
   const std::size_t equals = std::min(text.find('='), text.size());
   frontend::Neighbour neighbour;
   const auto [end, error] = std::from_chars(text.data(), text.data() + equals, neighbour.id);
   if (error != std::errc() || end != text.data() + equals || equals == text.size() || neighbour.id == 0) {
     throw InputError(fmt::format("'{}' is not a peer's id and address, like 7=192.0.2.7:4710", text));
   }
-  neighbour.address = os::parse_udp_address(std::string(text.substr(equals + 1)));
+  neighbour.address = os::parse_udp_address(std::string(text.substr(equals + 1)), rule);
   return neighbour;
 }
 

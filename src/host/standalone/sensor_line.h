@@ -41,6 +41,6 @@ std::string sensor_json(const SensorLine& line);
 std::string request_json(const frontend::RangingRequest& request);
 
 // From "7=192.0.2.7:4710". Throws InputError.
-frontend::Neighbour parse_neighbour(std::string_view text);
+frontend::Neighbour parse_neighbour(std::string_view text, os::NoInterface rule = os::NoInterface::kRefuse);
 
 }  // namespace canopy::standalone

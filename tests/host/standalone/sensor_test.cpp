@@ -174,6 +174,17 @@ TEST_F(Sensors, FilePlaysInTimeAsAnEditorSavedIt) {
   EXPECT_THAT(warnings_, ElementsAre(HasSubstr("sensors:4:")));
 }
 
+TEST_F(Sensors, ANeighbourBehindAMissingInterfaceCostsTheListNoOne) {
+  settings_.samples.start.emplace();
+  scratch_.write("sensors", R"({"at_ns":0,"kind":"neighbours","peers":["6=[fe80::6%gone0]:4710","7=7007"]})");
+  SensorFeed feed(settings_, warn_, feeder_, boot_);
+  EXPECT_THAT(at(feed, 1).neighbours, ::testing::Optional(ElementsAre(6, 7)));
+  EXPECT_EQ(receiver_->address_of(7), os::parse_udp_address("7007"));
+  const os::SocketAddress lost(receiver_->address_of(6).value_or(os::UdpAddress{}));
+  const os::Descriptor socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  EXPECT_NE(::connect(socket.get(), lost.get(), lost.size()), 0);
+}
+
 std::string height_line(int second, double height_m) {
   return sensor_json({second * kNsPerSecond, hal::BarometerSample{0, height_m}});
 }
