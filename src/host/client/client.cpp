@@ -28,6 +28,11 @@ struct Connection {
   bool refused = false;  // the daemon's latest line was a refusal
 };
 
+void note_clocks(Sequencer& sequencer) {
+  sequencer.note_slew(os::slewed_ns());
+  sequencer.note_suspends(os::suspended_ns());
+}
+
 }  // namespace
 
 class Client::State {
@@ -50,7 +55,7 @@ class Client::State {
 
   void expect(DeviceId device, Epoch epoch, std::int64_t due_ns) {
     Connection& connection = connections_.at(device);
-    connection.sequencer.note_slew(os::slewed_ns());
+    note_clocks(connection.sequencer);
     connection.sequencer.expect(epoch, due_ns + os::suspended_ns());
     schedule(device, connection);
   }
@@ -96,7 +101,7 @@ class Client::State {
     Connection& connection = connections_.at(device);
     if (!connection.socket && os::boottime_ns() >= connection.retry_at_ns) connect(device, connection);
     if (connection.socket && !read(connection)) disconnect(connection);
-    connection.sequencer.note_slew(os::slewed_ns());
+    note_clocks(connection.sequencer);
     connection.sequencer.advance(arrive());
     schedule(device, connection);
   }
@@ -150,7 +155,7 @@ class Client::State {
       due_ = {line->due_boottime_ns.value_or(*line->due_monotonic_ns + os::suspended_ns()),
               line->due_doubt_ns};
       arrive();
-      connection.sequencer.note_slew(os::slewed_ns());
+      note_clocks(connection.sequencer);
       connection.sequencer.receive(line->output, due_, [this] { return arrive(); });
     } else if (const std::optional<std::string> why = parse_refusal(text)) {
       if (std::exchange(connection.refused, true)) return;

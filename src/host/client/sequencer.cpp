@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/clock_limits.h"
+#include "os/descriptor.h"
+
 namespace canopy::client {
 namespace {
 
@@ -13,8 +16,8 @@ constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
 constexpr std::int64_t kLeastMarginNs = 30 * kNsPerMs;
 // No device answers earlier than this for its doubt, so a longer wait would save no fix.
 constexpr std::int64_t kMostWaitNs = 500 * kNsPerMs;
-// In each second. A slew of up to this may only make up for a slow hardware clock.
-constexpr std::int64_t kMostLastingSlewNs = 12 * kNsPerMs;
+// The errors of many suspends mostly cancel, and `missed` must not lag without end.
+constexpr std::int64_t kMostOvercountNs = 5 * kNsPerSecond;
 
 }  // namespace
 
@@ -29,6 +32,13 @@ void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
   guessing_ = true;
 }
 
+void Sequencer::note_suspends(std::int64_t suspended_ns) {
+  const std::int64_t slept_ns = suspended_ns - suspended_ns_.value_or(suspended_ns);
+  if (suspended_ns_ && slept_ns <= os::kSuspendedSlackNs) return;
+  suspended_ns_ = suspended_ns;
+  overcount_ns_ = std::min(overcount_ns_ + std::min(slept_ns, os::kMostSleepErrorNs), kMostOvercountNs);
+}
+
 void Sequencer::receive(const hal::Output& output, Due due, const Clock& now_ns) {
   if (device_ == kAnyDevice) device_ = output.device;
   if (output.device != device_) return;
@@ -39,6 +49,8 @@ void Sequencer::receive(const hal::Output& output, Due due, const Clock& now_ns)
   anchor_epoch_ = output.epoch;
   anchor_due_ns_ = due.earliest_ns;
   anchor_slewed_ns_ = slewed_ns_;
+  // A line that is overdue may have been stated before the suspend.
+  if (now_ns() <= due.earliest_ns + due.doubt_ns) overcount_ns_ = 0;
   wait_ns_ = std::clamp<std::int64_t>(due.doubt_ns - kLeastMarginNs, 0, kMostWaitNs);
   is_anchor_a_fix_ = output.status == hal::Status::kFix;
   if (std::exchange(guessing_, false) || !next_) next_ = std::min(next_.value_or(output.epoch), output.epoch);
@@ -86,9 +98,9 @@ hal::Reason Sequencer::why_silent(std::int64_t now_ns) const {
 std::int64_t Sequencer::due_ns(Epoch epoch) const {
   const Epoch seconds = std::clamp(epoch - anchor_epoch_, -kMaxEpochsFromAnchor, kMaxEpochsFromAnchor);
   const std::int64_t fast_ns =
-      std::max<std::int64_t>(slewed_ns_ - anchor_slewed_ns_ - std::abs(seconds) * kMostLastingSlewNs, 0);
+      std::max<std::int64_t>(slewed_ns_ - anchor_slewed_ns_ - std::abs(seconds) * os::kMostLastingSlewNs, 0);
   return anchor_due_ns_ + seconds * kNsPerSecond + fast_ns +
-         (is_anchor_a_fix_ && seconds == 1 ? 0 : wait_ns_);
+         (is_anchor_a_fix_ && seconds == 1 ? 0 : wait_ns_ + overcount_ns_);
 }
 
 }  // namespace canopy::client

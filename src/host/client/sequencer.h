@@ -39,6 +39,8 @@ class Sequencer {
 
   // As os::slewed_ns() gives it, if the clock is the machine's. Call it before each of the above.
   void note_slew(std::int64_t slewed_ns) { slewed_ns_ = slewed_ns; }
+  // Likewise for os::suspended_ns(). Epochs are then awaited for as long as the clock may have overcounted.
+  void note_suspends(std::int64_t suspended_ns);
 
   // For kAnyDevice, the one that was heard first.
   DeviceId device() const { return device_; }
@@ -64,6 +66,8 @@ class Sequencer {
   bool is_anchor_a_fix_ = false;
   std::int64_t slewed_ns_ = 0;
   std::int64_t anchor_slewed_ns_ = 0;
+  std::optional<std::int64_t> suspended_ns_;
+  std::int64_t overcount_ns_ = 0;  // of the suspends since the anchor, at most
 };
 
 }  // namespace canopy::client

@@ -18,9 +18,13 @@ std::optional<SynchronisedClock::Interval> SynchronisedClock::gps_zero_ns(
 std::optional<SynchronisedClock::Interval> SynchronisedClock::gps_zero_ns(
     const gnss::NavigationData& navigation, const timex& clock, Interval boottime_ns,
     std::int64_t suspended_ns) {
-  if (clock.maxerror < std::exchange(most_error_us_, clock.maxerror)) suspended_ns_ = suspended_ns;
+  const bool is_corrected = clock.maxerror < std::exchange(most_error_us_, clock.maxerror);
+  if (is_corrected || !suspended_ns_) {
+    suspended_ns_ = suspended_ns;
+    is_sure_ = is_corrected || suspended_ns <= os::kSuspendedSlackNs;
+  }
   if ((clock.status & (STA_UNSYNC | STA_INS | STA_DEL)) != 0 ||
-      suspended_ns > suspended_ns_ + os::kSuspendedSlackNs)
+      suspended_ns > *suspended_ns_ + os::kSuspendedSlackNs)
     return std::nullopt;
   const std::int64_t unit_ns = (clock.status & STA_NANO) != 0 ? 1 : 1000;
   const gnss::GpsTime second = gnss::gps_from_unix(static_cast<double>(clock.time.tv_sec));

@@ -17,11 +17,14 @@ class SynchronisedClock {
   // The same, from the kernel's answer at some time within `boottime_ns`.
   std::optional<Interval> gps_zero_ns(const gnss::NavigationData& navigation, const timex& clock,
                                       Interval boottime_ns, std::int64_t suspended_ns);
+  // Of the last answer. A new process cannot tell whether the machine has slept since the last correction.
+  bool is_sure() const { return is_sure_; }
 
  private:
   std::int64_t most_error_us_ = 0;
-  // When the service last corrected the clock. The kernel's error leaves out that of a suspend.
-  std::int64_t suspended_ns_ = 0;
+  // At the first reading, and then at each correction. The kernel's error leaves out that of a suspend.
+  std::optional<std::int64_t> suspended_ns_;
+  bool is_sure_ = false;
 };
 
 }  // namespace canopy::daemon

@@ -83,10 +83,10 @@ void Receiver::watch_host() {
   keeper_.watch({host_now_(), suspended_ns, slewed_()});
 }
 
-void Receiver::note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns) {
+void Receiver::note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns, bool is_sure) {
   if (gps_zero_ns)
     gps_zero_ns = {gps_zero_ns->least_ns - time_limit_ns_, gps_zero_ns->most_ns + time_limit_ns_};
-  keeper_.note_synchronised(gps_zero_ns);
+  keeper_.note_synchronised(gps_zero_ns, is_sure);
 }
 
 Deadline Receiver::deadline(const hal::Output& output, LocalNs due) {

@@ -43,7 +43,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   // The driver may set its clock by any buffer's arrival, if it has a delay at all.
   void expect_jitter() { earliest_.emplace(); }
   // As TimeKeeper takes it, but that the assistance's limit on its time is added.
-  void note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns);
+  void note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns, bool is_sure = true);
   // Of a neighbour in the last list that poll() gave: the first that the announced socket can send to.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);

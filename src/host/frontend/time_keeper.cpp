@@ -5,6 +5,7 @@
 
 #include "base/invariant.h"
 #include "frontend/slew_filter.h"
+#include "os/clock_limits.h"
 #include "os/descriptor.h"
 
 namespace canopy::frontend {
@@ -22,8 +23,9 @@ constexpr std::int64_t kUnseenLossNs = 20 * kNsPerMs;
 constexpr std::int64_t kSlewAheadNs = 400 * kNsPerMs;
 constexpr std::int64_t kFarNs = std::int64_t{1} << 61;
 constexpr std::int64_t kWindowToDeadlineNs = 1250 * kNsPerMs;
-// A client waits out 0.5 s of a doubt, and a window ends 0.25 s before its deadline.
-constexpr std::int64_t kMostPlacedDoubtNs = 750 * kNsPerMs;
+// A client waits out so much of a doubt, and a window ends 0.25 s before its deadline.
+constexpr std::int64_t kAwaitedDoubtNs = 500 * kNsPerMs;
+constexpr std::int64_t kMostPlacedDoubtNs = kAwaitedDoubtNs + 250 * kNsPerMs;
 
 }  // namespace
 
@@ -45,7 +47,10 @@ void TimeKeeper::follow(const ClockReading& reading, std::int64_t monotonic_ns) 
 void TimeKeeper::watch(const HostTime& host) {
   const bool has_slept = host.suspended_ns > host_.suspended_ns + os::kSuspendedSlackNs;
   host_ = {host.monotonic_ns, has_slept ? host.suspended_ns : host_.suspended_ns, host.slewed_ns};
-  if (has_slept) wake_ = {host.monotonic_ns, local(host.monotonic_ns)};
+  if (has_slept) {
+    wake_ = {host.monotonic_ns, local(host.monotonic_ns)};
+    sleep_error_ns_ += os::kMostSleepErrorNs;
+  }
   if (overdue_ns_ > 0) remember_origin(host.monotonic_ns);
 }
 
@@ -159,14 +164,19 @@ std::optional<TimeKeeper::Interval> TimeKeeper::by_wall_clock(Epoch epoch, const
   return due;
 }
 
-// A time service may have slewed the host's clock towards the truth or away from it.
+// A time service may have slewed the host's clock towards the truth or away from it. Only a slew that has
+// lasted since the boot is taken to make up for a fast hardware clock. Any other would hide a backlog.
 TimeKeeper::Interval TimeKeeper::counted_on(const Held& held, Epoch epoch) const {
   const Epoch seconds = epoch - held.epoch;
   const std::int64_t slewed_ns = host_.slewed_ns - held.host.slewed_ns;
+  const double awake_s = static_cast<double>(held.due.least_ns - held.host.suspended_ns) * 1e-9;
+  const double lasting_ns = std::clamp<double>(
+      static_cast<double>(-held.host.slewed_ns) / std::max(awake_s, 1.0), 0, os::kMostLastingSlewNs);
+  const std::int64_t made_up_ns = std::llround(lasting_ns * static_cast<double>(std::abs(seconds)));
   return {held.due.least_ns + seconds * kNsPerSecond - std::abs(seconds) * kMostSlowNs +
               std::min<std::int64_t>(slewed_ns, 0),
           held.due.most_ns + seconds * kNsPerSecond + std::abs(seconds) * kMostFastNs +
-              std::max<std::int64_t>(slewed_ns, 0)};
+              std::max(slewed_ns, std::min<std::int64_t>(slewed_ns + made_up_ns, 0))};
 }
 
 TimeKeeper::Interval TimeKeeper::narrow(const Interval& old, const Interval& shown, std::int64_t by_count_ns,
@@ -178,6 +188,7 @@ TimeKeeper::Interval TimeKeeper::narrow(const Interval& old, const Interval& sho
   const bool is_fix = output.status == hal::Status::kFix;
   held_ = {
       output.epoch, {least_ns, is_fix ? std::min(most_ns, shown.most_ns + kUnseenLossNs) : most_ns}, host_};
+  sleep_error_ns_ = 0;
   return {least_ns, std::min(most_ns, shown.most_ns)};
 }
 
@@ -198,8 +209,8 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   const bool has_woken = wake_ && is_of_older_generation() && !slept_through &&
                          (output.status == hal::Status::kFix || output.time_shown_at >= wake_->local);
   const std::optional<Interval> wall = by_wall_clock(output.epoch, shown);
-  const bool was_false =
-      wall && held_ && counted_on(*held_, output.epoch).most_ns < std::min(wall->least_ns, shown.least_ns);
+  const bool was_false = wall && is_wall_clock_sure_ && held_ &&
+                         counted_on(*held_, output.epoch).most_ns < std::min(wall->least_ns, shown.least_ns);
   if (has_woken || was_false) {
     held_.reset();
     is_placed_ = is_vouched_ = false;
@@ -208,9 +219,15 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
 
   Interval stated = shown;
   hal::Reason why = hal::Reason::kLate;
-  if (is_of_older_generation() || slept_through) {
-    if (held_ && old.least_ns < shown.least_ns) stated = {old.least_ns, std::min(old.most_ns, shown.most_ns)};
-    is_placed_ = false;
+  const bool crosses_suspend = is_of_older_generation() || slept_through;
+  if (crosses_suspend) {
+    // Where a wrong measure of the sleep explains why they differ, either may be right.
+    const bool may_be_shown = shown.least_ns - sleep_error_ns_ <= old.most_ns;
+    if (held_ && old.least_ns < shown.least_ns)
+      stated = {old.least_ns, may_be_shown ? shown.most_ns : old.most_ns};
+    // The device may not have heard of the sleep, and then only its measure places the deadline.
+    if (held_ && slept_through)
+      stated = {stated.least_ns - sleep_error_ns_, stated.most_ns + sleep_error_ns_};
   } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
     stated = old;
     why = hal::Reason::kSamplesLate;
@@ -238,7 +255,8 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
   }
   const std::int64_t doubt_ns = stated.most_ns - stated.least_ns;
   const bool follows_on = is_placed_ && stated.least_ns > old.least_ns - (kWindowToDeadlineNs - kNsPerSecond);
-  is_placed_ = follows_on || doubt_ns <= kMostPlacedDoubtNs || why == hal::Reason::kNone;
+  is_placed_ = crosses_suspend ? doubt_ns <= kAwaitedDoubtNs
+                               : follows_on || doubt_ns <= kMostPlacedDoubtNs || why == hal::Reason::kNone;
   return {monotonic_ns, stated.least_ns, doubt_ns, why, is_placed_};
 }
 

@@ -19,8 +19,8 @@
 // stands. Of two answers, the earlier deadline is thus always the one that is given.
 //
 // A suspend stops the count, and the host measures it only roughly, so it begins a new generation. Nothing
-// is intersected across generations: the old interval stands until the signal has shown the time in the new
-// generation, and is then dropped.
+// is intersected across generations: the old interval's early end stands until the signal has shown the time
+// in the new generation, and is then dropped.
 //
 // Samples that are dated by their arrival may have waited since before the start. An origin that keeps moving
 // earlier shows such a backlog as it drains, and the first interval then reaches back by the longest one. A
@@ -97,8 +97,12 @@ class TimeKeeper {
   // The driver suspects that it has lost so many samples, which its readings do not show yet.
   void note_overdue(std::int64_t overdue_ns) { overdue_ns_ = overdue_ns; }
   void set_dated_by_arrival(bool is_so) { is_dated_by_arrival_ = is_so; }
-  // When GPS time was zero on CLOCK_BOOTTIME, by a synchronised wall clock. Call it before deadline().
-  void note_synchronised(std::optional<Interval> gps_zero_ns) { gps_zero_ns_ = gps_zero_ns; }
+  // When GPS time was zero on CLOCK_BOOTTIME, by a synchronised wall clock. Call it before deadline(). One
+  // that is not sure may have been put off by a suspend, so it refuses samples but never ends a refusal.
+  void note_synchronised(std::optional<Interval> gps_zero_ns, bool is_sure = true) {
+    gps_zero_ns_ = gps_zero_ns;
+    is_wall_clock_sure_ = is_sure;
+  }
 
   // The count. After a step back it stands still until it has caught up.
   LocalNs local(std::int64_t monotonic_ns);
@@ -160,8 +164,10 @@ class TimeKeeper {
   bool is_dated_by_arrival_ = false;
   std::deque<Second> seconds_;
   std::optional<Held> held_;
+  std::int64_t sleep_error_ns_ = 0;  // of the suspends since then, at most
   std::optional<Held> recalled_;
   std::optional<Interval> gps_zero_ns_;
+  bool is_wall_clock_sure_ = false;
   bool is_placed_ = false;   // the last deadline
   bool is_vouched_ = false;  // a fix came while no backlog drained
 };

@@ -28,5 +28,17 @@ TEST(SynchronisedClock, CountsOnlyIfAServiceHasCorrectedItSinceTheLastSuspend) {
   EXPECT_FALSE(read(kNsPerSecond));
 }
 
+TEST(SynchronisedClock, CountsFromTheStartOnAMachineThatOnceSlept) {
+  timex kernel{};
+  kernel.time = {1'709'280'000, 0};
+  kernel.maxerror = 30'000;
+  SynchronisedClock clock;
+  EXPECT_TRUE(clock.gps_zero_ns({}, kernel, {0, kNsPerMs}, 5 * kNsPerSecond));
+  EXPECT_FALSE(clock.is_sure());
+  kernel.maxerror = 5000;
+  EXPECT_TRUE(clock.gps_zero_ns({}, kernel, {0, kNsPerMs}, 5 * kNsPerSecond));
+  EXPECT_TRUE(clock.is_sure());
+}
+
 }  // namespace
 }  // namespace canopy::daemon

@@ -177,6 +177,52 @@ TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
   }
 }
 
+// The samples fall behind as fast as the clock is held back, so on that clock they seem as prompt as ever.
+TEST_F(Keeping, ABackwardSlewHidesNoBacklog) {
+  constexpr Epoch kUp = 3600;
+  for (const std::int64_t slew_ns : {83 * kMs, 10 * kMs, 2 * kMs}) {
+    keeper_ = TimeKeeper();
+    keeper_.set_dated_by_arrival(true);
+    keeper_.follow({0, 0, 0}, 0);
+    for (Epoch k = 0; k * slew_ns < kS; ++k) {
+      const LocalNs due = (kUp + k) * kS + 1250 * kMs;
+      keeper_.watch({due - 100 * kMs, 0, -k * slew_ns});
+      const bool is_timely = fix(kUp + k, due).why_missed == hal::Reason::kNone;
+      ASSERT_TRUE(k > 0 || is_timely);
+      ASSERT_TRUE(k * slew_ns < 150 * kMs || !is_timely) << slew_ns << " in second " << k;
+    }
+  }
+}
+
+TEST_F(Keeping, ABackwardSlewWhileTheDaemonIsDownHidesNoBacklog) {
+  constexpr Epoch kUp = 3600;
+  keeper_.set_dated_by_arrival(true);
+  fix(kUp, kUp * kS + 1250 * kMs);
+  const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
+  for (const auto& [down_s, late_ns, why] : {std::tuple{17, kS, hal::Reason::kSamplesLate},
+                                             {3600, kS, hal::Reason::kSamplesLate},
+                                             {17, 0, hal::Reason::kNone}}) {
+    const std::int64_t slewed_ns = -1250 * kMs;
+    const std::int64_t start_ns = (kUp + down_s) * kS + slewed_ns + late_ns;
+    keeper_ = TimeKeeper({start_ns, 0, slewed_ns});
+    keeper_.recall(held);
+    keeper_.set_dated_by_arrival(true);
+    keeper_.follow({start_ns, 0, 0}, start_ns);
+    keeper_.watch({start_ns + 1200 * kMs, 0, slewed_ns});
+    EXPECT_EQ(fix(kUp + down_s, 1250 * kMs).why_missed, why) << down_s;
+  }
+}
+
+// As in some virtual machines, the hardware's clock is 1% fast.
+TEST_F(Keeping, ASlewThatHasLastedSinceTheBootMakesNoSamplesSeemLate) {
+  keeper_.set_dated_by_arrival(true);
+  for (Epoch epoch = 100; epoch < 1000; ++epoch) {
+    const LocalNs due = epoch * kS + 1250 * kMs;
+    keeper_.watch({due - 100 * kMs, 0, -due / 100});
+    ASSERT_EQ(fix(epoch, due).why_missed, hal::Reason::kNone) << epoch;
+  }
+}
+
 TEST_F(Keeping, ARecordShowsABacklogAfterALongTimeDown) {
   keeper_.set_dated_by_arrival(true);
   fix(0, 1250 * kMs);
@@ -231,6 +277,15 @@ TEST_F(Keeping, ASynchronisedClockEndsTheRefusalAfterASignalThatWasAhead) {
   EXPECT_EQ(fix(10, 11250 * kMs).why_missed, hal::Reason::kSamplesLate);
   keeper_.note_synchronised({{-200 * kMs, 200 * kMs}});
   EXPECT_EQ(fix(11, 12250 * kMs).why_missed, hal::Reason::kNone);
+}
+
+// The clock has lost a second in a suspend, and the samples are as late.
+TEST_F(Keeping, AClockThatMayHaveSleptSinceItsCorrectionEndsNoRefusal) {
+  keeper_.set_dated_by_arrival(true);
+  fix(0, 1250 * kMs);
+  keeper_.watch({12200 * kMs});
+  keeper_.note_synchronised({{800 * kMs, 1200 * kMs}}, false);
+  EXPECT_EQ(fix(10, 12250 * kMs).why_missed, hal::Reason::kSamplesLate);
 }
 
 TEST_F(Keeping, ASynchronisedClockOfAnotherDayThanTheSignalChangesNothing) {

@@ -98,6 +98,14 @@ class LiveHost : hal::Network, hal::OutputSink {
     lose(seconds);
   }
 
+  // As where only a clock that counts whole seconds runs meanwhile.
+  void suspend_and_misjudge(double seconds, double error_s) {
+    suspend(seconds);
+    misjudged_s_ += error_s;
+  }
+  // From now on, each stated interval must hold the true deadline, and the client must hand on each fix.
+  void judge_whole_deadlines() { judges_whole_deadlines_ = true; }
+
   // As in a paused virtual machine, whose wall clock alone is set right afterwards.
   void freeze(double seconds) {
     suspend(seconds);
@@ -114,8 +122,9 @@ class LiveHost : hal::Network, hal::OutputSink {
   int count(hal::Reason reason) const { return static_cast<int>(std::ranges::count(reasons_, reason)); }
 
  private:
-  std::int64_t boottime_ns() const { return to_ns(1000 + now_s_ * host_rate_ + slewed_s_) - unreported_ns_; }
-  std::int64_t monotonic_ns() const { return boottime_ns() + unreported_ns_ - suspended_ns_; }
+  std::int64_t monotonic_ns() const { return to_ns(1000 + now_s_ * host_rate_ + slewed_s_) - suspended_ns_; }
+  std::int64_t slept_ns() const { return suspended_ns_ - unreported_ns_ + to_ns(misjudged_s_); }
+  std::int64_t boottime_ns() const { return monotonic_ns() + slept_ns(); }
   double window_s(Epoch epoch) const { return static_cast<double>(epoch - world_.first_epoch()); }
 
   void tick() {
@@ -123,6 +132,7 @@ class LiveHost : hal::Network, hal::OutputSink {
     now_s_ += kTickS;
     slewed_s_ += slew_ * kTickS;
     client_.note_slew(to_ns(slewed_s_));
+    client_.note_suspends(slept_ns());
     lag_s_ = std::max(lag_s_ - drains_s_s_ * kTickS, 0.0);
     feed();
     if (!device_) return;
@@ -162,7 +172,7 @@ class LiveHost : hal::Network, hal::OutputSink {
 
   void start() {
     receiver_.emplace(
-        feeder_.path(), [this] { return monotonic_ns(); }, [this] { return suspended_ns_ - unreported_ns_; },
+        feeder_.path(), [this] { return monotonic_ns(); }, [this] { return slept_ns(); },
         [this] { return to_ns(slewed_s_); });
     if (clock_jitter_s_ > 0) receiver_->expect_jitter();
     correlator_.emplace(*receiver_);
@@ -172,7 +182,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   }
 
   void assist() {
-    const double error_s = wall_error_s_ + slewed_s_ + now_s_ * (host_rate_ - 1);
+    const double error_s = wall_error_s_ + misjudged_s_ + slewed_s_ + now_s_ * (host_rate_ - 1);
     const WallClock wall_clock(world_.scenario().start_unix_s * kNsPerSecond + to_ns(now_s_ + error_s));
     feeder_.set_assistance(
         standalone::assistance_at(settings_, {}, monotonic_ns() - feed_.arrivals.origin_ns()));
@@ -188,10 +198,16 @@ class LiveHost : hal::Network, hal::OutputSink {
     const frontend::Deadline deadline = receiver_->deadline(output, due);
     if (!deadline.is_placed) return;
     const bool goes_out = output.status == hal::Status::kMissed || deadline.why_missed == hal::Reason::kNone;
-    if (goes_out && output.status != hal::Status::kMissed) {
-      const double stated_s =
-          now_s_ + static_cast<double>(deadline.boottime_ns - boottime_ns()) * 1e-9 / (host_rate_ + slew_);
+    const double stated_s =
+        now_s_ + static_cast<double>(deadline.boottime_ns - boottime_ns()) * 1e-9 / (host_rate_ + slew_);
+    if (judges_whole_deadlines_ || (goes_out && output.status != hal::Status::kMissed)) {
       EXPECT_LE(stated_s - window_s(output.epoch), deadline_s_) << "at " << now_s_;
+    }
+    if (judges_whole_deadlines_) {
+      EXPECT_GE(stated_s + static_cast<double>(deadline.doubt_ns) * 1e-9 - window_s(output.epoch), kDeadlineS)
+          << "at " << now_s_;
+      EXPECT_FALSE(goes_out && output.status == hal::Status::kFix && last_ >= output.epoch)
+          << "a timely fix is dropped at " << now_s_;
     }
     client_.receive(goes_out ? output : hal::missed_instead(output, deadline.why_missed),
                     {deadline.boottime_ns, deadline.doubt_ns}, [this] { return boottime_ns(); });
@@ -226,6 +242,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   world::World world_;
   double now_s_ = 1;
   double deadline_s_ = kDeadlineS;
+  bool judges_whole_deadlines_ = false;
 
   // The radio.
   generator::IqGenerator generator_{world_, 1};
@@ -249,6 +266,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   std::int64_t suspended_ns_ = 0;
   bool is_synchronised_ = false;
   std::int64_t unreported_ns_ = 0;  // of that
+  double misjudged_s_ = 0;
   double wall_error_s_ = draw(-0.15, 0.15);
 
   // The daemon.
@@ -436,6 +454,19 @@ TEST_P(LiveHosts, KeepTheirFixesWhileTheClockIsSlewed) {
     host_.note("[end]");
     ASSERT_GE(host_.count(hal::Reason::kNone) - before, 17);
     ASSERT_GE(host_.earliest_fix_s(), earliest_s - 0.03);
+    ASSERT_TRUE(host_.recovers());
+  }
+}
+
+TEST_P(LiveHosts, StateTrueDeadlinesThroughRepeatedSuspends) {
+  ASSERT_TRUE(host_.recovers());
+  host_.judge_whole_deadlines();
+  for (const double most_error_s : {0.0, 0.9, 0.9}) {
+    const double asleep_s = host_.draw_scale(0.05, 10);
+    const double awake_s = host_.draw(0.5, 3);
+    host_.note(fmt::format("[{:.2f} in {:.2f}]", asleep_s, awake_s));
+    for (int naps = static_cast<int>(host_.draw(1, 7)); naps > 0; --naps, host_.run(awake_s))
+      host_.suspend_and_misjudge(asleep_s, std::max(host_.draw(-most_error_s, most_error_s), -asleep_s / 2));
     ASSERT_TRUE(host_.recovers());
   }
 }

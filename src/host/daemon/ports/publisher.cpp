@@ -22,9 +22,8 @@ Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& 
     : clock_(clock),
       // With --samples, the clock is the count of them.
       clock_went_back_(options.standalone ? hal::Reason::kSamplesLost : hal::Reason::kClockJump),
-      json_port_(os::Endpoint(options.listen), {.admission = options.readers,
-                                                .refusal = client::refusal_line(kNotAdmitted),
-                                                .allows_padding = true}),
+      json_port_(os::Endpoint(options.listen),
+                 {.admission = options.readers, .refusal = client::refusal_line(kNotAdmitted)}),
       nmea_(nmea),
       audit_(options.audit) {
   poller.watch(json_port_.fd(), [this] { json_port_.accept(); });
@@ -44,7 +43,10 @@ std::string Publisher::json_line(hal::Output output, std::optional<Deadline> dea
 // In an audit, a client must not get a fix that a SIGKILL could still leave without its alignment.
 void Publisher::emit(const hal::Output& output, LocalNs due) {
   release();
-  if (navigation_) clock_.note_synchronised(wall_clock_.gps_zero_ns(*navigation_));
+  if (navigation_) {
+    const auto gps_zero_ns = wall_clock_.gps_zero_ns(*navigation_);
+    clock_.note_synchronised(gps_zero_ns, wall_clock_.is_sure());
+  }
   const Deadline deadline = clock_.deadline(output, due);
   if (output.status == hal::Status::kFix && !audit_.empty()) {
     held_ = {output, deadline};
