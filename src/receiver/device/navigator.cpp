@@ -51,7 +51,10 @@ std::vector<Vec2> shown_velocities_m_s(const Inbox& inbox) {
 bulletin::FloorClues floor_clues(const hal::Fix& fix, const relative_nav::OwnMotion& motion) {
   // The satellites never give a barometer's bias this well.
   constexpr double kReferencedSigmaM = 2;
-  return {fix.position, fix.sigma_enu_m, motion.height_m && motion.height_sigma_m < kReferencedSigmaM};
+  // A fix leaves out a barometer that its signal contradicts.
+  const bool has_its_height = motion.height_m && std::abs(*motion.height_m + motion.travel_m.z() -
+                                                          fix.position.height_m) < kReferencedSigmaM;
+  return {fix.position, fix.sigma_enu_m, has_its_height && motion.height_sigma_m < kReferencedSigmaM};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "relative_nav/layout/layout.h"
@@ -15,8 +16,9 @@ constexpr double kLeastGapM = 12;
 constexpr double kRangeToleranceM = 12;
 constexpr double kRangeToleranceShare = 0.06;
 
-// A fast lift, over the few seconds for which reports can be lost.
+// A step is a change that the fastest lift cannot make between two readings, and is at least this large.
 constexpr double kLeastStepM = 40;
+constexpr double kFastestLiftMS = 20;
 
 constexpr std::size_t kClimbReadings = 3;
 // Four deviations of the difference of two readings, which each have 0.3 m of noise.
@@ -49,16 +51,22 @@ struct Impossible {
   bool crosses(double above_m) const { return low_m < above_m && high_m >= above_m; }
 };
 
+// Whether a range is too short for this rise, and was so when it was new. A lift soon outgrows a true range.
+bool refutes(const Survey& survey, const Edge& edge, double rise_m) {
+  const double climb_m = survey.rise_m(edge.from, edge.to) - edge.rise_m;
+  return std::min(std::abs(rise_m), std::abs(rise_m - climb_m)) >
+         (1 + kRangeToleranceShare) * edge.range_m + kRangeToleranceM;
+}
+
 std::vector<Impossible> impossible_ranges(const Survey& survey,
                                           const BySlot<std::optional<double>>& heights_m) {
   std::vector<Impossible> impossible;
   for (const Edge& edge : survey.edges()) {
     const std::optional<double>& from_m = heights_m[edge.from];
     const std::optional<double>& to_m = heights_m[edge.to];
-    if (edge.rank > 0 || !from_m || !to_m) continue;
+    if (edge.rank > 0 || !from_m || !to_m || !refutes(survey, edge, *to_m - *from_m)) continue;
     const auto [low_m, high_m] = std::minmax(*from_m, *to_m);
-    if (high_m - low_m > (1 + kRangeToleranceShare) * edge.range_m + kRangeToleranceM)
-      impossible.push_back({low_m, high_m, edge.range_m, edge.from});
+    impossible.push_back({low_m, high_m, edge.range_m, edge.from});
   }
   return impossible;
 }
@@ -138,26 +146,60 @@ BySlot<int> height_groups(const BySlot<std::optional<double>>& heights_m) {
 }
 
 void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const SlotSet& misplaced) {
-  const BySlot<std::optional<double>> before_m = heights_m_;
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (renewed[slot]) corrections_m_[slot] = 0;
-    heights_m_[slot] = survey.node(slot).height_m;
-    if (renewed[slot] || !heights_m_[slot]) readings_m_[slot].reset();
-    if (!heights_m_[slot]) continue;
-    const double reading_m = *heights_m_[slot];
-    const double step_m = reading_m - std::exchange(readings_m_[slot], reading_m).value_or(reading_m);
-    // Nothing climbs so fast, so the barometer has gone wrong, and the device is at the height that it had.
-    // Or the barometer has come right, if that height did not suit the ranges or the new one is that of the
-    // rest.
-    if (std::abs(step_m) > kLeastStepM) {
-      const double kept_m = corrections_m_[slot] - step_m;
-      const bool has_come_right =
-          misplaced[slot] || std::abs(kept_m) < kLeastGapM || is_level_with_most(reading_m, before_m);
-      corrections_m_[slot] = has_come_right ? 0 : kept_m;
-    }
-    *heights_m_[slot] += corrections_m_[slot];
+    const Node& node = survey.node(slot);
+    if (renewed[slot]) corrections_[slot] = {};
+    if (renewed[slot] || !node.height_m) readings_[slot].reset();
+    if (node.height_m) follow_reading(slot, {*node.height_m, node.height_at}, misplaced[slot]);
   }
+  end_unfounded_levellings(survey);
+  apply_corrections(survey);
   level_one_gap(survey);
+}
+
+// At a step the barometer has gone wrong, and the device is at the height that it had. The barometer has come
+// right instead if that height did not suit the ranges, and does so when it reads as before or as the rest.
+void RelativeHeights::follow_reading(int slot, const Reading& reading, bool is_misplaced) {
+  const Reading last = std::exchange(readings_[slot], reading).value_or(reading);
+  const double step_m = reading.height_m - last.height_m;
+  Correction& correction = corrections_[slot];
+  if (std::abs(step_m) > std::max(kLeastStepM, kFastestLiftMS * std::abs(seconds(reading.at - last.at)))) {
+    correction = {correction.by_m - step_m, last.height_m + correction.by_m};
+    if (is_misplaced) correction = {};
+  } else if (correction.levelling != 0 && std::abs(step_m) > kMostClimbM) {
+    correction = {};
+  }
+  if (correction.stepped_from_m && (std::abs(reading.height_m - *correction.stepped_from_m) < kLeastGapM ||
+                                    is_level_with_most(reading.height_m, heights_m_)))
+    correction = {};
+}
+
+void RelativeHeights::observe_own_error(double error_m, double sigma_m) {
+  Correction& own = corrections_[kSelf];
+  if (own.stepped_from_m && std::abs(error_m - own.by_m) + 2 * sigma_m < std::abs(own.by_m) / 2) own = {};
+}
+
+// A levelling stands while some range from its side to another is too short for the heights without it.
+void RelativeHeights::end_unfounded_levellings(const Survey& survey) {
+  const auto stepped_m = [](const Correction& each) { return each.levelling == 0 ? each.by_m : 0; };
+  std::set<std::uint64_t> founded{0};
+  for (const Edge& edge : survey.edges()) {
+    const Correction& from = corrections_[edge.from];
+    const Correction& to = corrections_[edge.to];
+    if (from.levelling != to.levelling && readings_[edge.from] && readings_[edge.to] &&
+        refutes(survey, edge, survey.rise_m(edge.from, edge.to) + stepped_m(to) - stepped_m(from)))
+      founded.insert({from.levelling, to.levelling});
+  }
+  for (Correction& correction : corrections_) {
+    if (!founded.contains(correction.levelling)) correction = {};
+  }
+}
+
+void RelativeHeights::apply_corrections(const Survey& survey) {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    std::optional<double>& height_m = heights_m_[slot] = survey.node(slot).height_m;
+    if (height_m) *height_m += corrections_[slot].by_m;
+  }
 }
 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller
@@ -198,13 +240,13 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
       shown_m - (2 * shortest_m < shown_m + kRangeToleranceM ? 0 : std::min(shortest_m, shown_m));
   const bool upper_moves = upper_is_smaller(cut);
   const SlotSet moved = smaller_side(cut);
+  ++levellings_;
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!moved[slot]) continue;
-    double& correction_m = corrections_m_[slot];
-    correction_m += upper_moves ? -step_m : step_m;
-    if (std::abs(correction_m) < kLeastGapM) correction_m = 0;
-    heights_m_[slot] = survey.node(slot).height_m.value_or(0) + correction_m;
+    const double by_m = corrections_[slot].by_m + (upper_moves ? -step_m : step_m);
+    corrections_[slot] = std::abs(by_m) < kLeastGapM ? Correction() : Correction{by_m, {}, levellings_};
   }
+  apply_corrections(survey);
 }
 
 void BarometerClimb::add(const hal::BarometerSample& sample) {
@@ -226,6 +268,12 @@ double BarometerClimb::rate_m_s() const {
   const double mean_m_s = rate_between(0, 2);
   const bool is_steady = std::abs(rate_between(1, 2) - rate_between(0, 1)) < std::abs(mean_m_s);
   return is_steady && std::abs(samples_[2].height_m - samples_[0].height_m) > kLeastClimbM ? mean_m_s : 0;
+}
+
+double BarometerClimb::leap_m() const {
+  if (samples_.size() < 2 || rate_m_s() != 0) return 0;
+  const double change_m = samples_.back().height_m - samples_[samples_.size() - 2].height_m;
+  return std::abs(change_m) > kMostClimbM ? change_m : 0;
 }
 
 void BarometerBias::advance(std::optional<double> barometer_m, std::optional<double> reference_error_m,

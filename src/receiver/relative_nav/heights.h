@@ -17,18 +17,37 @@ inline constexpr double kMostClimbM = 4;
 // Numbers the groups of devices that gaps of over two floors divide. Each may be a venue of its own.
 BySlot<int> height_groups(const BySlot<std::optional<double>>& heights_m);
 
-// Brings the barometers of a neighbourhood to one level, as far as ranges show that they are not.
+// Brings the barometers of a neighbourhood to one level, as far as ranges and steps show that they are not.
+// A correction is a guess, so each epoch checks that its reason still stands.
 class RelativeHeights {
  public:
   // `misplaced` are the devices whose ranges did not fit the last heights.
   void solve(const Survey& survey, const SlotSet& renewed, const SlotSet& misplaced);
+  // The satellites show that this device's corrected height is too high by about this much.
+  void observe_own_error(double error_m, double sigma_m);
   const BySlot<std::optional<double>>& heights_m() const { return heights_m_; }
+  bool is_corrected(int slot) const { return corrections_[slot].by_m != 0; }
 
  private:
+  struct Reading {
+    double height_m = 0;
+    LocalNs at = 0;
+  };
+  // It has one of two reasons.
+  struct Correction {
+    double by_m = 0;
+    std::optional<double> stepped_from_m{};  // the reading before a step that no lift makes
+    std::uint64_t levelling = 0;             // the number of the one that moved it, with its whole side
+  };
+
+  void follow_reading(int slot, const Reading& reading, bool is_misplaced);
+  void end_unfounded_levellings(const Survey& survey);
+  void apply_corrections(const Survey& survey);
   void level_one_gap(const Survey& survey);
 
-  BySlot<std::optional<double>> readings_m_;  // the last that each barometer gave
-  BySlot<double> corrections_m_{};
+  BySlot<std::optional<Reading>> readings_;  // the last that each barometer gave
+  BySlot<Correction> corrections_;
+  std::uint64_t levellings_ = 0;
   BySlot<std::optional<double>> heights_m_;
 };
 
@@ -39,6 +58,8 @@ class BarometerClimb {
   void add(const hal::BarometerSample& sample);
   // Zero unless the last three readings rise or fall steadily, which a barometer that steps does not.
   double rate_m_s() const;
+  // The last reading's change, if it is too large for stairs and is no steady climb. Otherwise zero.
+  double leap_m() const;
 
  private:
   std::deque<hal::BarometerSample> samples_;

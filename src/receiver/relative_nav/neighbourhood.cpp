@@ -208,8 +208,11 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.stamp_check.run(state.survey, renewed.devices, times);
   state.own_delay.observe(times, instant);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
-  state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m(),
-                               state.last_barometer.is_pressure_height);
+  // The reference speaks for a reading, and not for a guess that has replaced it.
+  state.barometer_bias.advance(
+      state.heights.heights_m()[kSelf],
+      state.heights.is_corrected(kSelf) ? std::nullopt : state.survey.reference_error_m(),
+      state.last_barometer.is_pressure_height);
   const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
@@ -243,8 +246,12 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.motion.height_m =
       state.last_barometer.relative_only ? std::nullopt : state.heights.heights_m()[kSelf];
   if (state.motion.height_m) *state.motion.height_m -= bias.bias_m;
-  state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM));
+  const double leap_m = state.heights.is_corrected(kSelf) ? 0 : state.climb.leap_m();
+  state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM) + square(leap_m));
   state.motion.height_doubt_m2 = bias.doubt_m2;
+  const std::optional<double> reference_error_m = state.survey.reference_error_m();
+  if (reference_error_m || !state.last_barometer.is_pressure_height)
+    state.heights.observe_own_error(bias.bias_m - reference_error_m.value_or(0), std::sqrt(bias.variance_m2));
 }
 
 void Neighbourhood::observe_height(double height_m, double sigma_m, double lasting_sigma_m) {

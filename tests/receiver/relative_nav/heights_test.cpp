@@ -161,6 +161,84 @@ TEST(RelativeHeights, AStepIsBelievedIfItMendsAMisfitOrJoinsThePeers) {
   EXPECT_NEAR(height_across_a_step(560, 502, false), 502, 0.1);
 }
 
+// Device 1 with an exact reference, and a peer at each of these heights. Peer 2 is 2 m from it at first.
+class Tower {
+ public:
+  explicit Tower(std::vector<double> peers_m) : peers_m_(std::move(peers_m)) {}
+
+  // An epoch, `after_s` from the last, in which it is at `true_m` and reads `reading_m`.
+  OwnMotion live(double true_m, double reading_m, int after_s = 1) {
+    now_ += after_s * kNsPerSecond;
+    hal::Readings readings;
+    readings.barometer.push_back({now_, reading_m, 0});
+    for (DeviceId peer = 2; const double peer_m : peers_m_) {
+      neighbourhood_.add_report(peer, pack({now_, Vec2::Zero(), peer_m, {}}), now_);
+      for (int ms = 0; ms < (peer == 2 ? 600 : 200); ms += 200) {
+        readings.ranging.push_back({.peer = peer,
+                                    .sent = now_ - ms * kNsPerMs,
+                                    .distance_m = std::hypot(peer == 2 ? 2 : 40, peer_m - true_m)});
+      }
+      ++peer;
+    }
+    neighbourhood_.add_readings(readings, now_);
+    neighbourhood_.solve(now_, now_, {});
+    if (peers_m_.empty()) neighbourhood_.observe_height(true_m, 6, 4);
+    return neighbourhood_.own_motion();
+  }
+
+  // The last of some epochs at one height.
+  OwnMotion stay(double true_m, std::initializer_list<double> readings_m) {
+    OwnMotion motion;
+    for (const double reading_m : readings_m) motion = live(true_m, reading_m);
+    return motion;
+  }
+
+ private:
+  std::vector<double> peers_m_;
+  Neighbourhood neighbourhood_{1};
+  LocalNs now_ = 10 * kNsPerSecond;
+};
+
+const std::vector<double> kSixFloorsM{20, 25, 35, 40, 45};
+
+void expect_referenced_at(const OwnMotion& motion, double height_m) {
+  EXPECT_NEAR(motion.height_m.value_or(NAN), height_m, 0.5);
+  EXPECT_LT(motion.height_sigma_m, 2);
+}
+
+TEST(RelativeHeights, ACorrectionEndsWithTheBadReadings) {
+  for (const std::vector<double>& peers_m : {kSixFloorsM, {}}) {
+    expect_referenced_at(Tower(peers_m).stay(20, {20, 20, 3, 20, 20}), 20);
+    // The satellites have seen this one wrong for ten epochs, and need as many to see it right.
+    Tower fading(peers_m);
+    fading.stay(20, {20, 0, 0, 3, 6, 9, 12, 15, 18, 20});
+    expect_referenced_at(fading.stay(20, {20, 20, 20, 20, 20, 20, 20, 20, 20, 20}), 20);
+    expect_referenced_at(Tower(peers_m).stay(20, {20, 70, 45, 20, 20}), 20);
+    expect_referenced_at(Tower(peers_m).stay(20, {20, 20, 20, 50, 80, 20, 20, 20, 20}), 20);
+    expect_referenced_at(Tower(peers_m).stay(20, {300, 20, 20, 20, 20}), 20);
+  }
+}
+
+TEST(RelativeHeights, TheReferenceVouchesForNeitherAGuessNorALeap) {
+  const OwnMotion levelled = Tower(kSixFloorsM).stay(20, {-20, -20, -20, -20});
+  EXPECT_GT(levelled.height_m, 10);
+  EXPECT_GT(levelled.height_sigma_m, 4);
+  EXPECT_GT(Tower(kSixFloorsM).stay(20, {20, 20, 30}).height_sigma_m, 5);
+}
+
+TEST(RelativeHeights, ALiftIsBelieved) {
+  for (const std::vector<double>& peers_m : {kSixFloorsM, {}}) {
+    Tower paused(peers_m);
+    paused.stay(20, {20, 20, 20});
+    expect_referenced_at(paused.live(80, 80, 16), 80);
+
+    Tower fast(peers_m);
+    fast.stay(20, {20, 20, 20});
+    for (int height_m = 10; height_m > -50; height_m -= 10) fast.live(height_m, height_m);
+    expect_referenced_at(fast.stay(-50, {-50, -50}), -50);
+  }
+}
+
 TEST(RelativeHeights, ATowersAreLeftAlone) {
   EXPECT_LT(of_fixes(
                 run("spire", 2), [](const Outcome& o) { return std::abs(o.error_m.z()); }, 1),

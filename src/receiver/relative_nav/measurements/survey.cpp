@@ -84,7 +84,7 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   for (const hal::BarometerSample& sample : readings.barometer) {
     if (!std::isfinite(sample.height_m)) continue;
     self.height_m = sample.height_m;
-    height_at_ = sample.at;
+    self.height_at = sample.at;
     reference_error_m_ =
         std::isfinite(sample.reference_error_m.value_or(0)) ? sample.reference_error_m : std::nullopt;
   }
@@ -92,7 +92,7 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
     const double delay_s = readings.assistance->sample_delay_s.value_or(hal::kMostSampleDelayS);
     sample_delay_ns_ = std::llround(std::min(delay_s, hal::kMostSampleDelayS) * 1e9);
   }
-  if (std::abs(now - height_at_) > hal::BarometerSample::kLifeNs) {
+  if (std::abs(now - self.height_at) > hal::BarometerSample::kLifeNs) {
     self.height_m.reset();
     reference_error_m_.reset();
   }
@@ -170,6 +170,7 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
   if (report.at > node.last_reports.front()) {
     node.track.add(report.at, report.velocity_m_s, 1);
     node.height_m = report.height_m;
+    node.height_at = report.at;
   }
   node.foreign_timestamps = report.foreign_timestamps;
   node.last_reports.back() = report.at;

@@ -31,6 +31,7 @@ struct Node {
   bool refuted_timestamps = false;  // by the satellite signal
   DeadReckoning track;              // on its own oscillator
   std::optional<double> height_m;
+  LocalNs height_at = 0;  // on its own oscillator
 
   // The best of the two bases.
   std::int64_t time_base_ns() const { return base_ns.value_or(least_base_ns.value_or(0)); }
@@ -136,7 +137,6 @@ class Survey {
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
   bool known_foreign_ = false;   // as the last readings said of this device's timestamps
   MotionGate motion_gate_;
-  LocalNs height_at_ = 0;
   std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
