@@ -18,6 +18,7 @@ struct RangedPlace {
   double reach_m = std::numeric_limits<double>::infinity();  // from this device at most, failing a layout
   double layout_sigma_m = 0;
   std::vector<DeviceId> untied{};  // those who seem near it, though no chain of ranges shows that
+  int party = 0;  // this epoch's ranges show that no ride has parted it from those of the same number
 };
 
 // Whether the ranges place a device so well that a signal elsewhere speaks against the signal.

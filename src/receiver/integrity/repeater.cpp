@@ -27,12 +27,13 @@ bool may_share_signal(const Observed& a, const Observed& b) {
   return !are_two_signals;
 }
 
-// Two of the five stand apart and have one signal.
+// Two of the five stand apart and have one signal. Rides may have taken each party anywhere.
 bool may_both_expose(const Observed& a, const Observed& b) {
-  return may_share_signal(a, b) && may_stand_apart(a.ranged, b.ranged);
+  return may_share_signal(a, b) && (a.ranged.party != b.ranged.party || may_stand_apart(a.ranged, b.ranged));
 }
 
-// Ranges are seconds old, and a ride may since have taken some of the five any distance from the rest.
+// One ride may also have left ranges that fit by chance, and taken some of the five any distance from the
+// rest.
 bool may_hold_five(const Group& devices, std::size_t unlisted) {
   const Group exposing = those_of(devices, [](const Observed& device) { return device.may_expose; });
   return has_divided_clique(exposing, kFive - std::min(unlisted, kFive), may_both_expose, may_share_signal);

@@ -125,7 +125,9 @@ std::vector<integrity::Observed> ranged_devices(DeviceId self, std::span<const D
     }
   }
   const Eigen::MatrixXf chains_m = neighbourhood.chains_m(ranged);
+  const std::vector<int> parties = neighbourhood.parties(ranged);
   for (Eigen::Index i = 0; i < chains_m.rows(); ++i) {
+    devices[indices[i]].ranged.party = parties[i];
     for (Eigen::Index j = 0; j < i; ++j)
       integrity::tie(devices[indices[i]].ranged, devices[indices[j]].ranged, chains_m(i, j));
   }

@@ -40,6 +40,7 @@ struct Neighbourhood::State {
   std::optional<Relative> describe(int slot, LocalNs instant) const;
   Vec2 velocity_m_s(int slot, LocalNs instant) const;
   std::optional<double> reach_share(DeviceId peer) const;
+  std::vector<int> slots_of(std::span<const DeviceId> devices) const;
   std::unique_ptr<State> after_suspend(LocalNs now) const;
 
   Survey survey;
@@ -268,14 +269,25 @@ std::optional<double> Neighbourhood::distance_m(DeviceId neighbour) const {
   return state_->proximity.distance_m(neighbour);
 }
 
-Eigen::MatrixXf Neighbourhood::chains_m(std::span<const DeviceId> devices) const {
+std::vector<int> Neighbourhood::State::slots_of(std::span<const DeviceId> devices) const {
   std::vector<int> slots;
   slots.reserve(devices.size());
   for (const DeviceId device : devices) {
-    const auto found = std::ranges::find(state_->ids, device);
-    slots.push_back(found == state_->ids.end() ? kSelf : static_cast<int>(found - state_->ids.begin()));
+    const auto found = std::ranges::find(ids, device);
+    slots.push_back(found == ids.end() ? kSelf : static_cast<int>(found - ids.begin()));
   }
-  return relative_nav::chains_m(state_->tracker.graph(), slots);
+  return slots;
+}
+
+Eigen::MatrixXf Neighbourhood::chains_m(std::span<const DeviceId> devices) const {
+  return relative_nav::chains_m(state_->tracker.graph(), state_->slots_of(devices));
+}
+
+std::vector<int> Neighbourhood::parties(std::span<const DeviceId> devices) const {
+  const BySlot<int> by_slot = parties_of(state_->tracker.graph(), state_->tracker.layout());
+  std::vector<int> parties = state_->slots_of(devices);
+  for (int& party : parties) party = by_slot[party];
+  return parties;
 }
 
 double Neighbourhood::ranging_reach_m() const { return state_->tracker.longest_range_m(); }

@@ -195,6 +195,9 @@ class Neighbourhood {
   // The shortest chain of ranges between each two of these devices, which are this one or have a `relative`.
   // Faults only lengthen it, whereas a layout that few ranges hold can be folded.
   Eigen::MatrixXf chains_m(std::span<const DeviceId> devices) const;
+  // For each of those devices, a number that it shares with all whom the last second's ranges show to have
+  // stayed with it.
+  std::vector<int> parties(std::span<const DeviceId> devices) const;
   // The longest distance that ranging has lately measured.
   double ranging_reach_m() const;
   OwnMotion own_motion() const;

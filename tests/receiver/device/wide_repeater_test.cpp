@@ -93,6 +93,22 @@ TEST(WideRepeater, IsNotExcludedByRangesFromBeforeARide) {
   ride("seed = 57\nranging.range_m = 160", "at_s = 20.2, for_s = 0.74, heading_deg = 313");
 }
 
+// The riders end beyond the reach of ranging, so their old ranges are all that the rest have.
+TEST(WideRepeater, IsNotExcludedByRangesFromBeforeFourRides) {
+  for (const std::string seed : {"3", "4"}) {
+    expect_true_claims("seed = " + seed + R"(
+        duration_s = 18
+        systems = ["G"]
+        ranging.range_m = 60
+        venue = [{devices=12, radius_m=12, floors=1, walking=0, churn_per_min=0, cn0_dbhz=[36, 39]}]
+        event = [{kind="repeater", at_s=0, for_s=100, offset_m=300, db=0},
+                 {kind="carry", at_s=12, for_s=0.9, share=0.08, speed_m_s=100, heading_deg=0},
+                 {kind="carry", at_s=12, for_s=0.9, share=0.08, speed_m_s=100, heading_deg=90},
+                 {kind="carry", at_s=12, for_s=0.9, share=0.08, speed_m_s=100, heading_deg=180},
+                 {kind="carry", at_s=12, for_s=0.9, share=0.08, speed_m_s=100, heading_deg=270}])");
+  }
+}
+
 TEST(WideRepeater, OpenTwoHuddlesBeyondEachOthersRangingHoldNoFive) {
   const world::World world(world::parse_scenario(R"(duration_s = 34
       ranging = {range_m = 40}

@@ -167,11 +167,11 @@ TEST(FiveApart, OpenFourPlacesHoldNoFive) {
   });
 }
 
-// Four of them have just left in four vehicles. AHuddleIsNoRepeaterAndNorAreFour has the same input.
-TEST(FiveApart, OpenSeveralRidesMayHaveSpreadAHuddle) {
-  testing::expect_failure("is_excluded", [] {
-    EXPECT_FALSE(is_excluded(Ring{.count = 30, .ranged_m = 15, .signal_m = 3}.devices()));
-  });
+// Four of them have just left in four vehicles, and no range of this epoch holds them.
+TEST(FiveApart, SeveralRidesMayHaveSpreadAHuddle) {
+  Devices huddle = Ring{.count = 30, .ranged_m = 15, .signal_m = 3}.devices();
+  for (int rider = 1; rider <= 4; ++rider) huddle[rider].ranged.party = rider;
+  EXPECT_FALSE(is_excluded(huddle));
 }
 
 TEST(FiveApart, AShrunkenLayoutDoesNotBringThemTogether) {

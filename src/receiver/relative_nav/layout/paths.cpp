@@ -1,6 +1,7 @@
 #include "relative_nav/layout/paths.h"
 
 #include <limits>
+#include <numeric>
 
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/layout/fault_tests.h"
@@ -136,6 +137,33 @@ SlotSet lately_joined(const RangeGraph& graph, const Layout& layout, double age_
     }
   }
   return joined;
+}
+
+BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout) {
+  const auto fits = [&](const Range& range) {
+    return layout.holds(range) && !is_outlier(layout.misfit(range));
+  };
+  // After a ride, a few ranges still fit by chance.
+  BySlot<int> balances{};
+  std::vector<const Range*> fitting;
+  for (const Range& range : graph.ranges()) {
+    if (range.dt_s <= kNewS) continue;
+    const bool is_fitting = fits(range);
+    if (is_fitting) fitting.push_back(&range);
+    for (const int slot : {range.from, range.to}) balances[slot] += is_fitting ? 1 : -1;
+  }
+  const auto is_held = [&](int slot) {
+    return balances[slot] > 0 && !layout.places[slot].is_clearly_biased();
+  };
+  BySlot<int> parties;
+  std::iota(parties.begin(), parties.end(), 0);
+  for (const Range* range : fitting) {
+    const int kept = parties[range->from];
+    const int joined = parties[range->to];
+    if (kept != joined && is_held(range->from) && is_held(range->to))
+      std::ranges::replace(parties, joined, kept);
+  }
+  return parties;
 }
 
 BySlot<double> bottlenecks_m(const RangeGraph& graph) {

@@ -19,6 +19,11 @@ Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots);
 // made.
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const BySlot<double>& ride_m_s = {});
 
+// Gives the same number to devices that the last second's ranges show to have stayed together. A device has a
+// number of its own if it has no such range, or many of them miss its place, or it may have ridden off by
+// what the layout takes for a bias.
+BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout);
+
 // For each device, the longest range on the path from this one that keeps that shortest.
 BySlot<double> bottlenecks_m(const RangeGraph& graph);
 // The same for any other length, of which `lengths_m` has one for each range.
