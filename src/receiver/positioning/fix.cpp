@@ -251,6 +251,7 @@ std::vector<Outcome> with_moved_signal(const Setting& setting, const Sums& sums,
   const integrity::Bound& bound = choice.bound;
   std::vector<Region> regions = setting.doubt.regions;
   regions.push_back({bound.by_peers_m, bound.by_peers_level_m, bound.by_peers_vertical_m});
+  regions.push_back(setting.among_peers);
   if (setting.doubt.is_open && sums.pool && rivals.pool && has_witnesses(*sums.pool)) {
     regions.push_back(within_range(setting, *sums.pool, *rivals.pool));
     regions.back().centre_m.head<2>() += choice.correction.step_m;

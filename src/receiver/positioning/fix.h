@@ -55,6 +55,7 @@ struct Setting {
   std::optional<Geometry> sound_geometry;  // the first of those if the own signal is sound
   Geometry own_geometry;
   Surroundings peers;
+  Region among_peers;  // as place_among() gives it
 
   // From the integrity monitor's memory.
   integrity::WrongPeers wrong_peers;

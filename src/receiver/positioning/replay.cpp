@@ -9,7 +9,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 13;
+constexpr std::uint8_t kFormat = 14;
 
 // What a grid was to the fix.
 struct Use {
@@ -59,7 +59,8 @@ void visit_record(Archive& archive, Record& record) {
          setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power,
          setting.own_ride.reach_m, setting.own_ride.is_dated, setting.own_ride.apart_m,
          setting.own_ride.felt_m, setting.own_ride.jolt_m, setting.most_confidence, setting.peers.lever_m,
-         setting.peers.range_m, setting.sighted_m_s);
+         setting.peers.range_m, setting.sighted_m_s, setting.among_peers.centre_m,
+         setting.among_peers.level_m);
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
            e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share, e->storm);

@@ -107,6 +107,34 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
   return integrity::Place{origin.ecef, level_m, level_m, level_m};
 }
 
+std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
+                                             const Reference& origin,
+                                             const relative_nav::Neighbourhood& neighbourhood) {
+  // A locked peer usually looks this near to its signal.
+  constexpr double kSteeredM = 50;
+  constexpr std::size_t kLeastPeers = 3;
+  std::vector<DeviceId> ids{self};
+  std::vector<integrity::Region> regions;
+  for (const NamedGrid* named : grids) {
+    const std::optional<relative_nav::Relative> peer = neighbourhood.relative(named->id.device);
+    if (named->id.device == self || !peer || !peer->layout_m || !is_locked(named->grid)) continue;
+    ids.push_back(named->id.device);
+    regions.push_back({origin.offset_to(named->grid.reference), peer->layout_m->norm() + kSteeredM});
+  }
+  // A layout holds a train that has left for some seconds, at its old distance.
+  const std::vector<int> parties = neighbourhood.parties(ids);
+  std::vector<integrity::Region> held;
+  for (std::size_t i = 0; i < regions.size(); ++i) {
+    if (parties[i + 1] == parties.front()) held.push_back(regions[i]);
+  }
+  if (held.size() < kLeastPeers) return std::nullopt;
+  const std::size_t middle = (held.size() - 1) / 2;
+  select_rank(std::span(held), middle, [](const integrity::Region& region) {
+    return region.centre_m.head<2>().norm() - region.level_m;
+  });
+  return held[middle];
+}
+
 bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }
 
 std::vector<integrity::Observed> ranged_devices(DeviceId self, std::span<const DeviceId> neighbours,

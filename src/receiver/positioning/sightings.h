@@ -3,6 +3,7 @@
 
 #include "correlation/grid.h"
 #include "correlation/sky.h"
+#include "integrity/own_doubt.h"
 #include "integrity/place.h"
 #include "integrity/repeater.h"
 #include "relative_nav/neighbourhood.h"
@@ -24,6 +25,12 @@ bool is_strong(const NamedGrid& named);
 std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,
                                                const Reference& origin, double link_range_m,
                                                std::size_t wrong);
+
+// Where most of these peers' locks and this epoch's ranges to them put this device, however far that is from
+// its own signal. It is likely and no more, so no bound may rest on it. None if three peers do not give it.
+std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
+                                             const Reference& origin,
+                                             const relative_nav::Neighbourhood& neighbourhood);
 
 // For the test of a wide repeater: this device, and then its neighbours, as the ranges place them. `exposing`
 // are those whose links may be a witness's, sorted by id.

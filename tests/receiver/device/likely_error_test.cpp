@@ -100,6 +100,31 @@ TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
   EXPECT_GT(held.height, 0.9);
 }
 
+// Its peers' slices lie too far from where it then looks, so it has no pool that could contradict it.
+TEST(LikelyError, AllowsForASignalThatWasMovedFarDuringARestart) {
+  const world::World world(world::parse_scenario(R"(duration_s = 32
+      systems = ["G"]
+      ranging.timestamps = false
+      venue = [{name = "one", devices = 1, radius_m = 100, cn0_dbhz = [25, 30], churn_per_min = 0},
+               {name = "rest", devices = 12, radius_m = 100, cn0_dbhz = [25, 30], churn_per_min = 0}]
+      event = [{kind = "kill", venue = "one", at_s = 12, for_s = 3},
+               {kind = "liar", venue = "one", at_s = 13, for_s = 30, offset_m = 600}])"));
+  std::map<DeviceId, Track> tracks;
+  simulation::simulate(world, {.signal = run::Signal::kCorrelator},
+                       [&](DeviceId id) { return std::make_unique<TrackKeeper>(tracks[id]); });
+  int moved = 0;
+  for (const auto& [id, track] : tracks) {
+    for (const auto& [epoch, fix] : track.fixes) {
+      if (epoch < world.first_epoch() + 22 || !track.truth.contains(epoch)) continue;
+      const double error_m = (gnss::to_ecef(fix.position) - gnss::to_ecef(track.truth.at(epoch))).norm();
+      moved += error_m > 400 ? 1 : 0;
+      EXPECT_EQ(fix.confidence > 0.5, error_m < 400) << id << " errs by " << error_m;
+      EXPECT_GT(fix.radius95_m, error_m > 400 ? 400 : 0) << id;
+    }
+  }
+  EXPECT_GT(moved, 5);
+}
+
 TEST(LikelyError, OpenConfidenceHoldsUnderAReflectionThatFewSatellitesHide) {
   const Held held = run(R"(systems = ['G']
       event = [{kind = 'reflection', at_s = 0, for_s = 30, excess_m = 40}])",
