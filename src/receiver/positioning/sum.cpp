@@ -10,7 +10,8 @@ namespace {
 constexpr double kClearDeflection = 8;
 
 integrity::Influence influence_on(Contributions grids, const Joint& joint,
-                                  std::span<const std::size_t> satellites, Contributions others) {
+                                  std::span<const std::size_t> satellites, Contributions others,
+                                  bool trusts_ties) {
   const auto ranges = std::ssize(satellites);
   const auto summed = std::ssize(grids);
   const auto devices = summed + std::ssize(others);
@@ -40,13 +41,25 @@ integrity::Influence influence_on(Contributions grids, const Joint& joint,
   for (const Contributions some : {grids, others}) {
     for (const Contribution* grid : some) {
       influence.devices.push_back({.witness = grid->witness,
-                                   .is_tied = grid->alignment.clock_known,
+                                   .is_tied = trusts_ties && grid->alignment.clock_known,
                                    .is_summed = std::ssize(influence.devices) < summed});
     }
   }
   return influence;
 }
 
+// Whether the clocks' patterns add more to the ranges than fading does in one room. The devices then either
+// cannot check each other's clocks, or show them to differ.
+bool has_clear_pattern(std::span<const integrity::Pseudorange> ranges) {
+  constexpr double kLeastChi2 = 4;
+  double chi2 = 0;
+  for (const integrity::Pseudorange& range : ranges)
+    chi2 += range.clocks.patterns_m.squaredNorm() / range.own_m2.expected;
+  return chi2 > kLeastChi2;
+}
+
+// Timestamps may be a sample or so off, which only the signals can show. So they give rooms with different
+// skies no common clock.
 void allow_for_clocks(Contributions grids, const Sky& sky, Joint& joint) {
   std::vector<std::size_t> readable;
   std::vector<integrity::Pseudorange> ranges;
@@ -56,7 +69,8 @@ void allow_for_clocks(Contributions grids, const Sky& sky, Joint& joint) {
     readable.push_back(s);
     ranges.push_back(range_of(sky[s], joint.images[s], limits));
   }
-  integrity::allow_for_clocks(ranges, influence_on(grids, joint, readable, {}).shares_in_sum());
+  integrity::allow_for_clocks(ranges, influence_on(grids, joint, readable, {}, false).shares_in_sum());
+  if (are_tied(grids) && !has_clear_pattern(ranges)) return;
   for (std::size_t i = 0; i < readable.size(); ++i) joint.images[readable[i]].clocks = ranges[i].clocks;
 }
 
@@ -77,7 +91,7 @@ bool has_signal(const Joint& joint) {
 
 std::optional<Sum> solve_sum(Contributions grids, Joint joint, const Sky& sky, const Priors& priors) {
   if (!has_signal(joint)) return std::nullopt;
-  if (!are_tied(grids)) allow_for_clocks(grids, sky, joint);
+  if (grids.size() > 1 || !are_tied(grids)) allow_for_clocks(grids, sky, joint);
   std::optional<Solution> solution = solve_position(sky, joint.images, priors);
   if (!solution) return std::nullopt;
   return Sum{{grids.begin(), grids.end()}, std::move(joint), std::move(*solution)};
@@ -134,7 +148,9 @@ int unexplained_peaks(const Sum& sum, const Sky& sky) {
 }
 
 integrity::Influence influence_on(const Sum& sum, Contributions others) {
-  return influence_on(sum.grids, sum.joint, sum.solution.used, others);
+  const bool has_one_clock = std::ranges::all_of(
+      sum.joint.images, [](const JointImage& image) { return image.clocks.patterns_m.isZero(); });
+  return influence_on(sum.grids, sum.joint, sum.solution.used, others, has_one_clock);
 }
 
 std::vector<integrity::Power> powers_of(const Joint& joint) {

@@ -33,6 +33,19 @@ TEST(Rooms, ADifferenceOfTheirClocksDoesNotPassForAMove) {
   }
 }
 
+// One room's radios stamp their exchanges a sample off, or its devices have each lost one.
+TEST(Rooms, NorDoesAnOffsetOfTheirTimestamps) {
+  for (const double overlap : {0.0, 0.15}) {
+    Cluster cluster(2, some_sky(12));
+    for (const int room : {0, 1}) {
+      cluster.clock_error_m = room == 0 ? 35 : -35;
+      add_room(cluster, room, 2, overlap);
+    }
+    const hal::Fix fix = cluster.fix(cluster.all()).value_or(hal::Fix{});
+    EXPECT_LT(cluster.error_m(fix), std::min(fix.radius95_m, 12.0)) << overlap;
+  }
+}
+
 TEST(Rooms, EachMayHaveItsOwnReflection) {
   const Sky sky = some_sky(9);
   int fixes = 0;
