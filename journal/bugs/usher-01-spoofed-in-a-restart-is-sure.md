@@ -1,0 +1,14 @@
+# A device that was spoofed during a restart was sure of its false place
+
+**Found by:** the tester `usher`, a model.
+
+**How it showed:** A liar moved a device by 600 m while it was down or paused. It then stated a `confidence` of 1.0 and a `radius95_m` of 5 m beside eleven witnesses. Its bound held.
+
+**Cause:** Every comparison with the peers went through the pool. Their slices lay too far from where the device now looked, so it had none. In virtual time this shows only without timestamps.
+
+**Fix:** Each locked peer's reference and its distance give a disc that should hold the device. A fix outside most of them is taken to be that far off. Only peers count whom this second's ranges join to the device, so a train that has left misleads nobody.
+No bound rests on it. The audit's alignment has a new format.
+
+**Test:** `LikelyError.AllowsForASignalThatWasMovedFar…`. Without the fix, that scenario states 0.95 or more at 600 m.
+
+**Left:** The device still follows the false signal, and its status blames a weak crowd.

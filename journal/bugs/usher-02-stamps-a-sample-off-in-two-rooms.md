@@ -1,0 +1,13 @@
+# Timestamps that were a sample off moved two rooms out of their bounds
+
+**Found by:** the tester `usher`, a model.
+
+**How it showed:** Two rooms saw opposite halves of the sky, and one room's timestamps were 600 ns off. All erred by 126 m, and some fixes left their bounds. One lost sample in each device did nearly the same.
+
+**Cause:** Devices that timestamps tie had one clock in the fit and the bound. The check of the timestamps lets 200 m pass under half a sky, and rooms that share no satellite cannot check each other.
+
+**Fix:** The [clocks' patterns](../position/rooms.md) are worked out for tied devices too. They are dropped only if they add a chi-square of under 4, as in one room, so such pools are unchanged.
+
+**Test:** `Rooms.NorDoesAnOffsetOfTheirTimestamps`. Without the fix it has an error of 50 m, or no fix.
+
+**Cost:** Rooms with different skies gain nothing from timestamps in their bounds.
