@@ -53,6 +53,38 @@ TEST_F(Pair, FindsTheWholeClockOffsetFromItsLow32Bits) {
   EXPECT_NEAR(relative.clock_rate, 2e-6, 1e-9);
 }
 
+// The envelope does not limit the sum of an oscillator's steps, and a fast one overstates its turnaround.
+TEST(FastPeer, IsNoFurtherAwayThanItsChainOfRanges) {
+  constexpr LocalNs kFarFlightNs = 700;
+  constexpr LocalNs kTurnaroundNs = 900'000;
+  const auto peers_ns = [](LocalNs own) { return own + kOffsetNs + (own - kStart) * 580 / 1'000'000; };
+  Neighbourhood own(1);
+  Neighbourhood peer(2);
+  for (int second = 0; second < 8; ++second) {
+    const LocalNs instant = kStart + second * kNsPerSecond;
+    hal::Readings readings;
+    for (int i = 0; i < 8; ++i) {
+      const LocalNs at = instant + (125 * i - 600) * kNsPerMs;
+      const LocalNs arrived = at + kFarFlightNs;
+      readings.ranging.push_back({2,
+                                  at,
+                                  peers_ns(arrived),
+                                  peers_ns(arrived + kTurnaroundNs),
+                                  arrived + kTurnaroundNs + kFarFlightNs,
+                                  {},
+                                  at});
+    }
+    const LocalNs now = instant + 450 * kNsPerMs;
+    ASSERT_TRUE(own.add_report(2, peer.make_report(peers_ns(now)), now));
+    own.add_readings(readings, now);
+    own.solve(instant, instant + 570 * kNsPerMs, {});
+    const double chain_m = own.chains_m(std::array<DeviceId, 2>{1, 2})(0, 1);
+    if (second < 2) continue;
+    EXPECT_GE(chain_m, kFarFlightNs * 1e-9 * kLightSpeed - 1) << second;
+    EXPECT_LT(chain_m, 300) << second;
+  }
+}
+
 TEST_F(Pair, OwnsUpToAnUnknownDirection) {
   const Relative relative = run(0, 5);
   EXPECT_LT(relative.offset_m.norm(), 1);

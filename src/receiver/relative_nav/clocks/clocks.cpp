@@ -82,12 +82,13 @@ double Clocks::turnaround_error_m(const Edge& edge) const {
   if (!edge.offset_ns) return 0;
   const Clock& from = clocks_[edge.from];
   const Clock& to = clocks_[edge.to];
-  const double most_m_s = 2 * kPriorRateMS;
+  // Steps can add up to any rate, so one more may come on top of what has been measured.
+  const double apart_m_s = std::abs(to.rate_m_s - from.rate_m_s);
+  const double most_m_s = std::max(apart_m_s, kPriorRateMS) + kPriorRateMS;
   const bool is_steady =
       from.known && to.known && edge.at - kRelearnNs > std::max(from.steady_since, to.steady_since);
   // A peer that has just met the other corrects nothing.
-  const double rate_m_s =
-      std::abs(to.rate_m_s - from.rate_m_s) + kJumpSigmas * std::sqrt(from.rate_m2_s2 + to.rate_m2_s2);
+  const double rate_m_s = apart_m_s + kJumpSigmas * std::sqrt(from.rate_m2_s2 + to.rate_m2_s2);
   return (is_steady ? std::min(rate_m_s, most_m_s) : most_m_s) * kLongestTurnaroundS / 2;
 }
 
