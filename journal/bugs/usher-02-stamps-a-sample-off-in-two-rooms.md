@@ -10,4 +10,7 @@
 
 **Test:** `Rooms.NorDoesAnOffsetOfTheirTimestamps`. Without the fix it has an error of 50 m, or no fix.
 
-**Cost:** Rooms with different skies gain nothing from timestamps in their bounds.
+On real daemons, the tester's three runs now have no fix outside a bound, and about 1% outside `radius95_m`.
+
+**Cost:** Rooms with different skies gain nothing from timestamps in their bounds. The control keeps its 602 fixes, with a median error of 4 m for 3.
+With the offset, 268 are left, and with the lost samples 358. The grids are still aligned by the timestamps, which probably puts many peaks near the edge of their slices.
