@@ -12,4 +12,4 @@
 
 **Cost:** A new bulletin serves one write later.
 
-**What failed:** On paper, waiting without end. A stalled disk would then keep withdrawn anchors in use, so the wait ends after 10 s. A crash on a disk that is full, or stalled for longer, can still forget the bulletin.
+**What failed:** On paper, waiting without end. A stalled disk would then keep withdrawn anchors in use, so the wait ends after 10 s. A crash on a disk that is stalled for longer can still forget the bulletin. [A full one no longer does](warden-04-full-disk-brings-an-older-bulletin-back.md).

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "daemon/drafts.h"
+#include "daemon/keys/spare_room.h"
 #include "os/file.h"
 
 namespace canopy::daemon {
@@ -32,7 +33,7 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
     : device_(device),
       note_(std::move(note)),
       kept_{data / bulletin::kKeptFileName},
-      heads_(read({heads})),
+      heads_(read({.path = heads, .has_spare_room = true})),
       looking_(dropped.size()) {
   for (const std::filesystem::path& path : dropped) dropped_.push_back(read({path}));
   for (const File* file : {&kept_, &heads_}) remove_drafts_of(file->path);
@@ -43,6 +44,11 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
   offer_again();
   // The search for a first fix outlasts the write.
   device_.bulletins().hold_back();
+  if (!device_.bulletins().has_signers()) return;
+  writing_ = std::async(std::launch::async, [heads] {
+    set_room_aside(heads, 0);
+    return std::vector<File>();
+  });
 }
 
 BulletinFiles::File BulletinFiles::read(File file) {
@@ -122,7 +128,7 @@ void BulletinFiles::keep(std::int64_t now_ns) {
        {std::pair(&heads_, shelf.lasting_heads()), {&kept_, shelf.lasting_items()}}) {
     const std::string content(bytes.begin(), bytes.end());
     if (std::exchange(file->content, content) != content || file->is_unwritten)
-      changed.push_back({file->path, content});
+      changed.push_back({.path = file->path, .content = content, .has_spare_room = file->has_spare_room});
   }
   if (!changed.empty()) writing_ = std::async(std::launch::async, write, std::move(changed));
 }
@@ -130,7 +136,13 @@ void BulletinFiles::keep(std::int64_t now_ns) {
 std::vector<BulletinFiles::File> BulletinFiles::write(std::vector<File> files) {
   for (File& file : files) {
     try {
-      os::replace_file(file.path, file.content);
+      if (file.has_spare_room) {
+        // Its name has the device's id, so it has no other writer.
+        write_despite_full_disk(file.path, file.content, 0);
+        set_room_aside(file.path, file.content.size());
+      } else {
+        os::replace_file(file.path, file.content);
+      }
     } catch (const InputError& error) {
       file.error = error.what();
     }

@@ -32,6 +32,7 @@ class BulletinFiles {
     std::string error{};      // why it could not be read, or written
     std::string complaint{};  // the last about it that was reported
     bool is_unwritten = false;
+    bool has_spare_room = false;
     bool waits_for_time = false;  // it was refused by a date, which a later or surer time may change
   };
 

@@ -179,6 +179,34 @@ TEST_F(Bulletins, OneThatCouldNotBeWrittenIsKeptLater) {
   EXPECT_THAT(daemon.printed(), ::testing::Not(HasSubstr("holds no sound ephemeris")));
 }
 
+// The heads lie on a full disk, and the data folder is lost.
+TEST_F(Bulletins, AFullDiskBringsNoOlderOneBack) {
+  prepare(1, 20);
+  const std::filesystem::path var = dir_ / "var";
+  std::filesystem::create_directory(var);
+  const Words words = playing(1) + Words{"--solo",       "--key",      key(1),           "--key-record",
+                                         var / "record", "--bulletin", dir_ / "bulletin"};
+  ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);
+  const std::string older = testing::read_text(dir_ / "bulletin");
+  const bool is_mounted = with_small_disk(var, [&] {
+    {
+      Running daemon(words);
+      ASSERT_TRUE(eventually([&] { return std::filesystem::exists(file(1, ".data/bulletin")); }));
+      std::ofstream(var / "filler") << std::string(256 << 10, 'x');
+      ASSERT_EQ(std::filesystem::space(var).available, 0);
+      ASSERT_EQ(sign("2024-03-01T07:55:00Z").status, 0);
+      ASSERT_TRUE(eventually([&] {
+        return testing::read_text(file(1, ".data/bulletin")) == testing::read_text(dir_ / "bulletin");
+      }));
+    }
+    std::filesystem::remove_all(file(1, ".data"));
+    dir_.write("bulletin", older);
+    const Running again(words);
+    EXPECT_TRUE(again.prints("this device has had a later one")) << again.printed();
+  });
+  if (!is_mounted) GTEST_SKIP() << "this user may not make a mount namespace";
+}
+
 TEST_F(Bulletins, APipeInPlaceOfOneDoesNotHoldUpTheDaemon) {
   prepare(1, 1);
   ASSERT_EQ(::mkfifo((dir_ / "pipe").c_str(), 0600), 0);

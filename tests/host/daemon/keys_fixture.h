@@ -1,7 +1,12 @@
 // An operator's folder, and watchers of its files.
 #pragma once
 
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <fstream>
 #include <map>
+#include <thread>
 
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
@@ -11,6 +16,19 @@
 namespace canopy::daemon {
 
 namespace fs = std::filesystem;
+
+// Runs `work` with a disk of 256 KiB at `folder`. False if it may not mount one. Only its thread, and what
+// that starts, enters the new mount namespace.
+inline bool with_small_disk(const fs::path& folder, const std::function<void()>& work) {
+  bool is_mounted = false;
+  std::thread([&] {
+    is_mounted = ::unshare(CLONE_NEWNS) == 0 &&
+                 ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                 ::mount("tmpfs", folder.c_str(), "tmpfs", 0, "size=256k") == 0;
+    if (is_mounted) work();
+  }).join();
+  return is_mounted;
+}
 
 class Keys : public Daemons {
  protected:

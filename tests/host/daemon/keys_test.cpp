@@ -1,6 +1,4 @@
 // The operator's commands, and daemons that follow its files.
-#include <sched.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -1126,13 +1124,7 @@ TEST_F(Keys, ASecondCopyThatWasDamagedIsWrittenAnewButAnotherFileIsNot) {
 TEST_F(Keys, RevocationsThatAreReadOnAFullDiskAreFinal) {
   keys("certify", {"1-4"});
   const fs::path var = data_of(1);
-  bool is_mounted = false;
-  // Only this thread, and those that it starts, enter the new mount namespace.
-  std::thread([&] {
-    is_mounted = ::unshare(CLONE_NEWNS) == 0 &&
-                 ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-                 ::mount("tmpfs", var.c_str(), "tmpfs", 0, "size=256k") == 0;
-    if (!is_mounted) return;
+  const bool is_mounted = with_small_disk(var, [&] {
     const auto start = [&] {
       return KeyWatcher(
           1, key_of(1), members_, var, [](const std::string&) {}, var / "second");
@@ -1149,7 +1141,7 @@ TEST_F(Keys, RevocationsThatAreReadOnAFullDiskAreFinal) {
       EXPECT_TRUE(start().keyring().empty()) << id;
       dir_.write(members_, new_list);
     }
-  }).join();
+  });
   if (!is_mounted) GTEST_SKIP() << "this user may not make a mount namespace";
 }
 
