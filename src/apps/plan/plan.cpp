@@ -139,7 +139,12 @@ std::vector<Case> run_plan(const Request& request,
   if (std::ranges::any_of(cases, has_guests)) {
     for (Case& one : cases) one.venues.emplace_back(kGuests);
   }
+  run_cases(request, cases, progress);
+  return cases;
+}
 
+void run_cases(const Request& request, std::span<Case> cases,
+               const std::function<void(std::size_t, std::size_t)>& progress) {
   const std::size_t total = cases.size() * request.skies;
   const auto number_of = [&](std::size_t job) {
     return request.first_sky + static_cast<int>(job % request.skies);
@@ -162,7 +167,6 @@ std::vector<Case> run_plan(const Request& request,
                         : Sky{number_of(result.job), {}, {}, {result.text}};
   }
   progress(total, total);
-  return cases;
 }
 
 world::Scenario scenario_of(const Request& request, int sky) {

@@ -40,6 +40,8 @@ struct Case {
   std::vector<std::string> venues;
   std::vector<Sky> skies;
   world::Scenario setting;  // with those changes, and before a sky is chosen
+  // The same with the anchors that are advised, if venues need different numbers. At most one.
+  std::vector<Case> as_advised{};
 
   // Over skies. An empty name is the whole scenario.
   Figures figures(const std::string& venue, FiguresByVenue Sky::*mode) const;
@@ -48,6 +50,10 @@ struct Case {
 // `progress` is told how many skies are done, and of how many. Bad input is refused before anything runs.
 std::vector<Case> run_plan(const Request& request,
                            const std::function<void(std::size_t, std::size_t)>& progress);
+
+// Fills in their skies.
+void run_cases(const Request& request, std::span<Case> cases,
+               const std::function<void(std::size_t, std::size_t)>& progress);
 
 // What the first scenario runs under one sky, with the first value of each key.
 world::Scenario scenario_of(const Request& request, int sky);

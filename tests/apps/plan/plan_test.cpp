@@ -197,6 +197,32 @@ TEST(Plan, CountsTheAnchorsThatEachVenueNeeds) {
   EXPECT_THROW(run_with_more_anchors(request, quietly), InputError);
 }
 
+TEST(Plan, GivesTheRatesOfJustTheAnchorsThatItAdvises) {
+  const testing::Scratch scratch;
+  std::ofstream(scratch / "site.toml") << R"(
+      duration_s = 30
+      bulletin.reach = 1
+      venue = [{name = "platform", devices = 1, cn0_dbhz = 40, churn_per_min = 0, radius_m = 110, floors = 1},
+               {name = "hall", devices = 1, cn0_dbhz = 40, churn_per_min = 0, radius_m = 65, floors = 1, height_m = 6}]
+      event = [{kind = "fade", venue = "platform", at_s = 11, for_s = 6, db = 99}])";
+  Request request;
+  request.scenarios = {scratch / "site.toml"};
+  request.skies = 1;
+  request.solo = false;
+  request.options.signal = run::Signal::kCorrelator;
+  request.span = {23};
+  request.anchors_for = 0.7;
+  const auto quietly = [](std::size_t, std::size_t) {};
+  const std::vector<AnchorNeed> needs = anchor_needs(request, run_with_more_anchors(request, quietly));
+  for (const AnchorNeed& need : needs)
+    request.sets.push_back("venue." + need.venue + ".anchors=" + std::to_string(need.anchors));
+  const Case built = run_plan(request, quietly).at(0);
+  for (const AnchorNeed& need : needs) {
+    EXPECT_TRUE(need.is_met) << describe(need);
+    EXPECT_EQ(built.figures(need.venue, &Sky::pooled)["good_fix_rate"], need.good_fix_rate) << describe(need);
+  }
+}
+
 TEST(Plan, FollowsAVenueWhoseNameIsVaried) {
   const testing::Scratch scratch;
   std::ofstream(scratch / "site.toml")
