@@ -10,4 +10,4 @@
 
 **Test:** `FrontEnd.ANeighbourAtSeveralAddresses…`.
 
-**Cost:** None. The other addresses are still never tried.
+**Cost:** None. The other addresses [are tried since](pilot-05-old-address-first-cuts-a-device-off.md).

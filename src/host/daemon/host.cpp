@@ -140,7 +140,11 @@ Host::Host(const Options& options)
       network_(
           os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
           {[this](DeviceId id) { return front_end_.address_of(id); }, [this] { return front_end_.link(); },
-           [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); }},
+           [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); },
+           [this](DeviceId id, const os::UdpAddress& source) {
+             front_end_.addresses().note_source(id, source);
+           },
+           [this](DeviceId id) { front_end_.addresses().try_another(id); }},
           options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get()),
       outputs_(standalone_.get(), log_, options.data, all_clear_),

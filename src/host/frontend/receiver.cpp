@@ -167,19 +167,7 @@ void Receiver::poll_neighbours(hal::Readings& readings) {
   readings.neighbours_are_exact = is_exact;
   std::vector<DeviceId>& ids = readings.neighbours.emplace();
   for (const Neighbour& neighbour : list) ids.push_back(neighbour.id);
-  std::ranges::stable_sort(list, {}, &Neighbour::id);
-  neighbours_ = std::move(list);
-}
-
-std::optional<os::UdpAddress> Receiver::address_of(DeviceId neighbour) const {
-  const auto first = std::ranges::lower_bound(neighbours_, neighbour, {}, &Neighbour::id);
-  const auto last = std::ranges::upper_bound(neighbours_, neighbour, {}, &Neighbour::id);
-  if (first == last) return {};
-  const bool has_both_families = own_address_.ipv6 == std::array<std::uint8_t, 16>{};
-  const auto found = std::find_if(first, last, [&](const Neighbour& entry) {
-    return has_both_families || entry.address.ipv6.has_value() == own_address_.ipv6.has_value();
-  });
-  return (found != last ? found : first)->address;
+  addresses_.list(std::move(list));
 }
 
 void Receiver::request_ranging(DeviceId peer, hal::RangingToken token) {
@@ -200,7 +188,7 @@ void Receiver::set_groups(std::span<const hal::GroupId> groups) {
 }
 
 void Receiver::announce(const os::UdpAddress& address) {
-  own_address_ = address;
+  addresses_.set_own(address);
   layout_.daemon_address = std::uint64_t{address.ip} << 16 | address.port;
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 
+#include "frontend/address_book.h"
 #include "frontend/earliest_reading.h"
 #include "frontend/layout.h"
 #include "frontend/slew_filter.h"
@@ -44,8 +45,11 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   void expect_jitter() { earliest_.emplace(); }
   // As TimeKeeper takes it, but that the assistance's limit on its time is added.
   void note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns, bool is_sure = true);
-  // Of a neighbour in the last list that poll() gave: the first that the announced socket can send to.
-  std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
+  // Of the last list that poll() gave, for the announced socket.
+  AddressBook& addresses() { return addresses_; }
+  std::optional<os::UdpAddress> address_of(DeviceId neighbour) const {
+    return addresses_.address_of(neighbour);
+  }
   void announce(const os::UdpAddress& address);
   // What the feeder last said of its radio. It offers nothing until then.
   const RadioLink& link();
@@ -97,8 +101,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   Early<hal::AccelerationSample> acceleration_;
   Early<hal::BarometerSample> barometer_;
   Early<ArrivingRanging> ranging_;
-  std::vector<Neighbour> neighbours_;  // sorted by id
-  os::UdpAddress own_address_;
+  AddressBook addresses_;
   std::int64_t end_frame_ = 0;
   std::int64_t oldest_handed_out_ = std::numeric_limits<std::int64_t>::max();
 };

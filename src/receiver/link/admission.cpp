@@ -144,10 +144,10 @@ void Admission::note_undated(Contact& contact, const Header& header, double wait
 
 void Admission::note_heard(Contact& contact, const Header& header, LocalNs now) {
   const Terms& terms = header.terms;
-  if (end_.discovers()) {
-    end_.roll.hear(contact.id, Multicast::beacon_in(header), now);
+  if (end_.discovers()) end_.roll.hear(contact.id, Multicast::beacon_in(header), now);
+  // A list may name a neighbour at several addresses.
+  if (end_.discovers() || (contact.listed && header.cast == Cast::kUnicast))
     end_.network.note_sender(contact.id);
-  }
   if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
   contact.heard_at = now;
   contact.has_signal = terms.has_signal;

@@ -59,6 +59,21 @@ TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
   for (Running& daemon : daemons) EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
 }
 
+TEST_F(Daemons, HearEachOtherThoughEachListsTheOthersOldAddressFirst) {
+  generate(2, 15);
+  const Words start = start_at(1);
+  std::deque<Running> daemons;
+  for (const int id : {1, 2}) {
+    const auto list =
+        dir_.write(fmt::format("{}.list", id),
+                   fmt::format(R"({{"at_ns":0,"kind":"neighbours","peers":["{0}={1}","{0}={2}"]}})", 3 - id,
+                               own_address(4799), own_address(4703 - id)));
+    daemons.emplace_back(playing(id) + start + Words{"--sensors", list});
+  }
+  for (const int id : {1, 2})
+    EXPECT_TRUE(eventually([&] { return status(id).value("accepted_total", 0) >= 3; }, 20)) << id;
+}
+
 TEST_F(Daemons, AReloadLeavesAShortListOfPeersItsNarrowBound) {
   generate(1, 25, 38);
   const Running daemon(playing(1) + Words{"--peers", "2=" + own_address(4702)});

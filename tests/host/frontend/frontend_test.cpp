@@ -194,6 +194,26 @@ TEST_F(FrontEnd, RestartGetsTheLatestStateAndNoOldReadings) {
   EXPECT_FALSE(again.navigation || again.assistance || again.neighbours);
 }
 
+TEST(AddressBook, TriesEachAddressOfASilentNeighbourAndKeepsTheOneThatItSpeaksFrom) {
+  const os::UdpAddress old = os::parse_udp_address("192.0.2.1:1");
+  const os::UdpAddress present = os::parse_udp_address("192.0.2.2:1");
+  const std::vector<Neighbour> list{{7, old}, {7, os::parse_udp_address("[2001:db8::1]:1")}, {7, present}};
+  AddressBook book;
+  book.list(list);
+  for (const os::UdpAddress& next : {present, old}) {
+    book.try_another(7);
+    EXPECT_EQ(book.address_of(7), next);
+  }
+  book.note_source(7, os::parse_udp_address("[::ffff:192.0.2.2]:1"));
+  book.list(list);
+  EXPECT_EQ(book.address_of(7), present);
+  book.note_source(7, os::parse_udp_address("192.0.2.9:1"));
+  EXPECT_EQ(book.address_of(7), old);
+  book.try_another(7);
+  book.list({list[0], list[1]});
+  EXPECT_EQ(book.address_of(7), old);
+}
+
 TEST_F(FrontEnd, ANeighbourAtSeveralAddressesHasTheFirstThatTheSocketCanSendTo) {
   const std::array addresses{os::parse_udp_address("[2001:db8::1]:1"), os::parse_udp_address("192.0.2.1:1"),
                              os::parse_udp_address("192.0.2.2:1")};

@@ -107,7 +107,9 @@ void UdpNetwork::send(DeviceId to, ByteView datagram) {
 }
 
 void UdpNetwork::probe(DeviceId to, ByteView datagram) {
-  if (probes_.admits(sending_socket(), to)) send(to, datagram);
+  if (!probes_.admits(sending_socket(), to)) return;
+  send(to, datagram);
+  if (radio_.try_another) radio_.try_another(to);
 }
 
 // A socket whose address the host has lost sends nothing.
@@ -119,6 +121,7 @@ void UdpNetwork::note_sender(DeviceId from) {
   if (source_ == nullptr) return;
   if (senders_.size() >= kMostSenders) senders_.clear();
   senders_[from] = os::from_sockaddr(reinterpret_cast<const sockaddr&>(*source_));
+  if (radio_.note_source) radio_.note_source(from, senders_[from]);
 }
 
 void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {

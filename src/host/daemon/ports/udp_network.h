@@ -28,6 +28,9 @@ class UdpNetwork final : public hal::Network {
     std::function<frontend::RadioLink()> link{};
     std::function<void(std::span<const hal::GroupId>)>
         set_groups{};  // by either thread, but by one at a time
+    // For a device with several addresses, as in frontend::AddressBook.
+    std::function<void(DeviceId, const os::UdpAddress&)> note_source{};
+    std::function<void(DeviceId)> try_another{};
   };
 
   // IP multicast takes the family of `local`, and the place of any that the radio offers. Throws InputError.
