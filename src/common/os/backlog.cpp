@@ -49,15 +49,39 @@ struct Flow {
   sockaddr_storage to;
 };
 
-// Asks the kernel for the socket that gets the flow, as `ss` does. If there is none, the kernel may answer
-// with a listener on that port.
+struct Request {
+  nlmsghdr header;
+  inet_diag_req_v2 body;
+
+  Request(int family, std::uint8_t protocol, int flags)
+      : header{sizeof(Request), SOCK_DIAG_BY_FAMILY, static_cast<std::uint16_t>(NLM_F_REQUEST | flags), 0, 0},
+        body{static_cast<std::uint8_t>(family), protocol, 0, 0, ~0U, {}} {}
+};
+
+// As `ss` does.
+std::vector<inet_diag_msg> ask_kernel(const Request& request) {
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  std::vector<inet_diag_msg> sockets;
+  if (!kernel || ::send(kernel.get(), &request, sizeof request, 0) < 0) return sockets;
+  std::array<char, 8192> bytes;
+  for (ssize_t size = 0; (size = ::recv(kernel.get(), bytes.data(), bytes.size(), 0)) > 0;) {
+    struct {
+      nlmsghdr header;
+      inet_diag_msg body;
+    } reply{};
+    for (ssize_t at = 0; at + static_cast<ssize_t>(sizeof reply) <= size;
+         at += NLMSG_ALIGN(reply.header.nlmsg_len)) {
+      std::memcpy(&reply, bytes.data() + at, sizeof reply);
+      if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return sockets;
+      sockets.push_back(reply.body);
+    }
+  }
+  return sockets;
+}
+
+// The socket that gets the flow. If there is none, the kernel may answer with a listener on that port.
 std::optional<inet_diag_msg> far_end_on(const Flow& flow, unsigned interface) {
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{{sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0}, {}};
-  request.body.sdiag_family = static_cast<std::uint8_t>(flow.to.ss_family);
-  request.body.sdiag_protocol = flow.protocol;
+  Request request(flow.to.ss_family, flow.protocol, 0);
   inet_diag_sockid& id = request.body.id;
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   id.idiag_if = interface;
@@ -65,18 +89,8 @@ std::optional<inet_diag_msg> far_end_on(const Flow& flow, unsigned interface) {
   const bool is_tcp = flow.protocol == IPPROTO_TCP;
   copy_end(is_tcp ? flow.to : flow.from, id.idiag_sport, id.idiag_src);
   copy_end(is_tcp ? flow.from : flow.to, id.idiag_dport, id.idiag_dst);
-
-  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  struct {
-    nlmsghdr header;
-    inet_diag_msg body;
-  } reply{};
-  if (!kernel || ::send(kernel.get(), &request, sizeof request, 0) < 0 ||
-      ::recv(kernel.get(), &reply, sizeof reply, 0) != sizeof reply ||
-      reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.idiag_state == TCP_LISTEN) {
-    return {};
-  }
-  return reply.body;
+  const std::vector<inet_diag_msg> ends = ask_kernel(request);
+  return ends.empty() || ends.front().idiag_state == TCP_LISTEN ? std::nullopt : std::optional(ends.front());
 }
 
 // A socket that is bound to an interface, as every link-local one is, is found only under that interface.
@@ -109,6 +123,34 @@ bool reaches_this_machine(const SocketAddress& address) {
   return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&any_port), address.size()) == 0;
 }
 
+// The kernel refuses a broadcast to a socket that has not asked for them.
+bool is_for_many(const SocketAddress& address) {
+  const UdpAddress to = from_sockaddr(*address.get());
+  if (to.ipv6) return to.ipv6->front() == 0xff;
+  const Descriptor probe(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return IN_MULTICAST(to.ip) ||
+         (::connect(probe.get(), address.get(), address.size()) != 0 && errno == EACCES);
+}
+
+// Those that are bound to the address's port, and to it or to every address.
+std::vector<inet_diag_msg> all_ends(const sockaddr_storage& to) {
+  using Address = std::array<std::uint32_t, 4>;
+  Address wanted{};
+  __be16 port = 0;
+  copy_end(to, port, wanted.data());
+  std::vector<inet_diag_msg> ends;
+  for (const int family : {AF_INET, AF_INET6}) {
+    if (family == AF_INET && to.ss_family != AF_INET) continue;
+    Request request(family, IPPROTO_UDP, NLM_F_DUMP);
+    request.body.id.idiag_sport = port;
+    for (const inet_diag_msg& end : ask_kernel(request)) {
+      const Address bound = std::to_array(end.id.idiag_src);
+      if (end.id.idiag_dport == 0 && (bound == Address{} || bound == wanted)) ends.push_back(end);
+    }
+  }
+  return ends;
+}
+
 // A socket that no process holds any longer has no inode, and passes for root's.
 bool is_held(const std::optional<inet_diag_msg>& end) { return end && end->idiag_inode != 0; }
 
@@ -132,12 +174,17 @@ bool has_unread_bytes(const Descriptor& socket) {
 }
 
 // A socket here that is bound to every address would pass for another machine's on the same port.
-std::size_t unread_datagram_bytes(const Descriptor& socket, const SocketAddress& reader) {
+DatagramQueues datagram_queues(const Descriptor& socket, const SocketAddress& reader) {
   Flow flow{IPPROTO_UDP, own_end(socket), {}};
   std::memcpy(&flow.to, reader.get(), reader.size());
-  if (!reaches_this_machine(reader)) return 0;
-  const std::optional<inet_diag_msg> end = far_end(flow);
-  return end ? end->idiag_rqueue : 0;
+  DatagramQueues queues;
+  if (!reaches_this_machine(reader)) return queues;
+  if (is_for_many(reader)) {
+    for (const inet_diag_msg& end : all_ends(flow.to)) queues.emplace(end.idiag_inode, end.idiag_rqueue);
+  } else if (const std::optional<inet_diag_msg> end = far_end(flow)) {
+    queues.emplace(end->idiag_inode, end->idiag_rqueue);
+  }
+  return queues;
 }
 
 bool has_reader_gone(const Descriptor& socket) {

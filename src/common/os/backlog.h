@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -13,9 +14,11 @@ namespace canopy::os {
 // Whether anything written to `socket` has yet to be taken by its reader. Of a TCP reader on another machine,
 // or in another network namespace, only what its kernel has not acknowledged can be seen.
 bool has_unread_bytes(const Descriptor& socket);
-// The size of the queue in which datagrams from `socket` to `reader` wait, with those of any other sender. It
-// is 0 for a reader on another machine, or in another network namespace.
-std::size_t unread_datagram_bytes(const Descriptor& socket, const SocketAddress& reader);
+// Their sizes, by the inodes of their sockets.
+using DatagramQueues = std::map<std::uint32_t, std::size_t>;
+// The queues in which datagrams from `socket` to `reader` wait, with those of any other sender. A broadcast
+// has several. One on another machine, or in another network namespace, cannot be seen.
+DatagramQueues datagram_queues(const Descriptor& socket, const SocketAddress& reader);
 
 // Whether the reader has closed its socket. One that has only shut down its sending side is still there,
 // though of a TCP reader that cannot be seen the two look alike.

@@ -212,6 +212,59 @@ TEST(Datagrams, APromptReaderThatAnotherSenderKeepsBusyGetsEveryEpoch) {
   }
 }
 
+TEST(Datagrams, APromptReaderGetsEveryEpochThoughAnotherSendersDatagramsOutweighThem) {
+  const os::Descriptor reader = os::bind_udp(os::parse_udp_address("127.0.0.1:0"));
+  std::int64_t now_ns = 0;
+  Broadcaster port(os::bound_address(reader), "!", [&] { return now_ns; });
+  Broadcaster compass(os::bound_address(reader), "", [] { return 0; });
+  for (int epoch = 0; epoch < 6; ++epoch) {
+    for (int k = 0; k < 8; ++k) compass.send("n");
+    now_ns += kNsPerSecond;
+    port.send("fix");
+    compass.send("n");
+    EXPECT_EQ(drain(reader), "nnnnnnnnfixn");
+    compass.send("n");
+    port.watch();
+    drain(reader);
+  }
+}
+
+TEST(Datagrams, WhatEarlierPortsLeftUnreadMakesNoLaterEpochOld) {
+  const os::Descriptor reader = os::bind_udp(os::parse_udp_address("127.0.0.1:0"));
+  std::int64_t now_ns = 0;
+  for (int left = 0; left < 8; ++left)
+    Broadcaster(os::bound_address(reader)).send(fmt::format("{:<900}", '!'));
+  Broadcaster port(os::bound_address(reader), "!", [&] { return now_ns; });
+  int timely = 0;
+  for (int epoch = 0; epoch < 40; ++epoch) {
+    now_ns += kNsPerSecond;
+    // A daemon has no fix in its first seconds.
+    port.send(fmt::format("{:<900}", epoch < 2 ? "!" : std::to_string(epoch)));
+    std::array<char, 8> text{};
+    if (::recv(reader.get(), text.data(), text.size() - 1, 0) <= 0 || text[0] == '!') continue;
+    EXPECT_GE(std::stoi(text.data()), epoch - 1);
+    ++timely;
+  }
+  EXPECT_GE(timely, 25);
+}
+
+TEST(Datagrams, AnyReaderOfABroadcastThatStallsFindsTwoEpochsAtMost) {
+  for (const std::size_t stalled : {0, 1}) {
+    std::vector<os::Descriptor> readers;
+    os::UdpAddress address = os::parse_udp_address("127.255.255.255:0");
+    for (int k = 0; k < 2; ++k)
+      address = os::bound_address(readers.emplace_back(os::bind_udp(address, os::PortUse::kShared)));
+    std::int64_t now_ns = 0;
+    Broadcaster port(address, "!", [&] { return now_ns; });
+    for (const char* epoch : {"1", "2", "3", "4", "5"}) {
+      now_ns += kNsPerSecond;
+      port.send(epoch);
+      drain(readers[1 - stalled]);
+    }
+    EXPECT_EQ(drain(readers[stalled]), "12!") << stalled;
+  }
+}
+
 // A port whose connections lie in a network namespace that the sending thread cannot see into.
 class RemoteReaders : public ::testing::Test {
  protected:

@@ -78,27 +78,27 @@ bool Broadcaster::Lag::is_too_long(bool has_unread, std::int64_t now_ns) {
   return now_ns - since_ns > kMostLagNs;
 }
 
-// Other senders may keep a prompt reader's queue from ever being empty. So a datagram counts as read once the
-// queue is shorter than it was with it. A reader that is behind must bring it back to what it was without.
+bool Broadcaster::watch() {
+  if (!destination_ || destination_->is_behind || !destination_->unread.oldest_ns()) return false;
+  destination_->unread.look(os::datagram_queues(socket_, destination_->address));
+  return destination_->unread.oldest_ns().has_value();
+}
+
+// A reader that is behind must read all, up to the last words.
 bool Broadcaster::keeps_up(Destination& reader) {
-  const std::size_t queued = os::unread_datagram_bytes(socket_, reader.address);
-  const bool has_unread =
-      queued > reader.queue_before && (reader.is_behind || queued >= reader.queue_after.value_or(SIZE_MAX));
-  if (!has_unread) {
-    reader.queue_before = queued;
-    reader.queue_after.reset();
-  }
-  const bool is_behind = reader.lag.is_too_long(has_unread, now_ns_());
+  reader.unread.look(os::datagram_queues(socket_, reader.address));
+  const std::optional<std::int64_t> oldest_ns = reader.unread.oldest_ns();
+  const bool is_behind = oldest_ns && (reader.is_behind || now_ns_() - *oldest_ns > kMostLagNs);
   if (!std::exchange(reader.is_behind, is_behind) && is_behind) send_datagram(reader, reader.last_words);
   return !is_behind;
 }
 
-// Notes the queue, and sends no empty text: gpsd would read no more after it.
+// Notes the queues, and sends no empty text: gpsd would read no more after it.
 void Broadcaster::send_datagram(Destination& reader, std::string_view text) {
   const os::SocketAddress& to = reader.address;
   if (!text.empty() && ::sendto(socket_.get(), text.data(), text.size(), 0, to.get(), to.size()) < 0)
     ++send_errors_;
-  if (!reader.queue_after) reader.queue_after = os::unread_datagram_bytes(socket_, to);
+  reader.unread.note_sent(os::datagram_queues(socket_, to), now_ns_());
 }
 
 void Broadcaster::send(std::string_view text) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/ports/admission.h"
+#include "daemon/ports/unread_datagrams.h"
 #include "os/offered_window.h"
 #include "os/socket.h"
 
@@ -51,6 +52,10 @@ class Broadcaster {
   bool send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text);
   // Goes on with text that a client's socket had no room for.
   void flush();
+  // Looks whether the last datagrams have been read. While it returns true, call it again within this time,
+  // or a reader that other senders keep busy may seem to be behind.
+  bool watch();
+  static constexpr std::int64_t kWatchPeriodNs = 50'000'000;
   ClientCounts counts() const { return {clients_.size(), dropped_, send_errors_}; }
 
  private:
@@ -69,10 +74,7 @@ class Broadcaster {
   struct Destination {
     os::SocketAddress address;
     std::string last_words;
-    Lag lag{};
-    // Around the oldest datagram that may be unread.
-    std::size_t queue_before = 0;
-    std::optional<std::size_t> queue_after{};
+    UnreadDatagrams unread{};
     bool is_behind = false;
   };
 

@@ -96,8 +96,9 @@ class Relay {
       port_.send(undated_sentences(undated_count_++));
       undated_due_ns_ = os::boottime_ns() + kNsPerSecond;
     }
-    poller_.wait_until(std::min(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns(),
-                                os::monotonic_ns() + kNsPerSecond));
+    poller_.wait_until(
+        std::min(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns(),
+                 os::monotonic_ns() + (port_.watch() ? Broadcaster::kWatchPeriodNs : kNsPerSecond)));
     sequencer_.note_slew(os::slewed_ns());
     sequencer_.advance(os::boottime_ns());
     // A reader sets its clock by these, so an epoch has its date only from its end until the next is due.
