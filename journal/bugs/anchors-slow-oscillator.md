@@ -14,4 +14,8 @@ asked its correlator for a Doppler shift of over 1 MHz, which no correlator take
 **Cost:** 0.2 m for a usual oscillator, in two rounds.
 
 **What failed:** The second test seemed to fail without the first fix, but only because it threw either way. It passes without that fix, and without the ride's term too,
-so each of those has a test of its own. The reach of a peer still takes 200 ppm as the limit.
+so each of those has a test of its own. The reach of a peer took 200 ppm as the limit too.
+
+## The same for peers
+
+A peer 210 m away and 580 ppm fast had a chain of ranges of 162 m. The allowance now follows the measured rate, plus one step. `FastPeer.IsNoFurtherAway…` fails without that. Oscillators within 100 ppm of each other are not affected, and a peer's first exchanges still assume 200 ppm.

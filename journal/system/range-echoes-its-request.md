@@ -54,4 +54,4 @@ in their status, and the others no problem.
 ## Limits
 
 The date of a foreign stamp rests on the radio starting one exchange in sixteen within 40 ms. One that always waits for longer gets dates that are too old by its shortest wait.
-A count that leaps ahead by under 0.5 s, while results are at least as late, gets dates that are as much too fresh for two seconds.
+A count that leaps ahead by under [0.1 s](../bugs/known-17-leaping-count.md), while results are at least as late, gets dates that are as much too fresh for two seconds.

@@ -126,6 +126,13 @@ TEST(StampClock, NoBacklogPassesForFresh) {
   }
 }
 
+// A radio that has become busy, and starts each exchange that much after its request, gives the same results.
+TEST(StampClock, ACountThatLeapsAheadInABacklogDatesNoRangeTooFresh) {
+  const Dates dates =
+      dates_of({.late_ns = backlog(0, 0.5), .restart_at = ns_of(20), .restart_ns = ns_of(20.4)});
+  EXPECT_EQ(dates.worst_ns, 0);
+}
+
 TEST(StampClock, ABacklogOutlastsTenMinutesOfWraps) {
   expect_right_dates({ns_of(7), kUwbWrapNs, backlog(40, 10)}, 600);
 }

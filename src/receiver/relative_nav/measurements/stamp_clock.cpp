@@ -5,12 +5,9 @@ namespace {
 
 // A distance's own time, and the oscillator's reading after a step, are good to this.
 constexpr LocalNs kCoarseNs = 50 * kNsPerMs;
-// A stamp that is further after its request than this is more likely that of a count which has leapt ahead,
-// than that of a busy radio.
-constexpr LocalNs kBusyStartNs = 500 * kNsPerMs;
-// If no exchange seems to start sooner than this after its request, the count is ahead. It leaves room for
-// the pipes to a driver.
-constexpr LocalNs kQuickestStartNs = 100 * kNsPerMs;
+// A stamp that is further after its request may be that of a count which has leapt ahead, as well as that of
+// a busy radio. It leaves room for the pipes to a driver.
+constexpr LocalNs kLatestStartNs = 100 * kNsPerMs;
 // A distance that echoes its request and takes longer may have waited at either end of its exchange.
 constexpr LocalNs kLongestUnstatedNs = kNsPerSecond;
 // Stamps that are said to be the oscillator's, and are older than this on arrival, are not believed.
@@ -38,9 +35,9 @@ std::optional<LocalNs> StampClock::date(const hal::RangingResult& result, LocalN
   const LocalNs asked = *result.token;
   const LocalNs earliest = bracket_.earliest_of_last();
   const auto is_possible = [&](LocalNs at) {
-    return at >= asked - hal::kReadingErrorNs && at <= std::min(latest, asked + delay_ns + kBusyStartNs);
+    return at >= asked - hal::kReadingErrorNs && at <= std::min(latest, asked + delay_ns + kLatestStartNs);
   };
-  const bool fits = is_possible(result.sent) && result.sent - earliest <= delay_ns + kQuickestStartNs;
+  const bool fits = is_possible(result.sent);
   judge(fits);
   if (fits && !is_foreign()) return result.sent;
   // The oscillator has stepped back since the request.
