@@ -10,6 +10,12 @@ namespace canopy::pool {
 // A standing antenna's echoes hardly change, so they leave at least this error in any average.
 inline constexpr double kLeastLastingM = 3;
 
+// Above the ellipsoid.
+struct SignalHeight {
+  double height_m = 0;
+  double sigma_m = 0;
+};
+
 // The part of a trial in which a receiver's signal stands out most from its usual place.
 struct Stray {
   double apart_m = 0;
@@ -23,13 +29,9 @@ struct SignalPlace {
   // One that covers the tails, whichever satellites are reflections. None if too few satellites vouch for it.
   std::optional<double> overbound_m{};
   std::optional<Stray> stray{};
+  std::optional<SignalHeight> height{};  // of its solo fixes
 };
 using SignalPlaces = std::map<DeviceId, SignalPlace>;
-// Above the ellipsoid.
-struct SignalHeight {
-  double height_m = 0;
-  double sigma_m = 0;
-};
 using SignalHeights = std::map<DeviceId, SignalHeight>;
 using Logs = std::map<DeviceId, std::vector<hal::GridRecord>>;
 

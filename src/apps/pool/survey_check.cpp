@@ -16,6 +16,8 @@ constexpr double kSigmas = 5;
 // A solo height is so rough that more would name few slips. A sound receiver's place is left out once in
 // 2,000 times.
 constexpr double kHeightSigmas = 3.5;
+// A wrong scale must show in several pairs, so each gets less allowance for the heights that it may span.
+constexpr double kScaleRiseSigmas = 1.5;
 // A height that passes is known to no better than this, at the risk of a fix.
 constexpr double kBoundSigmas = 5.33;
 constexpr double kFeetPerMetre = 3.28084;
@@ -29,9 +31,24 @@ struct Pair {
   double surveyed_m;
   double seen_m;
   double tolerance_m;
+  double most_rise_m;  // that `surveyed_m` may still hold, where only the signals give the heights
+
+  // If the survey is `scale` times too long.
+  double misfit_m(double scale = 1) const {
+    const double longest_m = surveyed_m / scale;
+    const double shortest_m = std::sqrt(std::max(0.0, square(longest_m) - square(most_rise_m)));
+    return std::max({0.0, shortest_m - seen_m, seen_m - longest_m});
+  }
 };
 
-std::vector<Pair> pairs_of(const Trial& trial, const SignalPlaces& places) {
+double most_rise_m(const SignalPlace& a, const SignalPlace& b, double sigmas) {
+  if (!a.height || !b.height) return 0;
+  return std::abs(a.height->height_m - b.height->height_m) +
+         sigmas * std::hypot(a.height->sigma_m, b.height->sigma_m);
+}
+
+std::vector<Pair> pairs_of(const Trial& trial, const SignalPlaces& places,
+                           double rise_sigmas = kHeightSigmas) {
   std::vector<Pair> pairs;
   for (const Receiver& a : trial.receivers) {
     for (const Receiver& b : trial.receivers) {
@@ -42,7 +59,8 @@ std::vector<Pair> pairs_of(const Trial& trial, const SignalPlaces& places) {
       const SignalPlace& to = places.at(b.id);
       pairs.push_back({a.id, b.id, std::sqrt(std::max(0.0, square(*distance_m) - square(rise_m))),
                        (to.position_m - from.position_m).norm(),
-                       kSigmas * std::hypot(from.sigma_m, to.sigma_m) + 2 * trial.site.limit_m});
+                       kSigmas * std::hypot(from.sigma_m, to.sigma_m) + 2 * trial.site.limit_m,
+                       a.up_m && b.up_m ? 0 : most_rise_m(from, to, rise_sigmas)});
     }
   }
   return pairs;
@@ -74,9 +92,7 @@ std::pair<DeviceId, std::size_t> commonest(std::span<const Pair> pairs) {
 }
 
 std::vector<Pair> contradicted(std::vector<Pair> pairs, double scale = 1) {
-  std::erase_if(pairs, [&](const Pair& pair) {
-    return std::abs(pair.surveyed_m / scale - pair.seen_m) <= pair.tolerance_m;
-  });
+  std::erase_if(pairs, [&](const Pair& pair) { return pair.misfit_m(scale) <= pair.tolerance_m; });
   return pairs;
 }
 
@@ -253,7 +269,7 @@ std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen) {
   // it.
   if (std::vector<std::string> strays = remove_strays(trial, seen); !strays.empty()) return strays;
   const SignalPlaces places = sharpened(trial, seen);
-  if (const std::optional<double> scale = wrong_scale(pairs_of(trial, places))) {
+  if (const std::optional<double> scale = wrong_scale(pairs_of(trial, places, kScaleRiseSigmas))) {
     for (const Receiver& receiver : trial.receivers) forget_place(trial, receiver.id);
     return {fmt::format(
         "the survey's scale is wrong: its distances are {:.2g} times those between the receivers' signals. "

@@ -82,6 +82,22 @@ TEST_F(SurveyCheck, NamesAnAntennaThatWasElsewhereForAPartOfTheTrial) {
   EXPECT_THAT(remove_slips(trial, places), IsEmpty());
 }
 
+TEST_F(SurveyCheck, TakesStraightDistancesInATowerWhoseHeightsOnlyTheSignalsGive) {
+  for (auto& [id, offset_m] : offsets_m) {
+    offset_m.z() = 25.0 * (5 * id % 12);
+    places[id].height = {offset_m.z() + (id % 2 == 0 ? 20 : -20), 20};
+  }
+  EXPECT_THAT(slips(false), IsEmpty());
+}
+
+TEST_F(SurveyCheck, NamesFeetOnALevelSiteWhoseHeightsOnlyTheSignalsGive) {
+  for (auto& [id, offset_m] : offsets_m) {
+    offset_m *= 3.28;
+    places[id].height = {id % 2 == 0 ? 20.0 : -20.0, 20};
+  }
+  EXPECT_THAT(slips(false), ElementsAre(HasSubstr("not feet")));
+}
+
 TEST_F(SurveyCheck, NamesAWrongSign) {
   offsets_m[2].y() *= -1;
   EXPECT_THAT(slips(), ElementsAre(HasSubstr("receiver 2's")));
