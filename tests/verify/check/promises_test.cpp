@@ -162,6 +162,10 @@ TEST_F(Promises, AnAnswerIsOwedUnderAFaultTooMildToStopAStart) {
   EXPECT_THAT(check_under("slow_cpu", 0, 0), IsEmpty());
   EXPECT_THAT(check_under("sample_gap", 0, 20), ElementsAre(promise::kAnswers));
   EXPECT_THAT(check_under("sample_gap", 0, 21), IsEmpty());
+  EXPECT_THAT(check_under("kill", 0, 0), IsEmpty());
+  EXPECT_THAT(check_under("pause", 0, 0), IsEmpty());
+  device().truth[kAt].covered = false;
+  EXPECT_THAT(check_under("slow_cpu", 4, 0), IsEmpty());
 }
 
 TEST_F(Promises, ARunWhollyOutsideTheEnvelopeIsNotCalledSound) {

@@ -62,6 +62,7 @@ bool has_open_sky(const TruthLine& truth) {
 bool may_stop_a_start(const EventInfo& event) {
   constexpr double kMildFactor = 4;
   constexpr double kMildGapMs = 20;
+  if (event.kind == "kill" || event.kind == "pause") return true;
   if (event.kind == "slow_cpu") return event.factor <= 0 || event.factor > kMildFactor;
   return event.kind == "sample_gap" && (event.counted_gap_ms <= 0 || event.counted_gap_ms > kMildGapMs);
 }
@@ -146,15 +147,15 @@ void DeviceHistory::add_output(OutputLine output) {
   }
 }
 
-// Without ephemerides, samples or CPU, a device may never find the time under any sky.
+// Without ephemerides, a true assistance, samples or CPU, a device may never find the time under any sky.
 bool DeviceHistory::owes_answer(const TruthLine& truth) const {
   const auto at_s = static_cast<double>(truth.epoch - run_.start_epoch);
   const auto hinders = [&](const EventInfo& event) {
     return may_stop_a_start(event) && drew(event, device_) && event.at_s < at_s + 1 &&
            at_s < event.at_s + event.for_s + kEligibleAgeS;
   };
-  return has_ephemerides_ && truth.running && truth.age_s >= kEligibleAgeS && has_open_sky(truth) &&
-         std::ranges::none_of(run_.events, hinders);
+  return has_ephemerides_ && truth.running && truth.covered && truth.age_s >= kEligibleAgeS &&
+         has_open_sky(truth) && std::ranges::none_of(run_.events, hinders);
 }
 
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
