@@ -48,6 +48,21 @@ bool have_most_lost_signal(const Inbox& inbox) {
   return 4 * std::ranges::count_if(grids, Monitor::is_witness, &NamedGrid::grid) < std::ssize(grids);
 }
 
+// After a step of the oscillator that the assistance has shown, ranging and the peers' references still give
+// the old rate for an epoch or two. A device that took it would never get the step again.
+bool would_undo_step(const PeerAid& aid, const Tracker& tracker, Epoch epoch) {
+  // The carrier's offset takes up a smaller error, and the solutions follow the code's run.
+  constexpr double kFollowedHz = 400;
+  const hal::Assistance& assistance = tracker.assistance();
+  const auto excess_hz = [&](const Reference& reference) {
+    const double beyond_ppm =
+        std::abs(reference.clock_rate * 1e6 - assistance.frequency_ppm) - assistance.frequency_limit_ppm;
+    return beyond_ppm * 1e-6 * gnss::kCarrierHz - assistance.tuner_limit_hz;
+  };
+  return tracker.proven() && excess_hz(tracker.clock(epoch)) < kRetuneBeyondHz &&
+         excess_hz(aid.reference) > kFollowedHz;
+}
+
 Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
   const bool hears_fixes = std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
     return named->grid.lock_state == LockState::kConfirmed;
@@ -162,6 +177,7 @@ void Steering::prepare(const FusionInput& input, const Inbox& inbox) {
   if (aid && tracker_.time().ignores_peer(
                  aid->reference.since_middle_s(tracker_.clock(aid->reference.epoch).middle)))
     aid.reset();
+  if (aid && would_undo_step(*aid, tracker_, context_.epoch)) aid.reset();
   if (aid && (searches_.rules_out(aid->carried_m_s) || own_ride_against(input, aid->carried_m_s)))
     aid.reset();
   aid_ = aid && aid->lock_state == LockState::kConfirmed ? Aid::kGiven : expected_aid(input, inbox);

@@ -202,6 +202,14 @@ TEST(Aiding, ByPeersWithoutTheTimeDoesNotReplaceAProvenReference) {
   EXPECT_GT(verdict.tally.fixes, 125U);
 }
 
+// Their references still have the old rate. Following those ended all fixes at the step.
+TEST(Aiding, DoesNotUndoAStepOfTheRateThatTheAssistanceHasShown) {
+  const auto verdict =
+      run(kGps, 24, R"(venue = [{devices = 8, cn0_dbhz = [21, 25], radius_m = 50, churn_per_min = 0}]
+    event = [{kind = "clock_jump", at_s = 12.48, jump_ppm = -0.826}])");
+  EXPECT_GT(verdict.tally.fixes, 110U);
+}
+
 TEST(CheapClocks, DoNotStall) {
   const auto verdict = run(kGps, 45, R"(clock = {offset_ppm = [-50, 50], ramp_ppb_s = [-8, 8]}
     assist = {time_ms = 100}
