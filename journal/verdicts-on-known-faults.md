@@ -12,18 +12,18 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K3 | A restart in a partition forgets the sound neighbours | Mended | `FormerCrowds` is still not stored, but under ten peers narrow no bound, and more need the own signal's confirmation. Aimed runs with restarts had no wrong fix. K53 has the false claims that remain | [Beacons](position/what-beacons-can-bound.md#an-aimed-search) |
 | K4 | Twins were offered as excuses for covered wrong fixes | Open | The scenarios of five rows keep their bounds, though K54 has a new case. The sixth is K51, and its row says that it breaks the contract | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
 | K5 | The roll call's counts had a risk of 1e-3 | Open | They now share 1e-9. A crowd that has only just come is still uncounted, and nothing was tried for that | [Roll call](bugs/auditor-09-roll-call-undercounts.md) |
-| K6 | The repeater's test is a margin, and not derived from the risk | Open | Not tried. Other holes in that test were mended | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
+| K6 | The repeater's test is a margin, and not derived from the risk | Open | Its fourth step was not changed. An aimed search broke its first step with several rides, which is mended | [Several rides](bugs/several-rides-under-a-repeater.md) |
 | K7 | Without GPS, a repeater makes claims false | Mended | A place that may echo its aim clears nobody. Faint grids are still taken at their word, though no run shows harm | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
-| K8 | A small listed group, spoofed from its start, meets a crowd | Open | Not tried. It is outside the envelope, and has no row in the known issues | [Pair](bugs/known-pair-200-pair-meets-a-crowd.md) |
-| K9 | The geometry's bound rests on incomplete searches | Open | A hunt found one more false lever, which is mended. A false `sound_lever` is untraced | [Flipped walker](bugs/hunt-false-lever-flipped-with-a-partner.md) |
+| K8 | A small listed group, spoofed from its start, meets a crowd | Open | It still shows, outside the envelope. Its twin shows that no fix closes the kind. It has a row and an expected failure | [Pair](bugs/known-pair-200-pair-meets-a-crowd.md) |
+| K9 | The geometry's bound rests on incomplete searches | Open | Three more false levers were found, and are mended. The searches are still not exhaustive, and one false `sound_lever` at 30abb6bd was not run again | [Below a tower](bugs/false-levers-below-a-tower.md) |
 | K10 | A faint rider states its pool's velocity | Mended | The own carriers must now favour that velocity by 20 to 1. That is evidence and no proof, and the case that vanished was never traced | [Leaving train](bugs/rider-01-a-leaving-trains-velocity.md) |
-| K11 | `confidence` is too high outside concrete too | Open | It now falls for a device that may have left its pool. Faults that no residual shows have a row. The two hunts were not traced | [Leaving train](bugs/rider-01-a-leaving-trains-velocity.md) |
+| K11 | `confidence` is too high outside concrete too | Open | It now falls for a device that may have left its pool, or whose peers put it elsewhere. A sweep's overclaim was a storm. Faults that no residual shows have a row. The two hunts were not traced | [Sweep](bugs/sweep-peers-undo-a-step-of-the-rate.md#confidence-under-several-skies) |
 | K12 | A storm breaks bounds until a roof's statement comes | Mended | Every bound without an all-clear allows for the steepest storm | [No statement](bugs/auditor-07-storm-without-a-statement.md) |
 | K13 | A roof with a wrong height signs false all-clears | Mended | The statement no longer depends on that height | [Wrong height](bugs/all-clear-from-a-wrong-height.md) |
-| K14 | Steps of an oscillator shorten ranges | Open | Three runs at -580 ppm broke nothing, but the code still assumes 200. A step in an anchor's first rounds was not tried | [Suspicions](bugs/suspected-bounds-that-held.md) |
-| K15 | A vague second jump, sloping barometers, and a pool on sidelobes | Open | The slope broke nothing on three seeds. The other two were not tried | [Suspicions](bugs/suspected-bounds-that-held.md) |
+| K14 | Steps of an oscillator shorten ranges | Open | Mended once a peer's rate is measured. Its first exchanges still assume 200 ppm, and a step in an anchor's first rounds was not tried | [Slow oscillator](bugs/anchors-slow-oscillator.md#the-same-for-peers) |
+| K15 | A vague second jump, sloping barometers, and a pool on sidelobes | Open | The slope and the sidelobes broke nothing on three seeds each. The second jump, which is outside the envelope, was not tried | [Suspicions](bugs/suspected-bounds-that-held.md) |
 | K16 | Late samples pass as timely | Open | Mended where a time service keeps the clock, though a tester reports no such guard on a machine that has slept. Without one it is an expected failure. The 3 to 6 ms of a new slew were not tried | [Late samples](bugs/open-samples-late-from-the-start.md) |
-| K17 | A ranging count that leaps dates ranges too fresh | Open | Not tried, and it has no row | [Suspicions](bugs/suspected-bounds-that-held.md) |
+| K17 | A ranging count that leaps dates ranges too fresh | Mended | A stamp counts only up to 100 ms after its request | [Leaping count](bugs/known-17-leaping-count.md) |
 | K18 | A member can have an anchor's id | Mended | The id is reserved, and devices drop such an anchor | [Anchor's id](bugs/member-with-an-anchors-id.md) |
 | K19 | `floor` stays wrong | Open | Guesses are no longer named. A barometer that is a whole storey off still gives a wrong one | [Floors](bugs/known-19-floors-that-were-guesses.md) |
 
@@ -87,4 +87,4 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K58 | A key from an old backup is refused | Open | Dated terms mend it, unless the clock has gone back too | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
 | K59 | A stalled remote reader gets old fixes | Open | The offered window limits long JSON lines to a few. NMEA is as before | [Stalled reader](bugs/open-stalled-reader-on-another-machine.md) |
 | K60 | gpsd keeps a dead service's fix | Open | A third process takes it back, unless the whole cgroup goes. No live systemd was tried | [gpsd](bugs/known-22-gpsd-keeps-the-fix-of-a-dead-service.md) |
-| K61 | A lone device in concrete is too confident | Open | Neither proposed cure was tried | [Concrete](bugs/journal-32-alone-in-concrete.md) |
+| K61 | A lone device in concrete is too confident | Open | The peaks' width tells the venues apart only in part, and no estimator was built on it | [Concrete](bugs/journal-32-alone-in-concrete.md) |

@@ -17,5 +17,14 @@ The percentile fell to 6 Hz, and one device was still 100 Hz off. The sum is now
 **Tests:** That test, unchanged, and `Slice.ReadsTheDopplerShiftOfBlocksThatStraddleChangingBits`.
 
 **Measured again at 182d96dd,** on the same 64 devices. After a step of 0.25 ppm, none lacks a velocity, and one fix has a shift 15 Hz off. A step of 0.11 ppm is worse than was known. In the first whole window after it,
-46 devices have a shift 10 to 49 Hz off, and about half of the 64 state no velocity. The test of that step counts from the second window, and so passes. The cause was not traced.
-`Open.DopplerShiftsAreTrue…` is the expected failure: its 99th percentile is 30 Hz, against 8.
+46 devices have a shift 10 to 49 Hz off, and about half of the 64 state no velocity. The test of that step counts from the second window, and so passes.
+
+## The small step
+
+**Cause:** That window is 173 Hz off, and the signal shows on its third sidelobe. Each satellite's halves then read a frequency that means nothing. The fix added those residuals to the shifts, with the velocity and the climb that had been fitted to them.
+
+**Fix:** A sum with under half of its expected power, or with straying carriers, adds no residuals. A velocity that straying carriers give, and that is not stated, is left out of the shifts too. Nothing but the shifts changes.
+
+**Test:** `Doppler.ShiftsAreTrueInTheWindowAfter…` was the expected failure, with 30 Hz against 8. On three seeds of 16 devices, the fixes with a shift over 10 Hz off fell from 73 to 2 before the climb was left out.
+
+**What failed:** Going by the fit's misfit alone. At a sidelobe's power the residuals fit their own large variances.

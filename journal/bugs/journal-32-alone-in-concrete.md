@@ -33,4 +33,7 @@ The corner is calibrated as a whole. Its bands are not, because all its devices 
 by more. No function of the residuals can be right in both, and `LikelyError.TheSameConfidencesAreTooLowInMilderConcrete` is the twin.
 
 We looked for other evidence. The spread of the satellites' C/N0 does not tell the venues apart: its median is 3.4, 3.5 and 3.3 dB. Neither does the age of the process matter: under 8 s the fixes from 0.6 said 72% and were 63%, and later 70% and 64%.
-The width of the GPS peaks, averaged over a minute, was not tried. It would add ten samples of the echoes, but none of the excess paths. Peers end the fault, since their scatter measures the venue. So would a venue that states its own harshness.
+Peers end the fault, since their scatter measures the venue. So would a venue that states its own harshness.
+
+We also measured the width of the GPS peaks, as their power 140 m to each side over their top, averaged over a minute for each of 16 devices. It was 0.366 to 0.402 at the corner, 0.354 to 0.381 in the milder venue, and 0.352 to 0.362 in a typical one.
+So the twin is not exact, though the first two overlap for most devices. We built no estimator on it: the whole difference is 4% of the width, it was measured only on the simulated front end's ideal peak, and it says nothing of the excess paths.

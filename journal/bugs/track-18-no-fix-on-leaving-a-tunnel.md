@@ -14,3 +14,6 @@ An oscillator whose rate ramps mostly costs a second window.
 
 **What failed,** on paper: Keeping the time through the tunnel. A step that the assistance cannot show would then go unseen until after the fix, and could name a wrong epoch or miss the deadline.
 We later [built that](../signal/time-through-a-tunnel.md), and it did name wrong epochs.
+
+**Measured again.** The test's availability fell from 78% at ef1c6463 to 34%: five of its eight riders now say `finding_time` for three seconds. Seeds 2 to 4 went from 75, 97 and 75% to 75% each.
+So the test's sky is the worst of the four. Which change cost it those seconds was not traced.

@@ -40,6 +40,15 @@ std::vector<double> credible_hz(std::vector<double> residuals_hz) {
   return residuals_hz;
 }
 
+// A strong signal that has left its Doppler cells keeps a little power in them, at frequencies that mean
+// nothing.
+bool may_be_on_sidelobes(const Sum& sum) {
+  double share = 0;
+  for (const std::size_t s : sum.solution.used)
+    share += sum.joint.images[s].power / sum.joint.images[s].expected_power;
+  return 2 * share < static_cast<double>(sum.solution.used.size()) || sum.solution.is_off_carriers();
+}
+
 // Whether most of the weight is in slices that were integrated over several data bits.
 bool is_coherent(Contributions contributions, const Joint& joint) {
   constexpr float kLeastGain = 1.5;
@@ -322,8 +331,9 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
   const Velocity velocity = velocity_of(setting, sums, sum);
   fix.velocity_enu_m_s = velocity.enu_m_s;
   fix.set_known_velocity(velocity.knows_level, velocity.knows_climb);
-  const std::vector<double> residuals_hz =
-      velocity.is_outrun ? std::vector<double>(solution.used.size()) : credible_hz(solution.residuals_hz);
+  const std::vector<double> residuals_hz = velocity.is_outrun || may_be_on_sidelobes(sum)
+                                               ? std::vector<double>(solution.used.size())
+                                               : credible_hz(solution.residuals_hz);
   for (std::size_t i = 0; i < solution.used.size(); ++i) {
     const Satellite& satellite = setting.sky[solution.used[i]];
     fix.satellites.push_back(read_satellite(

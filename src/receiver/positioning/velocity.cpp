@@ -126,6 +126,11 @@ Velocity velocity_of(const Setting& setting, const Sums& sums, const Sum& sum) {
   velocity.knows_climb = knows_climb(setting, sums, velocity.enu_m_s.z());
   velocity.doppler_m_s = velocity.enu_m_s;
   if (velocity.knows_level || velocity.is_outrun) return velocity;
+  // A fit to carriers that stray from it is no better guess than the velocity at which they were sought.
+  if (sum.solution.is_off_carriers()) {
+    velocity.doppler_m_s.head<2>() -= sum.solution.velocity_m_s;
+    if (!velocity.knows_climb) velocity.doppler_m_s.z() = 0;
+  }
   if (const std::optional<Vec2> own_m_s = apart_from_pool_m_s(setting, sums, sum)) {
     velocity.doppler_m_s.head<2>() = *own_m_s;
     velocity.is_outrun = true;

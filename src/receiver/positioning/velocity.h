@@ -7,8 +7,8 @@ namespace canopy::device {
 
 struct Velocity {
   Vec3 enu_m_s = Vec3::Zero();  // known or not
-  // The satellites' Doppler shifts are referred to this one. It differs if the velocity is the pool's and is
-  // not known, and the own carriers favour another.
+  // The satellites' Doppler shifts are referred to this one. It differs where the velocity is not known, and
+  // the carriers speak against it.
   Vec3 doppler_m_s = Vec3::Zero();
   bool is_outrun = false;  // the sums' Doppler shifts are of another velocity
   bool knows_level = false;

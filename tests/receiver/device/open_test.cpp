@@ -183,7 +183,7 @@ TEST(Open, StrongLoneDevicesSoonHaveFixesAfterARideOfOneSecond) {
   testing::expect_failure("fixing", [&] { EXPECT_GT(fixing, 0.99); });
 }
 
-TEST(Open, DopplerShiftsAreTrueInTheWindowAfterASmallStepOfTheOscillator) {
+TEST(Doppler, ShiftsAreTrueInTheWindowAfterASmallStepOfTheOscillator) {
   const check::Tally tally = run(R"(duration_s = 24
       systems = ["G", "C"]
       assist = {follows = false, position_m = 3000, time_ms = 200, frequency_ppm = 2}
@@ -191,8 +191,7 @@ TEST(Open, DopplerShiftsAreTrueInTheWindowAfterASmallStepOfTheOscillator) {
       event = [{kind = "clock_jump", at_s = 21.5, jump_ppm = 0.11}])",
                                  true, {}, {.from_s = 22, .to_s = 23});
   const double error_hz = tally.doppler_hz.percentile(99);
-  EXPECT_LT(error_hz, 50);
-  testing::expect_failure("error_hz", [&] { EXPECT_LT(error_hz, 8); });
+  EXPECT_LT(error_hz, 8);
 }
 
 // Four devices in two side rooms stay behind. A window that follows the train loses their own carriers.
