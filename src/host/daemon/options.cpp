@@ -214,6 +214,7 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   }
   s.sample_delay_s = options.sample_delay_s.value_or(0);
   s.peers = other_peers(typed, options.id);
+  s.is_only_peer = s.peers.empty() && !typed.peers.empty();
   for (const frontend::Neighbour& peer : s.peers) {
     if (!peer.address.ipv6 || options.solo || os::parse_udp_address(options.udp).ipv6) continue;
     throw InputError(

@@ -35,8 +35,8 @@ SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Fee
             : settings.sensors.empty() ? Boot{}
                                        : Boot::present()),
       requests_(open_stream(settings.ranging_requests, O_WRONLY | O_CREAT | O_APPEND)) {
-  // Without --peers, the sensors have yet to bring the list.
-  feeder_.set_neighbours(settings.peers, !settings.peers.empty() || settings.sensors.empty());
+  // Without --peers, any crowd may be near, whether or not sensors will bring a list of it.
+  feeder_.set_neighbours(settings.peers, !settings.peers.empty() || settings.is_only_peer);
   std::error_code is_no_file;
   are_requests_piped_ = std::filesystem::is_fifo(settings.ranging_requests, is_no_file);
   if (lines_.is_followed_file()) find_earlier_list();

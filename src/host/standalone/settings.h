@@ -30,6 +30,7 @@ struct Settings {
   double link_range_m = 0;
   double ranging_partners = 0;
   std::vector<frontend::Neighbour> peers;
+  bool is_only_peer = false;  // --peers names this device and no other
   std::filesystem::path sensors;
   std::filesystem::path ranging_requests;
 

@@ -7,6 +7,7 @@
 #include "standalone/assistant.h"
 #include "store/reader.h"
 #include "support.h"
+#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -297,13 +298,14 @@ TEST_F(Daemons, StartsWithoutGpsFromTheDefaultLimits) {
 TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpochAndOutlastsARestart) {
   generate(1, 60);
   const std::string source = "udp://" + own_address(10110);
-  const Words command = playing(1) + Words{"--solo",
-                                           "--nmea",
-                                           source,
-                                           "--galileo-codes",
-                                           file(1, ".galileo.txt"),
-                                           "--start-at",
-                                           std::to_string(standalone::wall_clock_unix_s())};
+  const Words unlisted = playing(1) + Words{"--solo",
+                                            "--nmea",
+                                            source,
+                                            "--galileo-codes",
+                                            file(1, ".galileo.txt"),
+                                            "--start-at",
+                                            std::to_string(standalone::wall_clock_unix_s())};
+  const Words command = unlisted + Words{"--peers", "1=127.0.0.1:4710"};
   Running daemon(command);
   watch(1);
   ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
@@ -358,9 +360,18 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpochAndOutlastsARestart) {
   EXPECT_TRUE(
       eventually([&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0) == 1; }));
   daemon.ending();
-  const Running restarted(command);
-  EXPECT_TRUE(eventually([&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0) == 3; }))
-      << restarted.printed();
+  Running restarted(command);
+  const auto mode = [&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0); };
+  EXPECT_TRUE(eventually([&] { return mode() == 3; })) << restarted.printed();
+
+  // Without the list it may have been spoofed in a crowd while it was down, and NMEA cannot state that bound.
+  ASSERT_TRUE(await(1, 1, is_fix));
+  restarted.signal(SIGKILL);
+  restarted.ending();
+  ASSERT_TRUE(await(1, 5, std::not_fn(is_fix)));
+  const Running in_any_crowd(unlisted);
+  ASSERT_TRUE(await(1, 2, is_fix)) << in_any_crowd.printed();
+  testing::expect_failure("mode()", [&] { EXPECT_EQ(mode(), 3); });
 }
 
 TEST_F(Daemons, OneWhoseFolderIsDeletedSaysSoAndExits) {

@@ -353,6 +353,18 @@ TEST_F(Sensors, OnlyTheListOfTheOptionsIsNeverOutOfDate) {
   EXPECT_TRUE(replaced.neighbours && !replaced.neighbours_are_exact);
 }
 
+TEST_F(Sensors, ADeviceWithoutSensorsExcludesACrowdOnlyByItsPeers) {
+  settings_.sensors.clear();
+  settings_.peers.clear();
+  for (const bool is_only_peer : {false, true}) {
+    settings_.is_only_peer = is_only_peer;
+    SensorFeed feed(settings_, warn_, feeder_, boot_);
+    const hal::Readings readings = at(feed, 1);
+    EXPECT_TRUE(readings.neighbours);
+    EXPECT_EQ(readings.neighbours_are_exact, is_only_peer);
+  }
+}
+
 TEST_F(Sensors, ALiveRunFollowsAFileThatIsWrittenAnewAtAnyLengthOrReplaced) {
   scratch_.write("sensors", live_height(1, 90, "dead"));
   SensorFeed feed(settings_, warn_, feeder_, boot_);
