@@ -38,6 +38,8 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
                 region.vertical_m, {.own_signal = Premise::OwnSignal::kSound})
         .places = {{.at_s = kMiddleS}};
   }
+  if (!setting.without_peers.empty())
+    state("checked_pool", verdict.bound.levels, {.own_signal = Premise::OwnSignal::kSound});
   // It takes the place of the count of wrong peers, so it must hold whoever is wrong.
   if (setting.vouched) state("vouched_pool", verdict.bound.levels, {});
   if (!setting.doubt.is_open) claims.limit("own_signal_sound", Quantity::kOwnSignalOffsetM, 0);
@@ -53,11 +55,12 @@ std::vector<DeviceId> heard_peers(const FusionInput& input) {
 }
 
 void state_wrong_peers(const FusionInput& input, const Setting& setting, hal::Claims& claims) {
+  const Premise premise = input.monitor.premise_of_count();
   const std::vector<integrity::WrongPeers::Rung>& rungs = setting.wrong_peers.rungs;
   for (std::size_t i = 0; i < rungs.size(); ++i) {
     const bool is_top = i + 1 == rungs.size();
     hal::Limit& limit = claims.limit(is_top ? "wrong_peers" : "wrong_peers_rung", Quantity::kWrongPeers,
-                                     static_cast<double>(rungs[i].count));
+                                     static_cast<double>(rungs[i].count), premise);
     limit.peers = heard_peers(input);
     limit.risk = is_top ? 0 : rungs[i + 1].chance;
   }

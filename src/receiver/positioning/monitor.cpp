@@ -403,7 +403,8 @@ void Monitor::claim(hal::Claims& claims, bool counts_peers) const {
   if (counts_peers && !repeater_.is_possible() && !strong_peers_.empty()) {
     const std::size_t most =
         std::max(witnesses_.wrong_peers.most(), integrity::fifth_of(witnesses_.neighbours));
-    claims.limit("no_repeater", hal::Quantity::kWrongPeers, static_cast<double>(most)).peers = strong_peers_;
+    claims.limit("no_repeater", hal::Quantity::kWrongPeers, static_cast<double>(most), premise_of_count())
+        .peers = strong_peers_;
   }
   if (!witnesses_.can_object()) {
     const double under_ten = std::nextafter(static_cast<double>(integrity::kEnvelope.sound_neighbours), 0.0);

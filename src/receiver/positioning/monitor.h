@@ -79,6 +79,12 @@ class Monitor {
   // Adds what it takes to be true in this epoch to the claims of an audit. Unless `counts_peers`, the bound
   // allows for all peers being wrong.
   void claim(hal::Claims& claims, bool counts_peers) const;
+  // By beacons, the bound of a sound signal rests on its own check of the pool, and on no count of wrong
+  // peers.
+  hal::Premise premise_of_count() const {
+    using Own = hal::Premise::OwnSignal;
+    return {.own_signal = witnesses_.is_discovered ? Own::kMoved : Own::kAny};
+  }
   // Whether a peer's grid must stay out of a pool that the bound rests on.
   bool sets_aside(DeviceId peer) const { return peer != self_ && repeater_.leaves_out(peer); }
   const integrity::RepeaterVerdict& repeater() const { return repeater_; }
