@@ -1,7 +1,9 @@
 // How far a receiver's own sensors say that it has left the place where they began.
 #pragma once
 
-#include "hal/hardware.h"
+#include <deque>
+
+#include "relative_nav/measurements/motion_gate.h"
 
 namespace canopy::pool {
 
@@ -18,7 +20,9 @@ class MoveMeter {
 
   Vec3 walked_m_ = Vec3::Zero();
   Vec3 climbed_m_ = Vec3::Zero();
-  std::optional<hal::BarometerSample> last_height_;
+  relative_nav::MotionGate gate_;
+  std::deque<hal::BarometerSample> heights_;
+  std::optional<hal::BarometerSample> last_height_;  // the median of those
   double farthest_m_ = 0;
 };
 

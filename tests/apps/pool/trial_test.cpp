@@ -85,6 +85,16 @@ TEST_F(TrialFile, AReceiverWhoseSensorsSayThatItMovesLosesItsPlaceInTheSurvey) {
   }
 }
 
+TEST_F(TrialFile, BadReadingsAreNoMove) {
+  dir_.write("log.jsonl",
+             sensor_log(0, 0) + R"({"at_ns":600000000000,"kind":"motion","east_m_s":65.535,"north_m_s":0}
+{"at_ns":600000000000,"kind":"barometer","height_m":43}
+{"at_ns":601000000000,"kind":"barometer","height_m":31}
+)");
+  Trial trial = read("", "offset_m = [0, 0, 0]\nsensors = 'log.jsonl'", "offset_m = [30, 0, 0]");
+  EXPECT_THAT(remove_movers(trial), ::testing::IsEmpty());
+}
+
 TEST_F(TrialFile, HeightsCountFromOneOriginWhateverEachRoughPosition) {
   const Trial trial = read("", "offset_m = [0, 0, 5]\nposition = [47.6, -122.34, 25]",
                            "offset_m = [0, 0, 45]\nposition = [47.6, -122.34, 70]");
