@@ -125,7 +125,7 @@ hal::BarometerSample parse_barometer(Object object, LocalNs at) {
   hal::BarometerSample sample{at, has(object, "pressure_pa")
                                       ? pressure_height_m(object, "pressure_pa")
                                       : number(object, "height_m", -kMaxHeightM, kMaxHeightM)};
-  sample.is_pressure_height = has(object, "pressure_pa");
+  sample.is_pressure_height = has(object, "pressure_pa") || has(object, "reference_height_m");
   // A pressure's error grows with the height over the reference, so it needs that reference's height.
   if (has(object, "reference_pressure_pa") || has(object, "reference_height_m")) {
     sample.reference_error_m = reference_error_m(object, sample.height_m);

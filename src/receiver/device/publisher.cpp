@@ -138,6 +138,7 @@ link::Message Publisher::durable_message() {
   // Only the log marks a provisional grid by its part. A message has a section for it.
   if (message.provisional_grid) message.provisional_grid->part = hal::kFirstPart;
   message.report = context_.neighbourhood.make_report(now());
+  message.datum = context_.neighbourhood.make_datum();
   message.requests.predictions = context_.navigator.records().needs_predictions();
   message.requests.searches = context_.navigator.has_new_find();
   message.requests.signal_blocks = context_.navigator.wanted_blocks();

@@ -422,7 +422,8 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   const Message for_guests{.grid = message.grid,
                            .report = message.report_for_guests,
                            .time_vote = message.time_vote,
-                           .ride_reach_m = message.ride_reach_m};
+                           .ride_reach_m = message.ride_reach_m,
+                           .datum = message.datum};
   state.desk.publish(encode_message(for_guests, stamp(now)), now);
   state.end.network.flush();
 }

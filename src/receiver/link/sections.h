@@ -19,6 +19,7 @@ enum class SectionType : std::uint32_t {
   kGuestPass = 8,
   kRangings = 9,
   kRideReach = 10,
+  kDatum = 11,
   // In bulk datagrams.
   kNoticeToOne = 16,
   kNoticeToAll = 17,

@@ -150,7 +150,8 @@ void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const 
     const Node& node = survey.node(slot);
     if (renewed[slot]) corrections_[slot] = {};
     if (renewed[slot] || !node.height_m) readings_[slot].reset();
-    if (node.height_m) follow_reading(slot, {*node.height_m, node.height_at}, misplaced[slot]);
+    if (node.height_m && node.reading_m)
+      follow_reading(slot, {*node.height_m, *node.reading_m, node.reading_at}, misplaced[slot]);
   }
   end_unfounded_levellings(survey);
   apply_corrections(survey);
@@ -163,7 +164,9 @@ void RelativeHeights::follow_reading(int slot, const Reading& reading, bool is_m
   const Reading last = std::exchange(readings_[slot], reading).value_or(reading);
   const double step_m = reading.height_m - last.height_m;
   Correction& correction = corrections_[slot];
-  if (std::abs(step_m) > std::max(kLeastStepM, kFastestLiftMS * std::abs(seconds(reading.at - last.at)))) {
+  // Weather that a reference follows moves only the raw reading, and a new datum only the height.
+  const double least_m = std::min(std::abs(step_m), std::abs(reading.raw_m - last.raw_m));
+  if (least_m > std::max(kLeastStepM, kFastestLiftMS * std::abs(seconds(reading.at - last.at)))) {
     correction = {correction.by_m - step_m, last.height_m + correction.by_m};
     if (is_misplaced) correction = {};
   } else if (correction.levelling != 0 && std::abs(step_m) > kMostClimbM) {
@@ -272,7 +275,10 @@ double BarometerClimb::rate_m_s() const {
 
 double BarometerClimb::leap_m() const {
   if (samples_.size() < 2 || rate_m_s() != 0) return 0;
-  const double change_m = samples_.back().height_m - samples_[samples_.size() - 2].height_m;
+  const auto height_m = [](const hal::BarometerSample& sample) {
+    return sample.height_m - sample.reference_error_m.value_or(0);
+  };
+  const double change_m = height_m(samples_.back()) - height_m(samples_[samples_.size() - 2]);
   return std::abs(change_m) > kMostClimbM ? change_m : 0;
 }
 

@@ -31,6 +31,7 @@ class RelativeHeights {
  private:
   struct Reading {
     double height_m = 0;
+    double raw_m = 0;  // on the barometer's own datum
     LocalNs at = 0;
   };
   // It has one of two reasons.

@@ -188,9 +188,15 @@ DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers,
 
 Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }
 
-bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now) {
-  const std::optional<Report> unpacked = unpack(report);
+Bytes Neighbourhood::make_datum() const {
+  const std::optional<Datum> datum = state_->survey.datum_to_state();
+  return datum ? pack_datum(*datum) : Bytes();
+}
+
+bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now, ByteView datum) {
+  std::optional<Report> unpacked = unpack(report);
   if (!unpacked || from == 0 || from == state_->survey.node(kSelf).id) return false;
+  unpacked->datum = unpack_datum(datum);
   state_->survey.add_report(from, *unpacked, now);
   const DeviceId self = state_->survey.node(kSelf).id;
   if (state_->session_places > 0 && std::ranges::count(unpacked->rangings, self, &Ranging::peer) > 0)
@@ -209,11 +215,13 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.stamp_check.run(state.survey, renewed.devices, times);
   state.own_delay.observe(times, instant);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
-  // The reference speaks for a reading, and not for a guess that has replaced it.
+  // The heights are already less the reference's error. It speaks for a reading, and not for a guess that has
+  // replaced it.
+  const bool has_reference = state.survey.reference_error_m().has_value();
+  const bool is_pressure = state.last_barometer.is_pressure_height && !has_reference;
   state.barometer_bias.advance(
       state.heights.heights_m()[kSelf],
-      state.heights.is_corrected(kSelf) ? std::nullopt : state.survey.reference_error_m(),
-      state.last_barometer.is_pressure_height);
+      has_reference && !state.heights.is_corrected(kSelf) ? std::optional(0.0) : std::nullopt, is_pressure);
   const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
@@ -250,9 +258,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const double leap_m = state.heights.is_corrected(kSelf) ? 0 : state.climb.leap_m();
   state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM) + square(leap_m));
   state.motion.height_doubt_m2 = bias.doubt_m2;
-  const std::optional<double> reference_error_m = state.survey.reference_error_m();
-  if (reference_error_m || !state.last_barometer.is_pressure_height)
-    state.heights.observe_own_error(bias.bias_m - reference_error_m.value_or(0), std::sqrt(bias.variance_m2));
+  if (!is_pressure) state.heights.observe_own_error(bias.bias_m, std::sqrt(bias.variance_m2));
 }
 
 void Neighbourhood::observe_height(double height_m, double sigma_m, double lasting_sigma_m) {

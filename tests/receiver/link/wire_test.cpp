@@ -65,6 +65,15 @@ TEST_F(Wire, AHostsReachGoesOnlyWithItsGrid) {
   EXPECT_EQ(received(sealed(header_of())).at(0).message.ride_reach_m, 40);
 }
 
+TEST_F(Wire, ADatumGoesOnlyWithItsReport) {
+  message = {.withholds_grid = true, .datum = {7}};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x60));
+  message = {.report = {1}, .datum = {7}};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x11, 1, 0xB1, 7));
+  befriend({kPeer});
+  EXPECT_THAT(received(sealed(header_of())).at(0).message.datum, ElementsAre(7));
+}
+
 // Release 0.3.0 sealed these. They must never change either.
 TEST_F(Wire, StoredDatagramsOpen) {
   const std::vector<Bytes> stored = {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "hal/hardware.h"
+#include "relative_nav/measurements/datum.h"
 
 namespace canopy::relative_nav {
 
@@ -28,6 +29,7 @@ struct Report {
   std::optional<double> height_m;
   std::vector<Ranging> rangings;
   bool foreign_timestamps = false;  // the sender's timestamps are not on its oscillator, whoever asks
+  std::optional<Datum> datum{};     // of the height. It is packed by itself
 };
 
 // The peer's reading minus this device's.

@@ -83,22 +83,47 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   }
   for (const hal::BarometerSample& sample : readings.barometer) {
     if (!std::isfinite(sample.height_m)) continue;
-    self.height_m = sample.height_m;
-    self.height_at = sample.at;
-    reference_error_m_ =
-        std::isfinite(sample.reference_error_m.value_or(0)) ? sample.reference_error_m : std::nullopt;
+    self.reading_m = sample.height_m;
+    self.reading_at = sample.at;
+    self.datum = {sample.is_pressure_height, std::isfinite(sample.reference_error_m.value_or(0))
+                                                 ? sample.reference_error_m
+                                                 : std::nullopt};
   }
   if (readings.assistance) {
     const double delay_s = readings.assistance->sample_delay_s.value_or(hal::kMostSampleDelayS);
     sample_delay_ns_ = std::llround(std::min(delay_s, hal::kMostSampleDelayS) * 1e9);
   }
-  if (std::abs(now - self.height_at) > hal::BarometerSample::kLifeNs) {
-    self.height_m.reset();
-    reference_error_m_.reset();
+  const bool has_ended = self.reading_m && std::abs(now - self.reading_at) > hal::BarometerSample::kLifeNs;
+  if (has_ended) {
+    self.reading_m.reset();
+    self.datum.reset();
   }
+  if (has_ended || !readings.barometer.empty()) shift_heights();
   known_foreign_ = readings.foreign_timestamps;
   judge_own_timestamps();
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
+}
+
+void Survey::shift_heights() {
+  std::vector<Datum> stated;
+  for (const Node& peer : std::span(nodes_).subspan(1)) {
+    if (peer.datum) stated.push_back(*peer.datum);
+  }
+  // Without a barometer, any datum serves that keeps the peers' heights.
+  const bool takes_peers = !nodes_[kSelf].datum && !stated.empty();
+  const DatumShifts shifts(
+      takes_peers ? Datum{2 * std::ranges::count(stated, true, &Datum::is_pressure) > std::ssize(stated)}
+                  : own_datum(),
+      stated);
+  for (Node& node : nodes_) {
+    const std::optional<double> shift_m = node.reading_m ? shifts.shift_m(node.datum) : std::nullopt;
+    node.height_m = node.reading_m && shift_m ? std::optional(*node.reading_m + *shift_m) : std::nullopt;
+  }
+}
+
+std::optional<Datum> Survey::datum_to_state() const {
+  const auto is_pressure = [](const Node& node) { return node.datum && node.datum->is_pressure; };
+  return own_datum().error_m || std::ranges::any_of(nodes_, is_pressure) ? nodes_[kSelf].datum : std::nullopt;
 }
 
 void Survey::judge_own_timestamps() {
@@ -169,8 +194,10 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
   if (report.at < node.last_reports.back()) return;
   if (report.at > node.last_reports.front()) {
     node.track.add(report.at, report.velocity_m_s, 1);
-    node.height_m = report.height_m;
-    node.height_at = report.at;
+    node.reading_m = report.height_m;
+    node.reading_at = report.at;
+    node.datum = report.datum;
+    shift_heights();
   }
   node.foreign_timestamps = report.foreign_timestamps;
   node.last_reports.back() = report.at;
@@ -187,7 +214,7 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
 Report Survey::take_report(LocalNs now) {
   const Node& self = nodes_[kSelf];
   Report report{
-      now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m, {}, self.foreign_timestamps};
+      now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.reading_m, {}, self.foreign_timestamps};
   for (OwnRanging& own : own_rangings_) {
     if (std::exchange(own.reported, true) && std::abs(now - own.arrived_at) >= kNsPerSecond) continue;
     Ranging& ranging = report.rangings.emplace_back(own.ranging);

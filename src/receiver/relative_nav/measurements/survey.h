@@ -30,8 +30,10 @@ struct Node {
   bool foreign_timestamps = false;  // by its own report
   bool refuted_timestamps = false;  // by the satellite signal
   DeadReckoning track;              // on its own oscillator
-  std::optional<double> height_m;
-  LocalNs height_at = 0;  // on its own oscillator
+  std::optional<double> reading_m;  // of its barometer
+  LocalNs reading_at = 0;           // on its own oscillator
+  std::optional<Datum> datum;
+  std::optional<double> height_m;  // that reading on this device's datum
 
   // The best of the two bases.
   std::int64_t time_base_ns() const { return base_ns.value_or(least_base_ns.value_or(0)); }
@@ -93,7 +95,9 @@ class Survey {
   bool may_have_left(int slot, LocalNs instant) const;
   const Node& node(int slot) const { return nodes_[slot]; }
   // By the reference barometer of this device's venue.
-  std::optional<double> reference_error_m() const { return reference_error_m_; }
+  std::optional<double> reference_error_m() const { return own_datum().error_m; }
+  // What peers need to know of this device's heights. Nothing while all barometers give plain heights.
+  std::optional<Datum> datum_to_state() const;
   // Of `to` above `from`, by their barometers' last readings.
   double rise_m(int from, int to) const;
   std::span<const Edge> edges() const { return edges_; }
@@ -112,6 +116,8 @@ class Survey {
     bool reported = false;
   };
 
+  Datum own_datum() const { return nodes_[kSelf].datum.value_or(Datum()); }
+  void shift_heights();
   int claim_slot(DeviceId id, LocalNs now);
   void judge_own_timestamps();
   void drop_own_ranges(double range_m);
@@ -137,7 +143,6 @@ class Survey {
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
   bool known_foreign_ = false;   // as the last readings said of this device's timestamps
   MotionGate motion_gate_;
-  std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
   std::vector<StrangerRange> stranger_ranges_;
