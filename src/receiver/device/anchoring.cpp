@@ -55,8 +55,10 @@ void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
       places = std::max(places - (is_crowd_ && answering() == 0 ? 0 : choice_.sessions()), 1);
   }
   std::erase_if(readings.ranging, [&](const hal::RangingResult& result) {
+    failure_value_.note(result);
     if (!listed_.contains(result.peer)) return false;
     ++results_;
+    if (failure_value_.is_in(result)) return true;
     if (const auto range_m = ranges_.add(result, now, assistance_)) {
       choice_.note_answer(result.peer, *range_m);
     } else {

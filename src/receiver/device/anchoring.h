@@ -7,6 +7,7 @@
 #include "device/anchor_exposure.h"
 #include "integrity/anchor_speed.h"
 #include "integrity/census.h"
+#include "relative_nav/measurements/failure_value.h"
 
 namespace canopy::device {
 
@@ -57,6 +58,7 @@ class Anchoring {
   std::shared_ptr<const bulletin::Venues> venues_;
   ListedAnchors listed_;
   hal::Assistance assistance_;
+  relative_nav::FailureValue failure_value_;
   AnchorRanges ranges_;
   AnchorChoice choice_;
   AnchorExposure exposure_;

@@ -266,6 +266,22 @@ TEST(Anchoring, SilentAnchorsTakeNoSessionOfACrowd) {
   }
 }
 
+TEST(Anchoring, ADriversFailureValueIsNoRange) {
+  bulletin::Venues venues(1);
+  for (DeviceId id = 100; id < 106; ++id) venues[0].anchors.anchors.push_back({id, gnss::to_ecef({})});
+  for (const double failed_m : {-10.0, -2.0, 0.1, 1.0, 10.0}) {
+    Anchoring anchors(true);
+    anchors.set_venues(std::make_shared<const bulletin::Venues>(venues));
+    anchors.begin(1, 2 * kNsPerSecond, {8, 0});
+    hal::Readings readings;
+    for (DeviceId id = 100; id < 106; ++id)
+      readings.ranging.push_back(
+          {.peer = id, .sent = kNsPerSecond, .distance_m = id < 104 ? id / 2.1 : failed_m});
+    anchors.take_from(readings, kNsPerSecond);
+    EXPECT_EQ(anchors.evidence(2 * kNsPerSecond, 0).discs.size(), 4) << failed_m;
+  }
+}
+
 TEST(AnchoredTwins, TenUnderALiarMeetALargerCrowd) {
   const Outcome outcome = run(with_anchors("open/ten_under_a_liar_meet_a_larger_crowd", 6));
   EXPECT_GT(outcome.covered_errors_over(300), 0);

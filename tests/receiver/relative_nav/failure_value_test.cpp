@@ -6,13 +6,14 @@
 namespace canopy::relative_nav {
 namespace {
 
-// How many ranges a device reports after these distances, each to another peer.
-std::size_t reported(const std::vector<double>& distances_m) {
+// How many ranges a device reports after these distances, to so many peers in turn.
+std::size_t reported(const std::vector<double>& distances_m, DeviceId peers = 99, bool has_site = false) {
   constexpr LocalNs kNow = 10 * kNsPerSecond;
   hal::Readings readings;
-  for (DeviceId peer = 2; const double distance_m : distances_m) {
+  if (has_site) readings.site = std::make_shared<hal::Site>();
+  for (DeviceId turn = 0; const double distance_m : distances_m) {
     hal::RangingResult& result = readings.ranging.emplace_back();
-    result.peer = peer++;
+    result.peer = 2 + turn++ % peers;
     result.token = result.sent = kNow - 100 * kNsPerMs;
     result.distance_m = distance_m;
   }
@@ -25,9 +26,31 @@ TEST(FailureValue, AConstantForManyPeersIsNoRange) {
   EXPECT_EQ(reported({1, 1, 1, 1, 1, 31.2, 1, 1, 1, 18.4, 1}), 2);
 }
 
-TEST(FailureValue, OpenNorAreItsFirstResults) {
-  const std::size_t ranges = reported({1, 1, 31.2});
-  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 1); });
+TEST(FailureValue, NorAreItsFirstResults) {
+  EXPECT_EQ(reported({1, 1, 31.2}), 1);
+  for (const double failed_m : {-10.0, -2.0, 0.1, double{0.1F}, 10.0, 100.0})
+    EXPECT_EQ(reported({131.2, failed_m, failed_m}), 1) << failed_m;
+  EXPECT_EQ(reported({65.535, 65.535, 65.535, 131.2}), 2);
+}
+
+TEST(FailureValue, NorIsItForOnePeerOrBesideANearOne) {
+  EXPECT_EQ(reported({31.2, 1, 30.7, 1, 1, -2, -3, 10}, 1), 2);
+  EXPECT_EQ(reported({2.3, 31.2, 2.1, 1, 2.2, 1}, 2), 4);
+}
+
+TEST(FailureValue, OpenNorIsALongOneWithAFraction) {
+  const std::size_t ranges = reported({131.2, 65.535, 130.7, 65.535}, 1);
+  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 2); });
+}
+
+TEST(FailureValue, ANearPeerCostsOneRange) {
+  EXPECT_EQ(reported({0.8, 1.3, 1, -0.2, 0.8}, 1), 4);
+  EXPECT_EQ(reported({19.6, 20, 20, 20.3}, 1), 4);
+}
+
+TEST(FailureValue, ASurveysDistancesAreConstants) {
+  EXPECT_EQ(reported({1, 12.3, 10, 1, 12.3, 10}, 3, true), 6);
+  EXPECT_EQ(reported({10, 10, 10, 10, 10, 10, 10, 10, 10}, 3, true), 9);
 }
 
 TEST(FailureValue, ARadioMayRoundToWholeMetres) {

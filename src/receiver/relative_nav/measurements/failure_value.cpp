@@ -1,6 +1,9 @@
 #include "relative_nav/measurements/failure_value.h"
 
+#include <algorithm>
 #include <set>
+
+#include "relative_nav/measurements/report.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -10,11 +13,46 @@ constexpr std::size_t kLeastPeers = 3;
 constexpr int kLeastResults = 8;
 // A radio that rounds to whole metres repeats its values too, but also gives the next ones.
 constexpr double kNearM = 1.5;
+// Most constants are error codes, or the least distance that the driver gives.
+constexpr double kShortM = 2;
+// Two ranges of one pair that follow each other mostly differ by less.
+constexpr double kScatterM = 3;
+// No radio that rounds to this or more makes a whole or a repeated distance remarkable.
+constexpr double kCoarseStepM = 0.25;
+
+// To the precision of a float, which a driver may have used.
+bool is_multiple(double distance_m, double step_m) {
+  return std::abs(std::remainder(distance_m, step_m)) < 1e-6;
+}
 
 }  // namespace
 
-void FailureValue::note(const hal::RangingResult& result) {
-  if (!result.distance_m || is_in(result)) return;
+bool FailureValue::is_in(const hal::RangingResult& result) const {
+  if (!result.distance_m) return false;
+  const double distance_m = *result.distance_m;
+  return distance_m == value_m_ ||
+         (looks_constant(result.peer, distance_m) && !is_borne_out(result.peer, distance_m));
+}
+
+bool FailureValue::looks_constant(DeviceId peer, double distance_m) const {
+  if (distance_m <= kShortM && is_multiple(distance_m, 1e-3)) return true;
+  const auto is_fine = [](const auto& kept) { return !is_multiple(kept.second, kCoarseStepM); };
+  const auto is_anothers = [&](const auto& kept) { return kept.first != peer && kept.second == distance_m; };
+  return (is_multiple(distance_m, 1) || std::ranges::any_of(distances_m_, is_anothers)) &&
+         std::ranges::any_of(distances_m_, is_fine);
+}
+
+// One error code does not bear out another.
+bool FailureValue::is_borne_out(DeviceId peer, double distance_m) const {
+  const auto last = std::find_if(distances_m_.rbegin(), distances_m_.rend(), [&](const auto& kept) {
+    return kept.first == peer && kept.second != distance_m &&
+           !(kept.second <= kShortM && is_multiple(kept.second, 1));
+  });
+  return last != distances_m_.rend() && std::abs(last->second - distance_m) <= kScatterM;
+}
+
+bool FailureValue::note(const hal::RangingResult& result) {
+  if (!result.distance_m || result.distance_m == value_m_ || !to_ranging(result)) return false;
   const double latest_m = *result.distance_m;
   if (distances_m_.size() == kKeptResults) distances_m_.pop_front();
   distances_m_.emplace_back(result.peer, latest_m);
@@ -22,11 +60,13 @@ void FailureValue::note(const hal::RangingResult& result) {
   int results = 0;
   for (const auto& [peer, distance_m] : distances_m_) {
     if (!(std::abs(distance_m - latest_m) <= kNearM)) continue;
-    if (distance_m != latest_m) return;
+    if (distance_m != latest_m) return false;
     peers.insert(peer);
     ++results;
   }
-  if (peers.size() >= kLeastPeers && results >= kLeastResults) value_m_ = latest_m;
+  if (peers.size() < kLeastPeers || results < kLeastResults) return false;
+  value_m_ = latest_m;
+  return true;
 }
 
 }  // namespace canopy::relative_nav

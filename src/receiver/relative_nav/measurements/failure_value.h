@@ -10,10 +10,15 @@ namespace canopy::relative_nav {
 
 class FailureValue {
  public:
-  void note(const hal::RangingResult& result);
-  bool is_in(const hal::RangingResult& result) const { return value_m_ && result.distance_m == value_m_; }
+  // True if this result shows which the constant is. Earlier ones with its distance have then failed too.
+  bool note(const hal::RangingResult& result);
+  // Whether the distance is that constant, or may be and its peer's last distance does not bear it out.
+  bool is_in(const hal::RangingResult& result) const;
 
  private:
+  bool looks_constant(DeviceId peer, double distance_m) const;
+  bool is_borne_out(DeviceId peer, double distance_m) const;
+
   std::deque<std::pair<DeviceId, double>> distances_m_;
   std::optional<double> value_m_;
 };

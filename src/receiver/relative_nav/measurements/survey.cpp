@@ -100,6 +100,7 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   }
   if (has_ended || !readings.barometer.empty()) shift_heights();
   known_foreign_ = readings.foreign_timestamps;
+  has_site_ = has_site_ || readings.site;
   judge_own_timestamps();
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
 }
@@ -146,9 +147,8 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   Node& self = nodes_[kSelf];
   std::optional<Ranging> ranging = to_ranging(result);
   if (!ranging || result.peer == self.id) return;
+  if (!is_surveyed(result) && failure_value_.note(result)) drop_own_ranges(ranging->range_m);
   if (has_failed(result)) return;
-  failure_value_.note(result);
-  if (has_failed(result)) return drop_own_ranges(ranging->range_m);
   const std::optional<LocalNs> began = stamp_clock_.date(result, now, sample_delay_ns_);
   judge_own_timestamps();
   if (!began || now - *began > kMostDelayNs) {

@@ -68,7 +68,9 @@ class Survey {
 
   void add_readings(const hal::Readings& readings, LocalNs now);
   // Whether a result has the distance that this device's driver gives for a failed exchange.
-  bool has_failed(const hal::RangingResult& result) const { return failure_value_.is_in(result); }
+  bool has_failed(const hal::RangingResult& result) const {
+    return !is_surveyed(result) && failure_value_.is_in(result);
+  }
   // The results so far that were not used, because nothing showed when their exchanges took place.
   std::uint64_t undated_rangings() const { return undated_rangings_; }
   void add_report(DeviceId from, const Report& report, LocalNs now);
@@ -118,6 +120,8 @@ class Survey {
 
   Datum own_datum() const { return nodes_[kSelf].datum.value_or(Datum()); }
   void shift_heights();
+  // At a site, a request is answered from the survey, whose distances are constants.
+  bool is_surveyed(const hal::RangingResult& result) const { return has_site_ && result.token; }
   int claim_slot(DeviceId id, LocalNs now);
   void judge_own_timestamps();
   void drop_own_ranges(double range_m);
@@ -138,6 +142,7 @@ class Survey {
   int most_rank_ = kUsualRank;
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
   FailureValue failure_value_;
+  bool has_site_ = false;
   StampClock stamp_clock_;
   std::uint64_t undated_rangings_ = 0;
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
