@@ -19,4 +19,4 @@
 ## Other constants
 
 A distance now counts as a failure once it has come eight times, to the last bit, from three peers or more, with no other within 1.5 m. The device then drops those that it holds. `FailureValue.*` tests that, and no run with such a driver was made.
-Peers keep those that were already reported, and a constant for one or two peers cannot be told from a steady radio that rounds. `FailureValue.Open…` shows the rest.
+Peers keep those that were already reported. [A later fix](pilot-03-failure-constant-counts-for-anchors.md) refuses most constants from their first result.
