@@ -32,8 +32,8 @@ class AnchorDriver {
       text += fmt::format("{{id = {}, place = {}}},", id, place(gnss::to_geodetic(ecef_of(id))));
     return text + "]\n";
   }
-  // From now on a thief has all of them beside the device. A distance of exactly 0 would be a failed
-  // exchange.
+  // From now on a thief has all of them about 0.1 m from the device. One constant for all would be a
+  // driver's for a failed exchange.
   void steal() { are_stolen_ = true; }
 
  private:
@@ -59,7 +59,7 @@ class AnchorDriver {
     const Vec3 here = device_.ecef(device_.oscillator().true_s(asked));
     line["kind"] = "ranging";
     line["sent_ns"] = line["at_ns"];
-    line["distance_m"] = are_stolen_ ? 0.1 : (ecef_of(line["peer"]) - here).norm();
+    line["distance_m"] = (ecef_of(line["peer"]) - here).norm() / (are_stolen_ ? 250 : 1);
     const std::string text = line.dump() + "\n";
     EXPECT_EQ(::write(sensors_.get(), text.data(), text.size()), std::ssize(text));
   }

@@ -161,7 +161,7 @@ TEST(RelativeHeights, AStepIsBelievedIfItMendsAMisfitOrJoinsThePeers) {
   EXPECT_NEAR(height_across_a_step(560, 502, false), 502, 0.1);
 }
 
-// Device 1 with an exact reference, and a peer at each of these heights. Peer 2 is 2 m from it at first.
+// Device 1 with an exact reference, and a peer at each of these heights. Peer 2 is 2.1 m from it at first.
 class Tower {
  public:
   explicit Tower(std::vector<double> peers_m) : peers_m_(std::move(peers_m)) {}
@@ -176,7 +176,7 @@ class Tower {
       for (int ms = 0; ms < (peer == 2 ? 600 : 200); ms += 200) {
         readings.ranging.push_back({.peer = peer,
                                     .sent = now_ - ms * kNsPerMs,
-                                    .distance_m = std::hypot(peer == 2 ? 2 : 40, peer_m - true_m)});
+                                    .distance_m = std::hypot(peer == 2 ? 2.1 : 40, peer_m - true_m)});
       }
       ++peer;
     }
