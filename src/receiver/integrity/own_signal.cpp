@@ -65,6 +65,12 @@ void OwnSignal::update(const Input& input) {
   const bool may_have_had_witnesses = input_.witnesses.can_object() || input.witnesses.can_object();
   input_ = input;
   track_.advance(stride);
+  if (ride_) {
+    ride_->from.advance(stride);
+    const bool is_followed = input.sighting && input.sighting->shows_most;
+    ride_->reach_m += fastest_ride_m(stride.elapsed_s - 1) +
+                      (is_followed ? input.sighting->velocity_m_s.norm() : kEnvelope.ride_m_s);
+  }
   witnessed_.advance(stride);
   unassisted_.advance(stride);
   before_shared_move_.advance(stride);
@@ -123,6 +129,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
     strikes_ = 0;
     is_contradicted_ = false;
   }
+  if (ride_ && input_.signal_s) check_ride(sighting);
   if (track_.empty()) {
     if (is_old_enough_to_jump()) raise(Latch::kMoved);
     witnessed_.forget_signal();
@@ -153,16 +160,34 @@ void OwnSignal::glimpse(const Vec2& window_m_s) {
   if (!track_.empty()) track_.glimpse(window_m_s);
 }
 
+// It is further from its track than its assistance can be wrong.
+bool OwnSignal::has_flown(const Place& home, const Place& place) const {
+  const Place& assisted = assisted_.latest();
+  return horizontal_m(assisted.ecef, home.ecef) > assisted.level_m + kEnvelope.assistance_m &&
+         !lies_outside_assistance(place);
+}
+
+// A first find may be far off, and the clocks may have hidden some of the loss. Once the signal has told the
+// time, and stays where it was found, the way there must be one that a vehicle can make.
+void OwnSignal::check_ride(const OwnSighting& sighting) {
+  // Clause (b) covers a move that is a whole jump longer, and noise may shorten that.
+  constexpr double kNoiseM = 0.75 * kEnvelope.jump_m;
+  const Ride ride = *std::exchange(ride_, std::nullopt);
+  const Place home = ride.from.expected();
+  if (track_.compare(sighting.place) != SignalTrack::Step::kStayed || has_flown(home, sighting.place) ||
+      horizontal_m(home.ecef, sighting.place.ecef) <= ride.reach_m + kNoiseM)
+    return;
+  track_ = ride.from;
+  strikes_ = 1;
+  has_leapt_ = true;
+  leapt_s_ = running_s_;
+}
+
 void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
   const bool is_large = step == SignalTrack::Step::kLarge;
   const Place home = track_.expected();
   if (strikes_++ == 0) {
-    // A device that has flown is further from its track than its assistance can be wrong.
-    const Place& assisted = assisted_.latest();
-    const bool has_flown =
-        horizontal_m(assisted.ecef, home.ecef) > assisted.level_m + kEnvelope.assistance_m &&
-        !lies_outside_assistance(sighting.place);
-    has_leapt_ = !track_.could_ride(sighting) && !has_flown;
+    has_leapt_ = !track_.could_ride(sighting) && !has_flown(home, sighting.place);
     if (has_leapt_) leapt_s_ = running_s_;
   }
   if (strikes_ < kInARow &&
@@ -177,6 +202,7 @@ void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
   has_stepped_ = true;
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
   if (!has_leapt_) {
+    if (track_.ridden_m() >= kEnvelope.jump_m) ride_ = {track_, track_.ridden_m()};
     track_.restart(sighting);
     strikes_ = 0;
   }

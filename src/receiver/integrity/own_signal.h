@@ -79,6 +79,8 @@ class OwnSignal {
   Stride stride_to(const Input& input);
   void note_step(const OwnSighting& sighting, SignalTrack::Step step);
   void note_break();
+  void check_ride(const OwnSighting& sighting);
+  bool has_flown(const Place& home, const Place& place) const;
   bool may_jump_to(const Place& own) const;
   bool awaits_next_sighting(const OwnSighting& sighting);
   bool may_have_jumped() const { return latch_ == Latch::kMoved; }
@@ -111,6 +113,12 @@ class OwnSignal {
   Latch latch_ = Latch::kClear;
   AssistedTrack assisted_;
   SignalTrack track_;
+  // The track before a loss, if the step after it has passed for a ride only by a first, vague sighting.
+  struct Ride {
+    SignalTrack from;
+    double reach_m = 0;  // of any vehicle, until now
+  };
+  std::optional<Ride> ride_;
   Stillness since_step_;  // of the signal since its last step, or a loss that may hide one
   WitnessedPlace witnessed_;
   // The witnessed place that the own signal and the peers' left together. It is kept while they stay away.

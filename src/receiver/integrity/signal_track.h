@@ -52,6 +52,8 @@ class SignalTrack {
   bool may_hide_jump(const Place& place) const;
   // Whether the signal has been lost for so long that a ride alone can be as long as such a jump.
   bool is_cold() const;
+  // How far a vehicle can have gone since the last sighting.
+  double ridden_m() const { return fastest_ride_m(unseen_s_); }
   // Whether a vehicle could have made the step to it.
   bool could_ride(const OwnSighting& sighting) const;
   // This epoch's window shows most satellites at this velocity, but adds no place to the track.

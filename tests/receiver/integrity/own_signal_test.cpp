@@ -732,6 +732,24 @@ TEST_F(OwnSignalTest, ADeviceThatIsCarriedWhileItSleepsOrIsOffHasNotLeapt) {
   EXPECT_FALSE(epoch(at(assisted_m_, 50)).left);
 }
 
+// Clause (b) covers a move of over 1,300 m in a restart of 6 s. A vehicle makes at most 900 m until the find.
+TEST_F(OwnSignalTest, AVagueFirstFindAfterARestartHidesNoLeap) {
+  limit_m_ = 3000;
+  for (const double moved_m : {900.0, 1310.0}) {
+    signal_ = {};
+    tells_time_ = true;
+    run(15, at(0, 180));
+    restart(signal_.state(), 6);
+    run(2, std::nullopt);
+    tells_time_ = false;
+    epoch(at(moved_m, 900));
+    tells_time_ = true;
+    const OwnSignal::Hypothesis moved = run(5, at(moved_m, 180));
+    EXPECT_EQ(moved.is_displaced, moved_m > 1000);
+    EXPECT_EQ(holds(moved.left, 0), moved_m > 1000);
+  }
+}
+
 TEST_F(OwnSignalTest, AloneItRefusesALeapOnlyForAWhileAndDoubtsItUntilTheSignalIsLost) {
   witnesses_ = crowd(0, 0);
   run(20, at(0, 50));

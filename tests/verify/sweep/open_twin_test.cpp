@@ -150,7 +150,9 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
               ::testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin, ::testing::Values("ten_under_a_liar_meet_a_larger_crowd"),
+INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
+                         ::testing::Values("ten_under_a_liar_meet_a_larger_crowd",
+                                           "ten_under_a_liar_by_beacons"),
                          [](const auto& name) { return name.param; });
 
 // So no bound under a calm sky can be narrower than that storm's error.
