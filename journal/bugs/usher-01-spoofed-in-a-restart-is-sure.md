@@ -12,3 +12,6 @@ No bound rests on it. The audit's alignment has a new format.
 **Test:** `LikelyError.AllowsForASignalThatWasMovedFar…`. Without the fix, that scenario states 0.95 or more at 600 m.
 
 **Left:** The device still follows the false signal, and its status blames a weak crowd.
+
+**A bug of the first form,** found by the tester `doubter`, a model: it took the median of the locked peers alone. In a faint crowd only spoofed peers show a lock, so two of them gave all a `confidence` of 0.0006.
+The discs must now be those of most of all peers, and of over a fifth of the neighbours. `LikelyError.AFewSpoofedPeers…` had 129 such fixes of 141.

@@ -306,8 +306,9 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
   setting.own_ride = own_reach(input.own_ride, setting, sums.pool);
   setting.lacks_own_signal = !setting.own_ride.is_dated;
   input.monitor.brief(setting, sums, trusts_no_peer);
-  setting.among_peers =
-      place_among(input.self, input.grids, reference, input.neighbourhood).value_or(Region{});
+  setting.among_peers = place_among(input.self, input.grids, reference, input.neighbourhood,
+                                    integrity::fifth_of(input.monitor.witnesses().neighbours))
+                            .value_or(Region{});
   if (input.trusts_no_signal) input.monitor.rest_on_assistance(setting, input.grids.size());
   if (input.effort.has_one_rung || input.effort.is_out_of_time())
     setting.wrong_peers = integrity::WrongPeers::exactly(setting.wrong_peers.most());

@@ -109,7 +109,8 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
 
 std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
                                              const Reference& origin,
-                                             const relative_nav::Neighbourhood& neighbourhood) {
+                                             const relative_nav::Neighbourhood& neighbourhood,
+                                             std::size_t wrong) {
   // A locked peer usually looks this near to its signal.
   constexpr double kSteeredM = 50;
   constexpr std::size_t kLeastPeers = 3;
@@ -127,12 +128,14 @@ std::optional<integrity::Region> place_among(DeviceId self, std::span<const Name
   for (std::size_t i = 0; i < regions.size(); ++i) {
     if (parties[i + 1] == parties.front()) held.push_back(regions[i]);
   }
-  if (held.size() < kLeastPeers) return std::nullopt;
-  const std::size_t middle = (held.size() - 1) / 2;
-  select_rank(std::span(held), middle, [](const integrity::Region& region) {
+  // Faint peers show no lock, and spoofed ones always do.
+  const std::size_t needed = std::max({kLeastPeers, grids.size() / 2 + 1, wrong + 1});
+  if (held.size() < needed) return std::nullopt;
+  const std::size_t rank = held.size() - needed;
+  select_rank(std::span(held), rank, [](const integrity::Region& region) {
     return region.centre_m.head<2>().norm() - region.level_m;
   });
-  return held[middle];
+  return held[rank];
 }
 
 bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }

@@ -26,11 +26,13 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
                                                const Reference& origin, double link_range_m,
                                                std::size_t wrong);
 
-// Where most of these peers' locks and this epoch's ranges to them put this device, however far that is from
-// its own signal. It is likely and no more, so no bound may rest on it. None if three peers do not give it.
+// Where the peers' locks and this epoch's ranges to them put this device, however far that is from its own
+// signal. Most of the peers, and more than `wrong`, put it at least as far from `origin`. None if too few
+// have a lock. It is likely and no more, so no bound may rest on it.
 std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
                                              const Reference& origin,
-                                             const relative_nav::Neighbourhood& neighbourhood);
+                                             const relative_nav::Neighbourhood& neighbourhood,
+                                             std::size_t wrong);
 
 // For the test of a wide repeater: this device, and then its neighbours, as the ranges place them. `exposing`
 // are those whose links may be a witness's, sorted by id.

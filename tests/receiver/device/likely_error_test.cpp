@@ -125,6 +125,31 @@ TEST(LikelyError, AllowsForASignalThatWasMovedFarDuringARestart) {
   EXPECT_GT(moved, 5);
 }
 
+// Only the spoofed peers are strong enough to show a lock of their own.
+TEST(LikelyError, AFewSpoofedPeersDoNotTakeAFaintCrowdsConfidence) {
+  const world::World world(world::parse_scenario(R"(duration_s = 18
+      venue = [{name = "faint", devices = 13, radius_m = 80, cn0_dbhz = [8, 12], churn_per_min = 0},
+               {name = "strong", devices = 1, radius_m = 80, cn0_dbhz = [25, 30], churn_per_min = 0},
+               {name = "spoofed", devices = 3, radius_m = 80, cn0_dbhz = [8, 12], churn_per_min = 0}]
+      event = [{kind = "liar", venue = "spoofed", at_s = 0, for_s = 30, offset_m = 600}])"));
+  std::map<DeviceId, Track> tracks;
+  simulation::simulate(world, {.signal = run::Signal::kCorrelator},
+                       [&](DeviceId id) { return std::make_unique<TrackKeeper>(tracks[id]); });
+  int near = 0;
+  int doubted = 0;
+  for (const auto& [id, track] : tracks) {
+    for (const auto& [epoch, fix] : track.fixes) {
+      if (!track.truth.contains(epoch) ||
+          (gnss::to_ecef(fix.position) - gnss::to_ecef(track.truth.at(epoch))).norm() > 30)
+        continue;
+      ++near;
+      doubted += fix.confidence < 0.01 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(near, 30);
+  EXPECT_LT(10 * doubted, near);
+}
+
 TEST(LikelyError, OpenConfidenceHoldsUnderAReflectionThatFewSatellitesHide) {
   const Held held = run(R"(systems = ['G']
       event = [{kind = 'reflection', at_s = 0, for_s = 30, excess_m = 40}])",
