@@ -10,13 +10,14 @@
 
 These are fixes whose median shift was over 15 Hz off, in virtual time.
 
-| | Before | Ground at odds of 3 to 1 | **At 12 to 1** |
-|---|---|---|---|
-| Those who stay, on three seeds by distances alone | 56 of 211 | 16 | 22 |
-| With timestamps, one seed | 14 of 124 | 3 | 5 |
-| Riders at 5 to 12 dB-Hz, two seeds | 0 of 360 | 3 | 1 |
+| | Before | Ground at odds of 3 to 1 | At 12 to 1 | **And clear of noise** |
+|---|---|---|---|---|
+| Those who stay, on three seeds by distances alone | 56 of 211 | 16 | 22 | 25 |
+| With timestamps, one seed | 14 of 124 | 3 | 5 | 7 |
+| Riders at 5 to 12 dB-Hz, on the worse of two seeds | 0 of 180 | 3 | 1 | 0 |
 
-**Cost:** The last row. A very faint rider's noise can favour the ground.
+**A bug of the first form,** found by the tester `doubter`, a model: riders whose signal had just faded took noise for the ground in 21 fixes of 468, and were 100 Hz off. The ground must now fit better than noise can, and is less likely the faster the pool is.
+None of 780 such fixes is wrong now. `FellowRider.ThatHasLostItsSignal…` holds that.
 
 **What is left:** The window follows the pool, so it can lose the own signal, and under a third of the sky an error of the clock fits as well as the ground.
 

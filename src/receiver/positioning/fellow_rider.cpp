@@ -64,10 +64,16 @@ std::optional<Vec2> likelier_velocity_m_s(const Contribution& own, const Sum& po
   // The log odds against each, before the carriers.
   constexpr double kGroundLoss = 2.5;
   constexpr double kWindowLoss = 4;
+  // A train that starts gently has about this speed when the layout lets go of those who stay.
+  constexpr double kLaggedMS = 12;
+  // Carriers that have faded fit every velocity by chance, and pass this and a loss once in 3,000 windows.
+  constexpr double kNoiseFit = 5.5;
   const std::vector<Carrier> carriers = carriers_of(own, sky);
-  const double ground = fit_at(carriers, -aligned_m_s) - kGroundLoss;
+  const double ground =
+      fit_at(carriers, -aligned_m_s) - kGroundLoss - square(square(aligned_m_s.norm() / kLaggedMS));
   const double window = fit_at(carriers, -own.alignment.velocity_m_s) - kWindowLoss;
-  if (!(std::max(ground, window) > fit_at(carriers, pool.solution.velocity_m_s))) return std::nullopt;
+  const double pools = std::max(fit_at(carriers, pool.solution.velocity_m_s), kNoiseFit);
+  if (!(std::max(ground, window) > pools)) return std::nullopt;
   return ground > window ? Vec2::Zero() : Vec2(aligned_m_s - own.alignment.velocity_m_s);
 }
 

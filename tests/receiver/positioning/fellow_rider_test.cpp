@@ -74,5 +74,26 @@ TEST(FellowRider, StatesItsOwnDopplerShiftsOnBoardAndOnThePlatform) {
   }
 }
 
+// Its levels still expect the signal from before the fade.
+TEST(FellowRider, ThatHasLostItsSignalDoesNotTakeNoiseForTheGround) {
+  Cluster cluster(1, some_sky(12));
+  cluster.add_scattered(8, 30);
+  const Sum pool = cluster.sums(cluster.all()).pool.value_or(Sum{});
+  Contribution own = *cluster.all().front();
+  std::mt19937 random(1);
+  std::normal_distribution<float> noise(0, 0.1F);
+  int mistaken = 0;
+  for (int window = 0; window < 1000; ++window) {
+    for (ShiftedSlice& slice : own.slices) {
+      slice.level = 0.3F;
+      slice.turn_variance = 0.01F;
+      slice.turn.real(noise(random));
+      slice.turn.imag(noise(random));
+    }
+    mistaken += likelier_velocity_m_s(own, pool, cluster.sky, {20, 0}) ? 1 : 0;
+  }
+  EXPECT_EQ(mistaken, 0);
+}
+
 }  // namespace
 }  // namespace canopy::device
