@@ -24,3 +24,6 @@ a restart (810018), listed neighbours that were cut off (810025), and a used dat
 
 An earlier sweep, whose seeds were not kept, had four such scenarios that said 70% and met 14%. We ran six others. Five were within about ten points or cautious in their well-filled bands.
 Seed 30 at size 1500 said 84% and met 17% at its end. Its error grew steadily from 4 to 19 m, as a storm rose that no all-clear announced. Such a storm [looks calm](open-storm-without-a-roof.md), so only the bound allows for it.
+
+A hunt of 875,000 fixes at 35b4f9cc said 90% and met 4.5% in its storms. With short ranging it said 56% and met 26%, which was not traced.
+Eight new seeds of that threat were cautious from 0.6 on, and up to 16 points too high between 0.2 and 0.5.
