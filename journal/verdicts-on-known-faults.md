@@ -7,10 +7,10 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 
 | | Subject | Verdict | What was tried | Entry |
 |---|---|---|---|---|
-| K1 | A spoofed group stays wrong while a crowd's beacons are lost | Open | The cure, 9cb39089, leaves a station no good fix after a tunnel, and was undone. The README now gives the true duration | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
+| K1 | A spoofed group stays wrong while a crowd's beacons are lost | Open | The cure, 9cb39089, leaves a station no good fix after a tunnel, and was undone. The case now has a twin whose inputs a test compares | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
 | K2 | The README gave tests' offsets as limits of the error | Mended | The four scenarios of K52 to K55 no longer break a bound. The row that stays gives the whole move | [Beacons](position/what-beacons-can-bound.md) |
 | K3 | A restart in a partition forgets the sound neighbours | Mended | `FormerCrowds` is still not stored, but under ten peers narrow no bound, and more need the own signal's confirmation. Aimed runs with restarts had no wrong fix. K53 has the false claims that remain | [Beacons](position/what-beacons-can-bound.md#an-aimed-search) |
-| K4 | Twins were offered as excuses for covered wrong fixes | Open | The scenarios of five rows keep their bounds, though K54 has a new case. The sixth is K51, and its row says that it breaks the contract | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
+| K4 | Twins were offered as excuses for covered wrong fixes | Open | The scenarios of five rows keep their bounds. The sixth is K51, and its row says that it breaks the contract | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
 | K5 | The roll call's counts had a risk of 1e-3 | Open | They now share 1e-9. A crowd that has only just come is still uncounted, and nothing was tried for that | [Roll call](bugs/auditor-09-roll-call-undercounts.md) |
 | K6 | The repeater's test is a margin, and not derived from the risk | Open | Its fourth step was not changed. An aimed search broke its first step with several rides, which is mended | [Several rides](bugs/several-rides-under-a-repeater.md) |
 | K7 | Without GPS, a repeater makes claims false | Mended | A place that may echo its aim clears nobody. Faint grids are still taken at their word, though no run shows harm | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
@@ -77,10 +77,10 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | | Subject | Verdict | What was tried | Entry |
 |---|---|---|---|---|
 | K50 | A storm looks calm | Mended | As K12. It costs `concrete` and GPS alone most of their good fixes | [Storm](bugs/open-storm-without-a-roof.md) |
-| K51 | A large spoofed group meets a crowd | Open | A following assistance now keeps the bound. For the rest, see K1 | [Beacons](position/what-beacons-can-bound.md) |
-| K52 | A solo device is spoofed in a crowd | Mended | It states 10 km after a possible jump, unless an exact list excludes a crowd | [Solo](bugs/scribe-01-solo-run-under-a-liar-in-a-crowd.md) |
-| K53 | Only spoofed neighbours are heard | Open | The bounds hold under ten neighbours, and for guests. K54 has larger crowds. Claims are still false under a move too small for the own signal to show | [Small group](bugs/hunt-forger-among-the-isolated.md) |
-| K54 | A crowd of liars stays inside the anchors' region | Open | The own signal must confirm the pool, which mends the listed scenarios. But at e04c45d9 the tester `skeptic`, a model, made it confirm liars by two reflections. Fixes erred by up to twice their bounds, which held with four anchors | [Crowd of liars](bugs/beacons-list-only-a-crowd-of-liars.md) |
+| K51 | A large spoofed group meets a crowd | Open | A following assistance keeps the bound, and so does a move that no vehicle could make. For the rest, see K1 | [Leap](bugs/leap-hidden-by-a-vague-first-find.md) |
+| K52 | A solo device is spoofed in a crowd | Mended | It states 10 km after a possible jump, with or without sensors, unless `--peers` excludes a crowd | [Solo](bugs/scribe-01-solo-run-under-a-liar-in-a-crowd.md) |
+| K53 | Only spoofed neighbours are heard | Mended | The bounds hold, and a sound device no longer claims a count. One that is spoofed with them is K51 | [Count](bugs/count-of-wrong-peers-claimed-by-beacons.md) |
+| K54 | A crowd of liars stays inside the anchors' region | Mended | The own signal must confirm the pool's place and height, without the satellites that may be wrong. That check is at about three deviations | [Reflections](bugs/skeptic-01-reflections-confirm-a-lying-pool.md) |
 | K55 | A repeater's fifth goes unheard | Mended | By beacons, five more are always allowed for. Lone devices and tight groups state 10 km | [Fifth](bugs/known-55-unlisted-fifth.md) |
 | K56 | Brief witnesses pass a thin link unheard | Mended | Under 250 kbit/s they are never excluded | [Beacons](position/what-beacons-can-bound.md#the-older-wrong-answers) |
 | K57 | A lost key record forgets a revocation | Open | Not tried. Asking neighbours and a third copy were rejected on paper | [Keys](leads-on-keys-and-files.md#a-device-that-has-lost-both-copies-of-its-record) |

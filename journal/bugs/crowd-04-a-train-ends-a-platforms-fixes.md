@@ -14,7 +14,7 @@ Each way for the platform to be wrong has its own evidence:
 | Before the train | The train vouches only for a bound that covers it |
 | Later, by a step | The pool leaves its track, and the whole fifth counts again until another crowd comes |
 | Later, in small steps, without the own signal | The own signal's [check of the pool](../position/confirming-a-pool.md) |
-| Later, in small steps, with it | Nothing. No witness has been there since, so the envelope does not cover it. It does if the own signal [moved while the train was there](surveyor-02-vouched-pool-creeps.md) |
+| Later, in small steps, with it | Their sum, unless they are very slow. No witness has been there since, so the envelope does not cover it. It does if the own signal [moved while the train was there](surveyor-02-vouched-pool-creeps.md) |
 
 No timer clears anything. The audit gets the claim `vouched_pool`, with no premise, in place of a count.
 

@@ -12,9 +12,12 @@
 
 **Cost:** Such a device has no credit after that crowd. So has a sound one whose own place strays that far in the crowd's last second.
 
-**What is left:** The eleven themselves creep with their own signals after their last witness has gone, and leave their bounds by up to 2.4 times. The envelope does not cover them. The test was first a regression file, where the older rule counts them, and it failed for that. They have no committed twin.
+**The eleven themselves** crept with their own signals after their last witness had gone, and left their bounds by up to 2.4 times. The envelope does not cover them, but no sound platform steps without a Doppler shift.
+The track took a quarter of each stray, and so followed any creep of under 7 m a second. Its corrections now add up from the last crowd on, less a drift of 0.1 m a second, and 30 m end the credit.
+The tests are `PassingTrain.LeavesNoPlatformThatCanBeLedOff…`, which was an expected failure, and `VouchedPool.EndsOnceSmallStepsAddUp`.
+With a drift of 0.3 m a second, that sum had a median of 0.3 m and a maximum of 17 m on three sound platforms of 14. A drift that did not grow with the speed ended the credit in the test of a long ride.
 
-`PassingTrain.Open…SmallSteps` shows it.
+**What is left:** A creep near the drift passes: `VouchedPool.OpenEnds…`. Without any drift, a sound platform would lose its credit in the end. No twin was built, since a ride that slow still shifts the carriers by 0.5 Hz.
 
 **Siblings:** A model that read the fix named these. ad10dfce mends the first three.
 

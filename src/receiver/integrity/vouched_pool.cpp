@@ -12,6 +12,9 @@ constexpr double kStepSigmas = 3;
 constexpr double kMostStrayM = 30;
 // The share of its stray by which a sighting moves the track.
 constexpr double kGain = 0.25;
+// The Doppler shifts and the motion sensors may miss this speed for any time, and this share of a ride's.
+constexpr double kDriftMS = 0.1;
+constexpr double kDriftShare = 0.02;
 // In a longer time off the track, a ride can hide a jump that the envelope covers.
 constexpr double kLongestGapS = kEnvelope.jump_m / kEnvelope.ride_m_s + 0.5;
 
@@ -39,11 +42,20 @@ std::optional<VouchedPool::Levels> VouchedPool::levels(const Sighting& sighting,
   return least;
 }
 
+// The track follows steps that are too small to tell from noise. But noise comes back, and those add up.
+void VouchedPool::add_creep(const Vec2& step_m, double passed_s) {
+  creep_m_ += step_m;
+  const double drift_m = (kDriftMS + kDriftShare * track_->velocity_m_s.norm()) * passed_s;
+  creep_m_ -= std::min(drift_m, creep_m_.norm()) * creep_m_.normalized();
+  if (creep_m_.norm() > kMostStrayM) take_back();
+}
+
 void VouchedPool::follow(const Sighting& sighting) {
   if (has_lapsed(sighting.at_s)) {
     by_wrong_.clear();
     track_ = sighting;
   } else if (const std::optional<Vec3> apart_m = stray_m(sighting)) {
+    add_creep(kGain * to_enu(sighting.ecef, *apart_m).head<2>(), sighting.at_s - track_->at_s);
     track_ = sighting;
     track_->ecef -= (1 - kGain) * *apart_m;
   }
@@ -59,6 +71,7 @@ void VouchedPool::compare(const Sighting& pool, const Levels& levels, const Plac
 
 void VouchedPool::vouch(const Sighting& sighting, std::size_t wrong, const Levels& levels) {
   if (!track_ || track_->at_s != sighting.at_s || apart_in_a_row_ > 0) return;
+  creep_m_.setZero();
   Levels& least = by_wrong_[wrong];
   least = {std::min(least.level_m, levels.level_m), std::min(least.vertical_m, levels.vertical_m)};
 }

@@ -43,8 +43,10 @@ class VouchedPool {
   bool has_lapsed(double at_s) const;
   // From where the track expects it. Nothing if that is a step.
   std::optional<Vec3> stray_m(const Sighting& sighting) const;
+  void add_creep(const Vec2& step_m, double passed_s);
 
   std::optional<Sighting> track_;
+  Vec2 creep_m_ = Vec2::Zero();  // of the track since a crowd last vouched, beyond what drift explains
   std::map<std::size_t, Levels> by_wrong_;
   int apart_in_a_row_ = 0;  // comparisons
 };

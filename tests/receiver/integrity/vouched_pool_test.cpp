@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -40,6 +42,29 @@ TEST(VouchedPool, EndsForGoodWithAStepButNotWithOneStrayPlace) {
     ASSERT_FALSE(pool.levels(at(second, 35), 15)) << second;
     pool.follow(at(second, 35));
   }
+}
+
+// How far a pool that shows no motion can creep at this speed, within 2,000 s, and keep its credit.
+double crept_m(double speed_m_s) {
+  VouchedPool pool = vouched();
+  int second = 1;
+  for (; second < 2000 && pool.levels(at(second, speed_m_s * second), 15); ++second)
+    pool.follow(at(second, speed_m_s * second));
+  return speed_m_s * second;
+}
+
+TEST(VouchedPool, EndsOnceSmallStepsAddUp) {
+  for (const double speed_m_s : {0.5, 1.0, 3.5}) EXPECT_LT(crept_m(speed_m_s), 50) << speed_m_s;
+}
+
+TEST(VouchedPool, LastsThroughStepsThatComeBack) {
+  VouchedPool pool = vouched();
+  for (int second = 1; second < 1000; ++second) pool.follow(at(second, 10 * std::sin(second / 5.0)));
+  EXPECT_TRUE(pool.levels(at(1000, 0), 15));
+}
+
+TEST(VouchedPool, OpenEndsOnceTheSlowestStepsAddUp) {
+  testing::expect_failure("crept_m", [] { EXPECT_LT(crept_m(0.1), 50); });
 }
 
 const Place kOwnBeside{at(0, 70).ecef, 60, 100};

@@ -119,10 +119,10 @@ TEST(PassingTrain, VouchesForNoSuchPoolInSecondsWithoutAnOwnPlace) {
 }
 
 // The envelope does not cover the others, since no witness has been there since their move began.
-TEST(PassingTrain, OpenLeavesNoPlatformThatCanBeLedOffInSmallSteps) {
+TEST(PassingTrain, LeavesNoPlatformThatCanBeLedOffInSmallSteps) {
   const auto wrong = std::ranges::count_if(creep_after_the_train().at(2),
                                            [](const auto& entry) { return is_wrong(entry.second); });
-  testing::expect_failure("wrong", [&] { EXPECT_EQ(wrong, 0); });
+  EXPECT_EQ(wrong, 0);
 }
 
 }  // namespace
