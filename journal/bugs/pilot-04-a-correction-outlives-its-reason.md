@@ -3,7 +3,7 @@
 **Found by:** the testers `pilot` and `warden`, both models.
 
 **How it showed:** One pressure reading that was 17 m off left a device 26 to 31 m off, and on a floor four or five storeys away, to the end of the run.
-A daemon that was paused for 16 s while its rider went up 60 m named the lobby, and then no floor.
+A daemon that was paused for 16 s while its rider went up 60 m named the lobby, and then no floor. Guests that rode 100 m up in 15 s stayed 18 m too low and 55 m off across.
 
 **Cause:** `RelativeHeights` added a correction when ranges were too short for a reading, or when a reading stepped by 40 m, however long after the last. Only another such step took it back.
 The corrected height then passed for the referenced barometer's, good to 1.2 m. So did the height of a fix that had left the barometer out.
@@ -21,3 +21,10 @@ Reading the code showed four more ways in: a bad reading that fades away, one th
 **Cost:** A device whose barometer has stepped and stays wrong keeps its height, but names no floor. A barometer that is 12 to 30 m off is levelled only while a peer is near enough to show it.
 
 **Not taken:** Levelling afresh in each epoch needs no memory at all. But it takes three recent ranges, so a wrong barometer would come and go with the ranging schedule.
+
+## The end of an error, taken for its start
+
+The tester `clerk`, a model, found this in the fix. Six barometers of eight read 45 m high for 10 s, and two devices were paused as that began. They took the rise for a lift and the return for a fault, and named no floor again.
+The corrected heights agreed with each other, and the satellites had to show the reading within half of the step, less two deviations, which a faint pool never does.
+
+A step's correction now also ends when a range is too short for it and suits the readings, and when the satellites favour the reading by 20 to 1. `RelativeHeights.TheEndOfAnErrorThatBeganInAPauseIsNoFault` tests it.

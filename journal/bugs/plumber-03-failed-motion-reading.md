@@ -17,3 +17,8 @@ A lower limit in the parser was not chosen: `canopy pool` would refuse a whole l
 
 **Not covered:** A sensor that sticks at a possible speed is believed once a vehicle could have reached it, after 4.5 s for 100 m/s. The status
 does not count the readings that are left out.
+
+## A reading that is stuck
+
+The tester `pilot`, a model, reported an error of 22 m at a `confidence` of 1 from a sensor that stuck at 65.535 m/s. The gate allows more speed with each second, so the reading passed after three.
+A speed that has been refused now stays out for as long as it is repeated exactly. `MotionGate.AReadingThatIsStuckStaysOut` tests it. One that is stuck from the first reading still passes, as a vehicle's would.

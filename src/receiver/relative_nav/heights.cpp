@@ -153,6 +153,7 @@ void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const 
     if (node.height_m && node.reading_m)
       follow_reading(slot, {*node.height_m, *node.reading_m, node.reading_at}, misplaced[slot]);
   }
+  end_refuted_steps(survey);
   end_unfounded_levellings(survey);
   apply_corrections(survey);
   level_one_gap(survey);
@@ -179,18 +180,38 @@ void RelativeHeights::follow_reading(int slot, const Reading& reading, bool is_m
 
 void RelativeHeights::observe_own_error(double error_m, double sigma_m) {
   Correction& own = corrections_[kSelf];
-  if (own.stepped_from_m && std::abs(error_m - own.by_m) + 2 * sigma_m < std::abs(own.by_m) / 2) own = {};
+  constexpr double kLeastOdds = 20;
+  const double log_odds = (square(error_m) - square(error_m - own.by_m)) / (2 * square(sigma_m));
+  if (own.stepped_from_m && log_odds > std::log(kLeastOdds)) own = {};
+}
+
+// The rise along an edge without any levelling.
+double RelativeHeights::stepped_rise_m(const Survey& survey, const Edge& edge) const {
+  const auto by_m = [&](int slot) { return corrections_[slot].stepped_from_m ? corrections_[slot].by_m : 0; };
+  return survey.rise_m(edge.from, edge.to) + by_m(edge.to) - by_m(edge.from);
+}
+
+// A step may be the end of an error whose start went unseen. A range then suits the readings and not their
+// corrections. A peer's ranges speak only for its own height, which it could forge anyway.
+void RelativeHeights::end_refuted_steps(const Survey& survey) {
+  for (const Edge& edge : survey.edges()) {
+    if (edge.rank > 0 || !readings_[edge.from] || !readings_[edge.to] ||
+        !refutes(survey, edge, stepped_rise_m(survey, edge)) ||
+        refutes(survey, edge, survey.rise_m(edge.from, edge.to)))
+      continue;
+    if (corrections_[edge.from].stepped_from_m) corrections_[edge.from] = {};
+    if (edge.from == kSelf && corrections_[edge.to].stepped_from_m) corrections_[edge.to] = {};
+  }
 }
 
 // A levelling stands while some range from its side to another is too short for the heights without it.
 void RelativeHeights::end_unfounded_levellings(const Survey& survey) {
-  const auto stepped_m = [](const Correction& each) { return each.levelling == 0 ? each.by_m : 0; };
   std::set<std::uint64_t> founded{0};
   for (const Edge& edge : survey.edges()) {
     const Correction& from = corrections_[edge.from];
     const Correction& to = corrections_[edge.to];
     if (from.levelling != to.levelling && readings_[edge.from] && readings_[edge.to] &&
-        refutes(survey, edge, survey.rise_m(edge.from, edge.to) + stepped_m(to) - stepped_m(from)))
+        refutes(survey, edge, stepped_rise_m(survey, edge)))
       founded.insert({from.levelling, to.levelling});
   }
   for (Correction& correction : corrections_) {

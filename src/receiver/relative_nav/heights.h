@@ -42,6 +42,8 @@ class RelativeHeights {
   };
 
   void follow_reading(int slot, const Reading& reading, bool is_misplaced);
+  double stepped_rise_m(const Survey& survey, const Edge& edge) const;
+  void end_refuted_steps(const Survey& survey);
   void end_unfounded_levellings(const Survey& survey);
   void apply_corrections(const Survey& survey);
   void level_one_gap(const Survey& survey);

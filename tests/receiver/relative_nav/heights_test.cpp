@@ -164,7 +164,7 @@ TEST(RelativeHeights, AStepIsBelievedIfItMendsAMisfitOrJoinsThePeers) {
 // Device 1 with an exact reference, and a peer at each of these heights. Peer 2 is 2.1 m from it at first.
 class Tower {
  public:
-  explicit Tower(std::vector<double> peers_m) : peers_m_(std::move(peers_m)) {}
+  explicit Tower(std::vector<double> peers_m) : peers_m_(std::move(peers_m)), errors_m_(peers_m_.size()) {}
 
   // An epoch, `after_s` from the last, in which it is at `true_m` and reads `reading_m`.
   OwnMotion live(double true_m, double reading_m, int after_s = 1) {
@@ -172,11 +172,12 @@ class Tower {
     hal::Readings readings;
     readings.barometer.push_back({now_, reading_m, 0});
     for (DeviceId peer = 2; const double peer_m : peers_m_) {
-      neighbourhood_.add_report(peer, pack({now_, Vec2::Zero(), peer_m, {}}), now_);
+      neighbourhood_.add_report(peer, pack({now_, Vec2::Zero(), peer_m + errors_m_[peer - 2], {}}), now_);
       for (int ms = 0; ms < (peer == 2 ? 600 : 200); ms += 200) {
-        readings.ranging.push_back({.peer = peer,
-                                    .sent = now_ - ms * kNsPerMs,
-                                    .distance_m = std::hypot(peer == 2 ? 2.1 : 40, peer_m - true_m)});
+        readings.ranging.push_back(
+            {.peer = peer,
+             .sent = now_ - ms * kNsPerMs,
+             .distance_m = std::hypot(peer == 2 ? 2.1 : 40 - 0.3 * peer, peer_m - true_m)});
       }
       ++peer;
     }
@@ -184,6 +185,12 @@ class Tower {
     neighbourhood_.solve(now_, now_, {});
     if (peers_m_.empty()) neighbourhood_.observe_height(true_m, 6, 4);
     return neighbourhood_.own_motion();
+  }
+
+  // From now on these peers read too high by this much.
+  void err(std::size_t first_peers, double error_m) {
+    errors_m_.assign(first_peers, error_m);
+    errors_m_.resize(peers_m_.size());
   }
 
   // The last of some epochs at one height.
@@ -195,6 +202,7 @@ class Tower {
 
  private:
   std::vector<double> peers_m_;
+  std::vector<double> errors_m_;
   Neighbourhood neighbourhood_{1};
   LocalNs now_ = 10 * kNsPerSecond;
 };
@@ -224,6 +232,18 @@ TEST(RelativeHeights, TheReferenceVouchesForNeitherAGuessNorALeap) {
   EXPECT_GT(levelled.height_m, 10);
   EXPECT_GT(levelled.height_sigma_m, 4);
   EXPECT_GT(Tower(kSixFloorsM).stay(20, {20, 20, 30}).height_sigma_m, 5);
+}
+
+TEST(RelativeHeights, TheEndOfAnErrorThatBeganInAPauseIsNoFault) {
+  for (const double own_error_m : {0, 55}) {
+    Tower tower({20, 20, 20, 20, 20, 20});
+    tower.stay(20, {20, 20, 20});
+    tower.err(own_error_m == 0 ? 6 : 5, 55);
+    tower.live(20, 20 + own_error_m, 3);
+    tower.stay(20, {20 + own_error_m, 20 + own_error_m});
+    tower.err(0, 0);
+    expect_referenced_at(tower.stay(20, {20, 20, 20, 20}), 20);
+  }
 }
 
 TEST(RelativeHeights, ALiftIsBelieved) {

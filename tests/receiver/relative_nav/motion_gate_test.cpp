@@ -26,6 +26,14 @@ TEST(MotionGate, FailedReadingsDoNotMoveAWalker) {
   }
 }
 
+TEST(MotionGate, AReadingThatIsStuckStaysOut) {
+  MotionGate gate;
+  EXPECT_TRUE(gate.admits({0, 1, 0}));
+  for (LocalNs tick = 1; tick < 100; ++tick)
+    EXPECT_FALSE(gate.admits({tick * 100 * kNsPerMs, 65.535, 0})) << tick;
+  EXPECT_TRUE(gate.admits({10 * kNsPerSecond, 1, 0}));
+}
+
 TEST(MotionGate, ASprintAndAVehicleAreFollowed) {
   EXPECT_NEAR(reckoned_m([](int tick) { return tick > 20 ? 9 : 0; }), 9, 0.01);
   EXPECT_NEAR(reckoned_m([](int tick) { return tick; }), 41, 0.01);

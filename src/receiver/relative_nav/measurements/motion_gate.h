@@ -15,7 +15,12 @@ class MotionGate {
   bool admits(const hal::MotionSample& sample) {
     const double speed_m_s = std::hypot(sample.east_m_s, sample.north_m_s);
     const double reached_m_s = speed_m_s_ + kJoltMS + kHardestMS2 * std::abs(seconds(sample.at - at_));
-    if (!(speed_m_s <= std::min(reached_m_s, kFastestMS))) return false;
+    // Time does not make a reading true that is stuck.
+    if (!(speed_m_s <= std::min(reached_m_s, kFastestMS)) || speed_m_s == refused_m_s_) {
+      refused_m_s_ = speed_m_s;
+      return false;
+    }
+    refused_m_s_ = NAN;
     at_ = sample.at;
     speed_m_s_ = speed_m_s;
     return true;
@@ -26,6 +31,7 @@ class MotionGate {
   static constexpr double kJoltMS = 8;       // a step counter takes up a sprint at once
   static constexpr double kHardestMS2 = 20;
 
+  double refused_m_s_ = NAN;  // the last reading, if it failed
   LocalNs at_ = 0;
   double speed_m_s_ = kFastestMS;
 };
