@@ -43,3 +43,16 @@ Among 60 whole devices with twelve at 30 kbit/s, four broke their budget after a
 
 **Still open.** Under about 10 kbit/s the greetings alone pass the budget, and they are sent by neighbours that cannot know of it. Up to 30 kbit/s a burst can still pass it by a few percent.
 The expected failures are `StartingCrowd.OpenKeeps…` at 5 kbit/s and `HealingCrowd.OpenKeeps…` at 10. A cure needs a receiver that chooses how many may greet it.
+
+## Fewer greetings after a cut
+
+The senders' side was tried too, on six seeds of the healing crowd, one of them at a loss of 60%. The loads are the worst seed's.
+
+| The burst that follows a heal | 10 kbit/s | 20 | 30 | Peers of the median device, 3 s after the heal |
+|---|---|---|---|---|
+| As it is | 128% | 102% | 100% | 40 |
+| Three quarters of it | 138% | 110% | 96% | 40 |
+| Half | 130% | 103% | 88% | 31 |
+| None | 117% | 96% | 93% | 10 |
+
+Even without any burst the thinnest link passes its budget, and every wide link pays with its peers. To wait 3 s before a second greeting changed nothing. None of these was kept.
