@@ -127,14 +127,20 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   double last_s =
       end_for(is_alone ? kLatestSendS : kSendByS - head_start_s - (table.takes_turns ? kTurnS / 2 : 0));
   // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that
-  // leaves time for both syncs.
+  // leaves time for both syncs. Without witnesses, that takes a peer who asks for an early part: the second
+  // sync may be late, but the only other choice is a lone device's part, which would never reach that peer.
+  const bool is_asked = std::ranges::any_of(
+      requests_, [](const auto& entry) { return entry.second.head_start_s >= kLeastRequestS; });
   const double before_two_syncs_s = whole_blocks_s(durable_by_s - lag_s) - lag_s;
-  if (is_tracking && !is_alone && has_witnesses && before_two_syncs_s >= first_s)
+  if (is_tracking && !is_alone && (has_witnesses || is_asked) && before_two_syncs_s >= first_s)
     last_s = std::min(last_s, std::floor(before_two_syncs_s / gnss::kBitS) * gnss::kBitS);
   // A round cannot start before the first part ends. Where that keeps it from ending in time, its late turns
   // should at least carry all the signal that there is by then.
   if (table.takes_turns)
     last_s = std::max(last_s, end_for(std::min(kShortestWindowS + round_s - kTurnS, kSendByS - kTurnS / 2)));
+  // A part ends on a whole block, so one that is laid out for the last moment can be durable just after it.
+  if (const double durable_s = last_s + lag_s + gnss::kBitS / 2; durable_s < kLatestSendS + gnss::kBitS)
+    table.send_by_s = std::min(std::max(kLatestSendS, durable_s), table.fuse_s);
   table.sent_s = turns_until(last_s, std::max(kTurnS, lag_s), table.takes_turns ? round_s : 0, first_s);
 
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.

@@ -86,6 +86,27 @@ TEST(SlowCpu, ABriefLackOfItCostsDevicesWithSlowDisksNoLaterFix) {
   }
 }
 
+// It answers early, and they have too few witnesses to shorten their parts unasked.
+TEST(SlowCpu, AHurriedDevicePoolsWithTwoPeersWhoseDisksAreSlow) {
+  const world::World world(world::parse_scenario(R"(
+    duration_s = 25
+    link = {delay_ms = [1, 2], loss = 0}
+    venue = [{name = "disks", devices = 2, radius_m = 30, cn0_dbhz = 28, churn_per_min = 0},
+             {name = "hurried", devices = 1, radius_m = 30, cn0_dbhz = 28, churn_per_min = 0}]
+    event = [{kind = "disk", venue = "disks", at_s = 0, for_s = 99, sync_ms = 350},
+             {kind = "slow_cpu", venue = "hurried", at_s = 0, for_s = 99, factor = 60}])"));
+  sweep::SecondsByDevice devices;
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
+  EXPECT_EQ(summary.tally.breaches(), 0U);
+  for (const auto& [id, seconds] : devices) {
+    int pooled = 0;
+    for (int second = 14; second < 24; ++second)
+      pooled += seconds.at(world.first_epoch() + second).peers == 2 ? 1 : 0;
+    EXPECT_GE(pooled, 8) << "of 10, on device " << id;
+  }
+}
+
 // The first stops hurry the devices, and the later ones keep them so. Their answers are then ready well
 // before their windows end.
 TEST(SlowCpu, DevicesThatAreStoppedAgainAndAgainGiveTheirFixesInBetween) {
