@@ -18,5 +18,5 @@ Open ranging requests are dropped.
 
 - **Ranges.** After a sleep of 60 s, the ranges from before it still bounded a pair's geometry to 21 m. The neighbourhood now starts again after any suspend, as after a restart.
   `Pair.RangesFromBeforeASuspendBoundNothingAfterIt` shows it.
-- **A pool's credit.** The own signal's confirmation of a pool, and a crowd's word for it, lapse after a gap on the count. A suspend now ends both. This was found by reading, and has no test.
+- **A pool's credit.** The own signal's confirmation of a pool, and a crowd's word for it, lapse after a gap on the count. A suspend now ends both. This was found by reading. `OwnPowerTest.ASuspendEnds…` holds the first, and the second has no test.
 - **Sound as they were.** Ranges to anchors also age by epochs, the own signal's track counts the signal's time, and a guest forgets its clock.

@@ -8,8 +8,8 @@
 
 **Fix:** None. The manual now says which port admits whom.
 
-**Test:** None.
+**Test:** `Admission.Open…`, an expected failure.
 
 **Cost:** None.
 
-**What failed:** Finding the process by its socket's inode needs the right to read other users' descriptors, which the service lacks. It was not built.
+**What failed:** Finding the process by its socket's inode needs the right to read other users' descriptors, which the service lacks. It was not built. Nor was admitting every user that has some process in the group: one set-group-id program would then open the position to all who may run it.

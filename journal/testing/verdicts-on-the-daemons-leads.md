@@ -1,6 +1,6 @@
 # Verdicts on the leads of `ledger`, `apps` and `crowd`
 
-These three testers, all models, left leads that they had no time for. A model judged each by reading the code. None was run unless its row names a test.
+These three testers, all models, left leads that they had no time for. A model judged each by reading the code. None was run unless its row says so, or names a test.
 
 ## `ledger`
 
@@ -11,9 +11,9 @@ These three testers, all models, left leads that they had no time for. A model j
 | A ZDA in the future after a stall at the start | Gone with [its cause](../bugs/ledger-02-client-gives-up-future-epochs.md), since the port gets only lines whose deadlines are placed |
 | Daemons stay `overloaded` on stalled disks | The cause of [find 04](../bugs/ledger-04-slow-disk-keeps-a-device-overloaded.md), which is mended |
 | Syncs that hang give no problem in the status | [Mended](../bugs/ledger-lead-hanging-sync-is-no-problem.md) |
-| Syncs of 750 ms lose three fixes at each new segment | Not traced |
-| A fix 575 ms before its window ends, after a backlog | Not traced |
-| Two equal steps of the wall clock pass for lost samples | Real. The tester `commuter` showed the same cause with a slew, as its find 04 |
+| Syncs of 750 ms lose three fixes at each new segment | Real, and not mended. `FolderDisk::create` syncs the folder before the segment's first grid, which then waits for two syncs. At 750 ms a second has no idle time to move one into |
+| A fix 575 ms before its window ends, after a backlog | Not seen again. On twelve seeds of `LiveHost`, backlogs of 0.3 to 2 s grew and drained at random rates, and every fix came 98 ms or more after its window |
+| Two equal steps of the wall clock pass for lost samples | Real. The tester `commuter` showed the same cause with a slew, which is [mended](../bugs/commuter-04-no-fixes-during-a-slew.md). Two true steps still cost fixes |
 
 ## `apps`
 
@@ -22,10 +22,10 @@ These three testers, all models, left leads that they had no time for. A model j
 | A `position` line at 0/0 gives a bound of 5,968 km | No fault: the bound is true, and ends with the line |
 | A pressure in hPa passes in silence | [Mended](../bugs/inputs-09-hectopascals-pass-in-silence.md) |
 | A daemon that ends sends the next ZDA early | Mended: `Publishing.NmeaPortThatEndsDatesNoEpochThatIsYetToCome` |
-| A stalled consumer of `canopy watch` finds old fixes | Real. The tester `plumber` showed it, as its find 08 |
-| A coarse position on a weak signal | Not traced |
+| A stalled consumer of `canopy watch` finds old fixes | [Mended](../bugs/plumber-08-watch-hands-on-stale-fixes.md) |
+| A coarse position on a weak signal | No fault seen. In virtual time, four lone devices at 22 to 26 dB-Hz fixed within 5 s under limits of 300 m, 10 km and 100 km |
 | A stump hides the last `position` line | [Mended](../bugs/apps-lead-stump-hides-the-position.md) |
-| A restart on a held pipe may begin inside a sample | Not traced. A stream has no mark of where a sample begins |
+| A restart on a held pipe may begin inside a sample | Real only behind a writer that splits samples, since the daemon reads whole pages or all that is there. A stream has no mark of where a sample begins, so it is not mended |
 | One loss behind buffers of 512 ms | [Mended](../bugs/apps-lead-loss-behind-long-buffers.md) |
 
 ## `crowd`
@@ -37,7 +37,16 @@ These three testers, all models, left leads that they had no time for. A model j
 | A member that says "no multicast" is served whatever its rank | Real, and limited to half of the budget and the places. Peers beyond the draw count as wrong, so it costs width and not truth |
 | A member that states `partners = 1` takes much of a thin link | Real, and not mended: `extra_ranging_load` believes it |
 | Old beacons of two ids in turn widen a bound for over a minute | Real, and not mended: the minute is counted for each id |
-| Replays against a wide repeater's five; forwarded beacons; another network's beacons; one slow start; 66 of 60 kbit/s after a fall of the MTU | Not traced |
+| Replays against a wide repeater's five | [Mended](../bugs/crowd-10-replays-strike-witnesses-off.md): lateness excludes none of the five |
+| Fresh beacons that are forwarded from a crowded station | Real, and not mended. A crowd whose messages are all lost has the same inputs. It widens bounds, and narrows none |
+| Another network's beacons | Real, and not mended: `AnotherNetwork.Open…`. Twelve devices beside 400 had 135% of 300 kbit/s, and beside 200 had 77%. To count unreadable beacons as a crowd would keep the budget by calling fewer cells, and so widen every bound. Cells under the network's own key would mend it, but part this release from the last |
+| One slow start of a faint device with a clock 5 s off | Most likely [the known one](../bugs/audit-half-way-to-the-time.md), which takes a clock 3 to 8 s off |
+| 66 of 60 kbit/s after a fall of the MTU | Cannot be judged, since its seed was not kept. The kernel drops an interface's IPv6 groups at a small MTU, and the tester suspected that its meter went on counting them |
+
+## A faint device with 25 lines in 50 s
+
+It was [seen once](reproducers-after-the-redesigns.md), on a crowded machine. Six virtual runs of that group, with the faint device's processor up to 150 times slower, all pooled within 11 s.
+[Withheld answers](../bugs/pilot-01-hurried-daemon-throws-its-fixes-away.md) would explain a mute port, but not a lack of peers. It stays untraced.
 
 ## Overload
 

@@ -8,6 +8,7 @@
 #include "client/json.h"
 #include "daemon/ports/publisher.h"
 #include "support.h"
+#include "support/expected_failure.h"
 #include "support/outputs.h"
 #include "support/refusal.h"
 
@@ -48,6 +49,24 @@ os::Descriptor connect_as(uid_t user, const std::string& endpoint) {
   // A change of user clears this, and LeakSanitizer needs it.
   ::prctl(PR_SET_DUMPABLE, 1);
   return socket;
+}
+
+// As a service does whose unit names the group.
+TEST(Admission, OpenServesAnAppThatOnlyRunsInTheGroupOverTcp) {
+  const gid_t own = ::getegid();
+  if (::geteuid() != 0 || ::setegid(777) != 0) GTEST_SKIP() << "only root can connect in another group";
+  const auto is_admitted = [](const std::string& endpoint) {
+    const os::Descriptor listener = os::listen_stream(os::Endpoint(endpoint));
+    const os::Descriptor app = connect_as(kStranger, endpoint);
+    os::Descriptor served;
+    EXPECT_TRUE(eventually([&] { return static_cast<bool>(served = os::accept_stream(listener)); }));
+    return Admission("777").admits(os::reader_of(served).value_or(os::Reader{kStranger}));
+  };
+  EXPECT_TRUE(is_admitted(fmt::format("@canopy-group-{}", ::getpid())));
+  const bool by_tcp = is_admitted(own_address(4711));
+  EXPECT_EQ(::setegid(own), 0);
+  ::prctl(PR_SET_DUMPABLE, 1);
+  testing::expect_failure("by_tcp", [&] { EXPECT_TRUE(by_tcp); });
 }
 
 // As every socket is that connects to a link-local address.

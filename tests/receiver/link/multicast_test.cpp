@@ -293,6 +293,26 @@ TEST_F(ThinMulticast, ACrowdThatStartsAtOnceWithoutAListHoldsTheBudget) {
   EXPECT_GE(median(), kPlaces - 6);
 }
 
+// Their beacons go to the same cells, and cannot be read or counted.
+TEST(AnotherNetwork, OpenItsBeaconsStayWithinTheBudget) {
+  MockCluster cluster(0);
+  cluster.offer = {.multicast = true, .needs_discovery = true};
+  cluster.keyring_of = [](DeviceId id) {
+    return id <= 12 ? certified(id) : shared_keyring(NetworkKey{9}, id);
+  };
+  cluster.kbit_s = 100;
+  const std::vector<Node*> own = cluster.add(12);
+  for (Node* node : cluster.add(250)) node->publishing = false;
+  cluster.run(8);
+  double load = 0;
+  for (const Node* node : own) {
+    double bytes = 0;
+    for (int second = 3; second < 8; ++second) bytes += node->load_bytes.at(second);
+    load = std::max(load, bytes / (5 * 125 * node->kbit_s));
+  }
+  canopy::testing::expect_failure("(load) <= (1.0)", [&] { EXPECT_LE(load, 1.0); });
+}
+
 TEST_F(LinkMulticast, OnASharedChannelWithoutMulticastADeviceKeepsFewPeers) {
   cluster.offer = {.air_mbit_s = 6};
   cluster.add(60);

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "gnss/geodesy.h"
+#include "positioning/monitor.h"
 
 namespace canopy::device {
 namespace {
@@ -74,6 +75,24 @@ TEST_F(OwnPowerTest, ConfirmsASoundPoolInPlaceAndHeight) {
   EXPECT_TRUE(check_.is_settled());
   EXPECT_LT(check_.reach_m(), 75);
   EXPECT_LT(check_.vertical_m(), 150);
+}
+
+// The oscillator stands still in a suspend, so the next epoch seems to follow at once.
+TEST_F(OwnPowerTest, ASuspendEndsTheConfirmation) {
+  for (int epoch = 0; epoch < 20; ++epoch) add_epoch(Vec3::Zero(), 10);
+  Monitor monitor(1);
+  Monitor::Findings findings;
+  findings.pool_check = check_;
+  monitor.learn(findings);
+  Reference solved;
+  solved.ecef = gnss::to_ecef({47.6, -122.3, kPoolHeightM});
+  solved.middle = (epochs_ + 1) * kNsPerSecond;
+  const PoolCheck::Sighting next{solved, 2, 2, power_of(Vec3::Zero(), 4)};
+  PoolCheck afresh;
+  afresh.add(next);
+  EXPECT_LT(monitor.pool_check_after(next).reach_m(), afresh.reach_m());
+  monitor.note_suspend();
+  EXPECT_GE(monitor.pool_check_after(next).reach_m(), afresh.reach_m());
 }
 
 TEST_F(OwnPowerTest, TwoWrongSatellitesHideNoMove) {
