@@ -14,3 +14,6 @@ On real daemons, the tester's three runs now have no fix outside a bound, and ab
 
 **Cost:** Rooms with different skies gain nothing from timestamps in their bounds. The control keeps its 602 fixes, with a median error of 4 m for 3.
 With the offset, 268 are left, and with the lost samples 358. The grids are still aligned by the timestamps, which probably puts many peaks near the edge of their slices.
+
+**A side effect of the first form:** One peer without a clock untied all the others, even in one room. `LossyLink.Leaves…` fell to 74.4%, under its 75. Such pools now keep their ties unless a pattern is clear, and the test has 82.7%.
+Most of that is redrawn noise: over six seeds the mean went from 79.9% to 81.2%, and it was 84.0% before [the rides' fix](several-rides-under-a-repeater.md).

@@ -9,6 +9,8 @@ namespace {
 // No noise makes a peak this high.
 constexpr double kClearDeflection = 8;
 
+bool is_tied(const Contribution* grid) { return grid->alignment.clock_known; }
+
 integrity::Influence influence_on(Contributions grids, const Joint& joint,
                                   std::span<const std::size_t> satellites, Contributions others,
                                   bool trusts_ties) {
@@ -70,15 +72,17 @@ void allow_for_clocks(Contributions grids, const Sky& sky, Joint& joint) {
     ranges.push_back(range_of(sky[s], joint.images[s], limits));
   }
   integrity::allow_for_clocks(ranges, influence_on(grids, joint, readable, {}, false).shares_in_sum());
-  if (are_tied(grids) && !has_clear_pattern(ranges)) return;
+  if (!has_clear_pattern(ranges)) {
+    if (are_tied(grids)) return;
+    if (std::ranges::count_if(grids, is_tied) > 1)
+      integrity::allow_for_clocks(ranges, influence_on(grids, joint, readable, {}, true).shares_in_sum());
+  }
   for (std::size_t i = 0; i < readable.size(); ++i) joint.images[readable[i]].clocks = ranges[i].clocks;
 }
 
 }  // namespace
 
-bool are_tied(Contributions grids) {
-  return std::ranges::all_of(grids, [](const Contribution* grid) { return grid->alignment.clock_known; });
-}
+bool are_tied(Contributions grids) { return std::ranges::all_of(grids, is_tied); }
 
 bool has_signal(const Joint& joint) {
   constexpr double kLeastSigmas = 7;
@@ -148,9 +152,8 @@ int unexplained_peaks(const Sum& sum, const Sky& sky) {
 }
 
 integrity::Influence influence_on(const Sum& sum, Contributions others) {
-  const bool has_one_clock = std::ranges::all_of(
-      sum.joint.images, [](const JointImage& image) { return image.clocks.patterns_m.isZero(); });
-  return influence_on(sum.grids, sum.joint, sum.solution.used, others, has_one_clock);
+  return influence_on(sum.grids, sum.joint, sum.solution.used, others,
+                      !has_clear_pattern(sum.solution.ranges));
 }
 
 std::vector<integrity::Power> powers_of(const Joint& joint) {
