@@ -16,7 +16,7 @@
 | 160 at 30 kbit/s | 38.8 | 33.6 |
 | 300 at 30 kbit/s | 52.6 | 40.5 |
 
-**Test:** `Guests.ManyKeepTheBudgetOfFewHosts`. The tester's own case is still open, as `Guests.OpenMany…`.
+**Test:** `Guests.ManyKeepTheBudgetOfFewHosts`.
 
 **Cost:** In the first 35 s, such a crowd has a fifth to a half fewer fixes. Ten guests at 30 kbit/s have 6% fewer.
 
@@ -28,7 +28,24 @@
 | Hosts count the surplus requests against their bulletins' room | 35.4 |
 | An idle guest saves up no requests | 36.6 |
 
-The first alone held 160 guests within 60 kbit/s. Without bulletins the second still gave 31.6. A host that multicasts how often guests may ask is the next thing to try, and needs a new field on the wire.
+The first alone held 160 guests within 60 kbit/s. Without bulletins the second still gave 31.6.
 
 On top of the fix, a guest that fell to a third of its pace after an unanswered request gave 31.8. It took a third of ten guests' fixes on a link with 30% loss, and was not kept.
 A guest that saved up nothing started later on wide links too, and failed `Guests.AmongADozenReceivers…`.
+
+## The tester's own case
+
+A trace showed that a host answered two requests a second of twenty, and that the unanswered guests asked it again in waves 10 s apart. It had meanwhile spent its room on bulletins. Three changes followed, each on top of the last.
+These are the busiest 5 s in kbit/s, on the worst of six seeds:
+
+| Change | 100 guests | 160 | 300 |
+|---|---|---|---|
+| Before | 31.0 | 34.2 | 40.5, on four seeds |
+| A guest shuffles the turns of hosts that have not answered | 30.6 | 32.6 | |
+| A host remembers a surplus of requests for some seconds | 28.9 | 32.6 | |
+| A host's messages say that it is thronged, and guests without its pass skip four turns in five | 27.7 | 28.1 | 30.6 |
+
+It is an empty section, which earlier releases pass over. A flag in the terms came first, but they have no spare bit, and `Wire.StoredDatagramsOpen` failed.
+The mean number of fixes in 35 s went from 270 to 308 with 100 guests, and from 237 to 247 with 160.
+
+**Test:** `Guests.ManyKeepItOnTheThinnestLink…`. 600 guests still give about 32 in their first seconds, which is `Guests.OpenHundreds…`. Guests that ask by unicast alone are not told.

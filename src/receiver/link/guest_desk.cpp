@@ -26,6 +26,10 @@ constexpr LocalNs kShortestLeaseNs = 18 * kNsPerSecond;
 constexpr std::size_t kMostGuests = 1024;
 // Predictions lengthen a message by under a third, and peers send them too once they are asked.
 constexpr double kPredictionsGrowth = 1.35;
+// Of the last second's surplus of requests. Guests that have had no answer ask again some seconds later.
+constexpr double kSurplusKept = 0.8;
+// A host says for so long that it has had too many.
+constexpr LocalNs kThrongedNs = 2 * kNsPerSecond;
 // The next message may be so much longer than the last.
 constexpr double kMessageGrowth = 1.5;
 
@@ -65,6 +69,11 @@ std::uint32_t place_in_queue(DeviceId guest, std::uint32_t second) {
 
 }  // namespace
 
+// Requests beyond twice their part are a flood, which must not take the room of the peers' grids.
+double GuestDesk::most_requests_load() const {
+  return 2 * kRequestsPart * kPassesShare * end_.budget.capacity();
+}
+
 void GuestDesk::hear(const Sealed& sealed, std::size_t datagram_bytes, const LinkTime& now) {
   const DeviceId id = sealed.header.from;
   const auto known = guests_.find(id);
@@ -73,6 +82,8 @@ void GuestDesk::hear(const Sealed& sealed, std::size_t datagram_bytes, const Lin
                               : now.local - known->second.asked_at < kLeastSpacingNs))
     return;
   exchanged_.add(now.local, static_cast<int>(datagram_bytes + end_.offer.header_bytes));
+  if (exchanged_.since(now.local - kNsPerSecond) > most_requests_load())
+    thronged_until_ = now.local + kThrongedNs;
   openings_.refill(now.local, requests_per_second_, 2 * requests_per_second_ + 1);
   if (!openings_.take()) {
     ++end_.counters.guests_turned_away;
@@ -168,11 +179,9 @@ void GuestDesk::review(const Link& link, LocalNs now) {
   fair_rangings_ = water_level(std::move(wishes), supply);
   free_rangings_ = std::max(supply - held_rangings, 0);
 
-  // Requests beyond twice their part are a flood, which must not take the room of the peers' grids.
   const double exchanged_load = exchanged_.since(now - 2 * kNsPerSecond) / 2.0;
-  const double requests_load =
-      std::min<double>(exchanged_load, 2 * kRequestsPart * kPassesShare * end_.budget.capacity());
-  surplus_load_ = static_cast<int>(exchanged_load - requests_load);
+  const double requests_load = std::min(exchanged_load, most_requests_load());
+  surplus_load_ = static_cast<int>(std::max(exchanged_load - requests_load, kSurplusKept * surplus_load_));
   passes_load_ = static_cast<int>(requests_load) + load_of_rangings(std::min(held_rangings, 2 * supply));
   messages_load_ =
       static_cast<int>(std::min({turns_load, std::max(share - passes_load_, 0.0),

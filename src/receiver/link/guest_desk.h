@@ -35,6 +35,7 @@ class GuestDesk {
   int load() const { return passes_load_ + messages_load_; }
   // Requests that load() leaves out. Only parcels to guests give way to them.
   int surplus_load() const { return surplus_load_; }
+  bool is_thronged(LocalNs now) const { return now < thronged_until_; }
   bool has_guests() const { return !guests_.empty(); }
   // As of the last review, sorted by id.
   std::span<const DeviceId> guests() const { return ids_; }
@@ -51,6 +52,7 @@ class GuestDesk {
     int held_rangings = 0;  // that, or those of the one before if that may be the last to have arrived
   };
 
+  double most_requests_load() const;
   void review(const Link& link, LocalNs now);
   GuestPass issue(Guest& guest, LocalNs now);
   int turn_bytes(const Guest& guest) const;
@@ -61,6 +63,7 @@ class GuestDesk {
   TokenBucket openings_{1};
   ByteMeter<32> exchanged_;  // requests and passes
   LocalNs reviewed_at_ = kLongAgo;
+  LocalNs thronged_until_ = kLongAgo;
   int message_bytes_ = kLeastUnicastDemand;
 
   // As of the last review.

@@ -15,6 +15,7 @@ constexpr double kRequestsShare = 0.04;
 // After a request without an answer. Each further one waits three times as long.
 constexpr LocalNs kRetryNs = 1500 * kNsPerMs;
 constexpr int kMostUnanswered = 3;
+constexpr unsigned kTurnsInAThrong = 5;  // for each that is taken
 constexpr LocalNs kForgetNs = kLongestPassNs + 30 * kNsPerSecond;
 
 // Besides the fifth that may be wrong. With fewer, their ranges with one another are too sparse to limit a
@@ -40,6 +41,7 @@ void GuestLink::hear(const Opened& opened, LocalNs now) {
   Host& host = hosts_[header.from];
   if (std::exchange(host.heard_at, now) == kLongAgo) end_.network.note_sender(header.from);
   host.has_time = header.is_signal_time;
+  if (opened.message) host.is_thronged = opened.is_thronged;
   // An earlier process has asked for it, or a refusal was lost.
   if (opened.message && header.cast == Cast::kUnicast)
     host.messages_until = std::max(host.messages_until, now + kMessageGapNs);
@@ -133,12 +135,12 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
   // A guest saves up only a second's requests meanwhile. On a thin link, all would otherwise have full
   // buckets, and ask in step ever after.
   const bool waits = end_.knows_few(now.local);
-  const bool has_hosts =
-      std::ranges::any_of(hosts_, [](const auto& entry) { return entry.second.is_chosen; });
+  const auto chosen = std::ranges::count_if(hosts_, [](const auto& entry) { return entry.second.is_chosen; });
   const double rate = requests_per_second();
-  requests_.refill(now.local, rate, has_hosts && !waits ? 2 : std::min(phase_ + rate, 2.0));
+  requests_.refill(now.local, rate, chosen > 0 && !waits ? 2 : std::min(phase_ + rate, 2.0));
   if (waits) return;
 
+  const double round_s = std::min(static_cast<double>(chosen) / rate, to_s(kLongestPassNs));
   std::size_t senders = 0;
   std::vector<std::pair<LocalNs, DeviceId>> due;
   for (auto& [id, host] : hosts_) {
@@ -149,7 +151,10 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
         now.local - host.asked_at >= kRetryNs) {
       send(id, host, {}, now);
     } else if (host.is_chosen && now.local >= host.due_at) {
-      due.emplace_back(host.asked_at, id);
+      // A crowd that has met its hosts in one order would go on asking each in waves. So a host that has not
+      // answered moves by up to a round, either way.
+      const double shift = host.request ? std::ldexp(host.request->nonce, -31) - 1 : 0;
+      due.emplace_back(host.asked_at + to_ns(shift * round_s), id);
     }
   }
   if (requests_.available() == 0) return;
@@ -160,8 +165,10 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
     if (!requests_.take()) return;
     Host& host = hosts_.at(id);
     // A host that is heard to lack the time loses its turn. To give that turn to another would flood the
-    // first few that have it.
-    if (!host.has_time && !wants_messages_) {
+    // first few that have it. One that is thronged loses most turns of the guests that it has not admitted.
+    const bool holds_back =
+        host.is_thronged && now.local >= host.pass_until && random_() % kTurnsInAThrong != 0;
+    if ((!host.has_time || holds_back) && !wants_messages_) {
       host.asked_at = now.local;
       host.request.reset();
       continue;

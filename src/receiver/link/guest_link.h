@@ -52,7 +52,8 @@ class GuestLink {
  private:
   struct Host {
     bool is_chosen = false;
-    bool has_time = false;  // by its last datagram
+    bool has_time = false;     // by its last datagram
+    bool is_thronged = false;  // by its last message
     LocalNs heard_at = kLongAgo;
 
     std::optional<GuestRequest> request;  // that has had no answer

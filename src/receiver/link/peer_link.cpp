@@ -9,6 +9,7 @@
 #include "link/identity/herald.h"
 #include "link/nearness.h"
 #include "link/parcels.h"
+#include "link/sections.h"
 
 namespace canopy::link {
 namespace {
@@ -283,7 +284,11 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
 std::vector<Bytes> PeerLink::State::bodies_of(Message message, const LinkTime& now) {
   if (!end.roster.chosen().empty())
     message.rangings = RangingLimit::statement(end.budget.rangings_per_second(), stamp(now));
-  return encode_variants(std::move(message), stamp(now));
+  std::vector<Bytes> bodies = encode_variants(std::move(message), stamp(now));
+  if (desk.is_thronged(now.local)) {
+    for (Bytes& body : bodies) put_section(body, SectionType::kThronged, {});
+  }
+  return bodies;
 }
 
 // A device answers about as many ranging exchanges as it asks for, so long as those that ask it ask no more

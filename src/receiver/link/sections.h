@@ -20,6 +20,7 @@ enum class SectionType : std::uint32_t {
   kRangings = 9,
   kRideReach = 10,
   kDatum = 11,
+  kThronged = 12,
   // In bulk datagrams.
   kNoticeToOne = 16,
   kNoticeToAll = 17,

@@ -260,6 +260,7 @@ std::optional<Opened> decode(const Header& preamble, ByteView secret) {
     const Section section = get_section(sections);
     has_message |= take_section(message, section, header.second);
     if (section.type == SectionType::kGuestRequest) opened.guest_request = decode_request(section.content);
+    opened.is_thronged |= section.type == SectionType::kThronged;
     if (section.type == SectionType::kGuestPass) opened.guest_pass = decode_pass(section.content);
   }
   if (!sections.ok()) return std::nullopt;

@@ -81,6 +81,7 @@ struct Opened {
   std::optional<Message> message;  // none in a greeting or a beacon
   std::optional<GuestRequest> guest_request{};
   std::optional<GuestPass> guest_pass{};
+  bool is_thronged = false;  // guests ask the message's sender more often than its budget allows
 };
 
 // Its sections, of which there is at least one. Throws std::logic_error if a field is longer than 255 bytes,

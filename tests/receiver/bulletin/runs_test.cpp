@@ -97,13 +97,17 @@ TEST(Guests, ManyKeepTheBudgetOfFewHosts) {
   EXPECT_THAT(broken_among(160, 30, 0), ::testing::IsEmpty());
 }
 
-TEST(Guests, OpenManyKeepItOnTheThinnestLinkWithBulletins) {
-  for (const int guests : {100, 160}) {
-    const std::vector<std::string> broken = broken_among(guests, 30, 0.5);
-    testing::expect_failure("kbit", [&] {
-      for (const std::string& line : broken) ADD_FAILURE() << line;
-    });
-  }
+TEST(Guests, ManyKeepItOnTheThinnestLinkWithBulletins) {
+  for (const int guests : {100, 160})
+    EXPECT_THAT(broken_among(guests, 30, 0.5), ::testing::IsEmpty()) << guests;
+}
+
+// Their first requests come before a host can say that it is thronged.
+TEST(Guests, OpenHundredsForEachHostKeepItOnTheThinnestLink) {
+  const std::vector<std::string> broken = broken_among(600, 30, 0.5);
+  testing::expect_failure("kbit", [&] {
+    for (const std::string& line : broken) ADD_FAILURE() << line;
+  });
 }
 
 TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
