@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "relative_nav/neighbourhood.h"
+#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -67,6 +68,12 @@ TEST(Datum, ReferencesTieEveryFormOfTheLine) {
 
 TEST(Datum, APeerThatStatesNoneIsTakenToWriteTheSameForm) {
   expect_true_differences({kReferencedPressure, {kWeatherM, true, true, true}});
+}
+
+TEST(Datum, OpenSuchAPeerMayWriteAnotherForm) {
+  const double above_m =
+      stacked({kReferencedHeight, {kWeatherM, true, true, true}}).front().relative(2).value().offset_m.z();
+  testing::expect_failure("above_m", [&] { EXPECT_NEAR(above_m, 5, 0.3); });
 }
 
 TEST(Datum, WithoutAReferenceAPressureIsComparedOnlyWithPressures) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "relative_nav/measurements/survey.h"
+#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -32,6 +33,11 @@ TEST(MotionGate, AReadingThatIsStuckStaysOut) {
   for (LocalNs tick = 1; tick < 100; ++tick)
     EXPECT_FALSE(gate.admits({tick * 100 * kNsPerMs, 65.535, 0})) << tick;
   EXPECT_TRUE(gate.admits({10 * kNsPerSecond, 1, 0}));
+}
+
+TEST(MotionGate, OpenSoDoesOneThatIsStuckFromTheStart) {
+  const double moved_m = reckoned_m([](int) { return 65.535; });
+  testing::expect_failure("moved_m", [&] { EXPECT_NEAR(moved_m, 0, 0.01); });
 }
 
 TEST(MotionGate, ASprintAndAVehicleAreFollowed) {
