@@ -41,7 +41,7 @@ void pool_trial(const Request& request) {
   if (!outcome.unchecked.empty()) {
     warn(
         fmt::format("the place, height or start could not be checked for receivers {}, whose own signal is "
-                    "too weak. Their bounds allow for any slip within `position_limit_m`",
+                    "too weak, or is gone for a while. Their bounds allow for any slip within `position_limit_m`",
                     fmt::join(outcome.unchecked, ", ")));
   }
   for (const std::string& fault : outcome.faults) warn(fault);

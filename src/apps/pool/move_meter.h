@@ -9,6 +9,9 @@ namespace canopy::pool {
 
 class MoveMeter {
  public:
+  // It begins at rest, so that a first reading can fail too.
+  MoveMeter() { gate_.admits({}); }
+
   void add(const hal::MotionSample& motion);
   void add(const hal::BarometerSample& height);
 

@@ -174,7 +174,9 @@ SignalPlaces find_places(const Trial& trial, const Options& options) {
   }
   Timeline timeline(players, first_start(trial), options.threads);
   play_to_the_end(timeline, progress);
-  return signal_places(trial, logs_of(players));
+  std::map<DeviceId, Epoch> ends;
+  for (const auto& [id, player] : players) ends[id] = player->epochs().end;
+  return signal_places(trial, logs_of(players), ends);
 }
 
 bool needs_check(const Trial& trial) {

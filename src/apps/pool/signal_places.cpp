@@ -75,7 +75,13 @@ std::optional<SignalHeight> average_height(std::span<const SignalHeight> fixes) 
                       median_of(fixes, [](const SignalHeight& fix) { return fix.sigma_m; })};
 }
 
-SignalPlaces signal_places(const Trial& trial, const Logs& logs) {
+// It looks for its signal only near its mark, so one that is moved quickly shows no other place.
+bool goes_unseen(std::span<const Epoch> seen, Epoch end) {
+  const auto is_gap = [](Epoch from, Epoch to) { return to - from > static_cast<Epoch>(kLeastSightings); };
+  return seen.empty() || is_gap(seen.back(), end) || std::ranges::adjacent_find(seen, is_gap) != seen.end();
+}
+
+SignalPlaces signal_places(const Trial& trial, const Logs& logs, const std::map<DeviceId, Epoch>& ends) {
   std::map<Epoch, std::vector<device::NamedGrid>> by_epoch;
   for (const auto& [id, records] : logs) {
     for (const hal::GridRecord& record : records) {
@@ -85,18 +91,23 @@ SignalPlaces signal_places(const Trial& trial, const Logs& logs) {
     }
   }
   std::map<DeviceId, std::vector<relative_nav::SkyPosition>> sightings;
+  std::map<DeviceId, std::vector<Epoch>> epochs;
   for (const auto& [epoch, grids] : by_epoch) {
     std::vector<const device::NamedGrid*> pointers;
     for (const device::NamedGrid& named : grids) pointers.push_back(&named);
     device::Reference origin = grids.front().grid.reference;
     const device::Sky sky = device::sky_at(trial.navigation, origin, trial.systems.used);
     origin.ecef = gnss::to_ecef(trial.receivers.front().settings.position);
-    for (const relative_nav::SkyPosition& seen : device::sky_positions(pointers, origin, sky))
+    for (const relative_nav::SkyPosition& seen : device::sky_positions(pointers, origin, sky)) {
       sightings[seen.device].push_back(seen);
+      epochs[seen.device].push_back(epoch);
+    }
   }
   SignalPlaces places;
   for (const auto& [id, seen] : sightings) {
-    if (seen.size() >= kLeastSightings) places[id] = average(seen);
+    if (seen.size() < kLeastSightings) continue;
+    SignalPlace& place = places[id] = average(seen);
+    if (ends.contains(id) && goes_unseen(epochs.at(id), ends.at(id))) place.overbound_m.reset();
   }
   return places;
 }

@@ -26,7 +26,8 @@ struct Stray {
 struct SignalPlace {
   Vec2 position_m = Vec2::Zero();
   double sigma_m = 0;  // on each axis
-  // One that covers the tails, whichever satellites are reflections. None if too few satellites vouch for it.
+  // One that covers the tails, whichever satellites are reflections. None if too few satellites vouch for it,
+  // or if it goes unseen for a while.
   std::optional<double> overbound_m{};
   std::optional<Stray> stray{};
   std::optional<SignalHeight> height{};  // of its solo fixes
@@ -35,8 +36,10 @@ using SignalPlaces = std::map<DeviceId, SignalPlace>;
 using SignalHeights = std::map<DeviceId, SignalHeight>;
 using Logs = std::map<DeviceId, std::vector<hal::GridRecord>>;
 
-// A receiver whose grids seldom hold a signal has no place.
-SignalPlaces signal_places(const Trial& trial, const Logs& logs);
+// A receiver whose grids seldom hold a signal has no place. `ends` has the epoch after each one's last.
+SignalPlaces signal_places(const Trial& trial, const Logs& logs, const std::map<DeviceId, Epoch>& ends = {});
+// Whether a receiver that is seen in these epochs, in order, could have been carried off unseen before `end`.
+bool goes_unseen(std::span<const Epoch> seen, Epoch end);
 
 // Of one receiver's solo fixes. Nothing if they are too few.
 std::optional<SignalHeight> average_height(std::span<const SignalHeight> fixes);

@@ -98,6 +98,13 @@ TEST_F(SurveyCheck, NamesFeetOnALevelSiteWhoseHeightsOnlyTheSignalsGive) {
   EXPECT_THAT(slips(false), ElementsAre(HasSubstr("not feet")));
 }
 
+TEST(SignalPlace, VouchesForNoAntennaThatGoesUnseenForFiveSeconds) {
+  const std::vector<Epoch> steady{10, 11, 12, 17, 18};
+  EXPECT_FALSE(goes_unseen(steady, 23));
+  EXPECT_TRUE(goes_unseen(steady, 24));
+  EXPECT_TRUE(goes_unseen(std::vector<Epoch>{10, 11, 12, 18, 19}, 20));
+}
+
 TEST_F(SurveyCheck, NamesAWrongSign) {
   offsets_m[2].y() *= -1;
   EXPECT_THAT(slips(), ElementsAre(HasSubstr("receiver 2's")));
