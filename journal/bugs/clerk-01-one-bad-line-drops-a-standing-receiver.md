@@ -11,3 +11,5 @@
 **Test:** `TrialFile.BadReadingsAreNoMove`, and the tester's script.
 
 **Cost:** A climb that is over within three seconds passes.
+
+**Left:** A failed first line is now doubted too. A motion sensor that fails for 5 s, or a pressure that is 60 Pa off for 4 s, still counts as a move. A true move has the same inputs.

@@ -39,10 +39,10 @@ void pool_trial(const Request& request) {
   fmt::print("To see it as a page: canopy report {}\n", request.out.string());
   std::fflush(stdout);
   if (!outcome.unchecked.empty()) {
-    warn(
-        fmt::format("the place, height or start could not be checked for receivers {}, whose own signal is "
-                    "too weak, or is gone for a while. Their bounds allow for any slip within `position_limit_m`",
-                    fmt::join(outcome.unchecked, ", ")));
+    warn(fmt::format(
+        "the place, height or start could not be checked for receivers {}, whose own signal is "
+        "too weak, or is gone for a while. Their bounds allow for any slip within `position_limit_m`",
+        fmt::join(outcome.unchecked, ", ")));
   }
   for (const std::string& fault : outcome.faults) warn(fault);
   if (!verdict.passed() || !outcome.faults.empty()) throw CLI::RuntimeError(1);
