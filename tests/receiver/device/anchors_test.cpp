@@ -282,6 +282,36 @@ TEST(Anchoring, ADriversFailureValueIsNoRange) {
   }
 }
 
+TEST(Anchoring, OpenStolenAnchorsAreInconsistentThoughTheRadioRounds) {
+  const Vec3 here = gnss::to_ecef({});
+  bulletin::Venues venues(1);
+  for (DeviceId id = 100; id < 103; ++id) {
+    const double angle = 2 * kPi * id / 3;
+    venues[0].anchors.anchors.push_back({id, here + 25 * Vec3(0, std::cos(angle), std::sin(angle))});
+  }
+  Anchoring anchors(true);
+  anchors.set_venues(std::make_shared<const bulletin::Venues>(venues));
+  const auto round = [&](Epoch epoch, bool are_stolen) {
+    const LocalNs fix_at = epoch * kNsPerSecond;
+    anchors.begin(epoch, fix_at, {8, 0});
+    hal::Readings readings;
+    for (DeviceId id = 100; id < 103; ++id) {
+      readings.ranging.push_back(
+          {.peer = id, .sent = fix_at - 100 * kNsPerMs, .distance_m = are_stolen ? 0.1 : 25 + id / 1e3});
+    }
+    anchors.take_from(readings, fix_at - 100 * kNsPerMs);
+    hal::Fix fix;
+    fix.bound_h_m = fix.sound_bound_h_m = fix.bound_v_m = fix.sound_bound_v_m = 1000;
+    const AnchorState state = hold_to_anchors(anchors.evidence(fix_at, 0), fix).state;
+    return std::pair(state, fix.bound_h_m);
+  };
+  EXPECT_LT(round(1, false).second, 110);
+  for (Epoch epoch = 2; epoch < 5; ++epoch) round(epoch, true);
+  const std::pair<AnchorState, double> stolen = round(5, true);
+  EXPECT_EQ(stolen.second, 1000);
+  testing::expect_failure("kInconsistent", [&] { EXPECT_EQ(stolen.first, AnchorState::kInconsistent); });
+}
+
 TEST(AnchoredTwins, TenUnderALiarMeetALargerCrowd) {
   const Outcome outcome = run(with_anchors("open/ten_under_a_liar_meet_a_larger_crowd", 6));
   EXPECT_GT(outcome.covered_errors_over(300), 0);

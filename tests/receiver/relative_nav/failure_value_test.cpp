@@ -48,6 +48,11 @@ TEST(FailureValue, ANearPeerCostsOneRange) {
   EXPECT_EQ(reported({19.6, 20, 20, 20.3}, 1), 4);
 }
 
+TEST(FailureValue, OpenASteadyNearPeerIsRanged) {
+  const std::size_t ranges = reported({1.5, 1.5, 1.5}, 1);
+  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 3); });
+}
+
 TEST(FailureValue, ASurveysDistancesAreConstants) {
   EXPECT_EQ(reported({1, 12.3, 10, 1, 12.3, 10}, 3, true), 6);
   EXPECT_EQ(reported({10, 10, 10, 10, 10, 10, 10, 10, 10}, 3, true), 9);
