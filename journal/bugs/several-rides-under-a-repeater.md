@@ -16,4 +16,4 @@ The envelope covers a fix only if the five stand apart at both ends of its windo
 
 **Rejected on paper:** Dropping the ranges from this test leaves no huddle a narrow bound. Allowing 200 m/s for each range's age leaves none to a huddle of over about twelve.
 
-**Left:** It is a margin and no proof. Two rides that both leave most new ranges fitting would still pass.
+**Left:** It is a margin and no proof. Two rides that both leave most new ranges fitting would still pass: `Parties.Open…` shows one such ride.

@@ -113,20 +113,28 @@ std::optional<integrity::Region> place_among(DeviceId self, std::span<const Name
                                              std::size_t wrong) {
   // A locked peer usually looks this near to its signal.
   constexpr double kSteeredM = 50;
+  // Short ranging joins few peers in each second. One that moves as this device does has seldom made a longer
+  // ride since its last ranges.
+  constexpr double kUnseenRideM = 200;
+  constexpr double kAlikeMS = 4;
   constexpr std::size_t kLeastPeers = 3;
   std::vector<DeviceId> ids{self};
   std::vector<integrity::Region> regions;
+  std::vector<bool> move_alike;
   for (const NamedGrid* named : grids) {
     const std::optional<relative_nav::Relative> peer = neighbourhood.relative(named->id.device);
     if (named->id.device == self || !peer || !peer->layout_m || !is_locked(named->grid)) continue;
     ids.push_back(named->id.device);
+    move_alike.push_back((named->grid.reference.velocity_m_s - origin.velocity_m_s).norm() < kAlikeMS);
     regions.push_back({origin.offset_to(named->grid.reference), peer->layout_m->norm() + kSteeredM});
   }
   // A layout holds a train that has left for some seconds, at its old distance.
   const std::vector<int> parties = neighbourhood.parties(ids);
   std::vector<integrity::Region> held;
   for (std::size_t i = 0; i < regions.size(); ++i) {
-    if (parties[i + 1] == parties.front()) held.push_back(regions[i]);
+    const bool is_joined = parties[i + 1] == parties.front();
+    if (is_joined || move_alike[i])
+      held.push_back({regions[i].centre_m, regions[i].level_m + (is_joined ? 0 : kUnseenRideM)});
   }
   // Faint peers show no lock, and spoofed ones always do.
   const std::size_t needed = std::max({kLeastPeers, grids.size() / 2 + 1, wrong + 1});

@@ -101,8 +101,8 @@ TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
 }
 
 // Its peers' slices lie too far from where it then looks, so it has no pool that could contradict it.
-TEST(LikelyError, AllowsForASignalThatWasMovedFarDuringARestart) {
-  const world::World world(world::parse_scenario(R"(duration_s = 32
+int sure_moved_fixes_after_a_restart(const std::string& keys) {
+  const world::World world(world::parse_scenario(keys + R"(duration_s = 32
       systems = ["G"]
       ranging.timestamps = false
       venue = [{name = "one", devices = 1, radius_m = 100, cn0_dbhz = [25, 30], churn_per_min = 0},
@@ -113,16 +113,29 @@ TEST(LikelyError, AllowsForASignalThatWasMovedFarDuringARestart) {
   simulation::simulate(world, {.signal = run::Signal::kCorrelator},
                        [&](DeviceId id) { return std::make_unique<TrackKeeper>(tracks[id]); });
   int moved = 0;
+  int sure = 0;
   for (const auto& [id, track] : tracks) {
     for (const auto& [epoch, fix] : track.fixes) {
       if (epoch < world.first_epoch() + 22 || !track.truth.contains(epoch)) continue;
       const double error_m = (gnss::to_ecef(fix.position) - gnss::to_ecef(track.truth.at(epoch))).norm();
       moved += error_m > 400 ? 1 : 0;
-      EXPECT_EQ(fix.confidence > 0.5, error_m < 400) << id << " errs by " << error_m;
-      EXPECT_GT(fix.radius95_m, error_m > 400 ? 400 : 0) << id;
+      sure += error_m > 400 && (fix.confidence > 0.5 || fix.radius95_m < 400) ? 1 : 0;
+      EXPECT_TRUE(error_m > 400 || fix.confidence > 0.5 || !keys.empty()) << id << " errs by " << error_m;
     }
   }
   EXPECT_GT(moved, 5);
+  return sure;
+}
+
+TEST(LikelyError, AllowsForASignalThatWasMovedFarDuringARestart) {
+  EXPECT_EQ(sure_moved_fixes_after_a_restart(""), 0);
+}
+
+// Ranges place too few of its peers.
+TEST(LikelyError, OpenAllowsForItWithShortRanging) {
+  const int sure = sure_moved_fixes_after_a_restart("ranging.range_m = 55\n");
+  EXPECT_LE(sure, 4);
+  testing::expect_failure("sure", [&] { EXPECT_EQ(sure, 0); });
 }
 
 // Only the spoofed peers are strong enough to show a lock of their own.

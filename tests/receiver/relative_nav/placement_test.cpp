@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "relative_nav/layout/paths.h"
+#include "support/expected_failure.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -39,6 +42,24 @@ struct Star {
 
 double level_m(const Ambiguity& ambiguity) {
   return ambiguity.distance_m + kSigmas * std::sqrt(ambiguity.variance_m2);
+}
+
+// The layout still has this device at its origin, and two partners in a line beside it.
+bool seems_to_have_stayed(const Vec3& true_m) {
+  const std::array partners{Partner{{-10, 35, 0}}, Partner{{10, 35, 0}}};
+  Star star(true_m, partners, 1);
+  star.layout.places[kSelf].placed = true;
+  const BySlot<int> parties = parties_of(star.graph, star.layout);
+  return parties[kSelf] == parties[1];
+}
+
+TEST(Parties, ARiderWhoseNewRangesMissHasItsOwn) {
+  EXPECT_TRUE(seems_to_have_stayed({0, 0, 0}));
+  EXPECT_FALSE(seems_to_have_stayed({0, -70, 0}));
+}
+
+TEST(Parties, OpenSoHasOneThatRodeToWhereItsNewRangesFitAgain) {
+  testing::expect_failure("seems_to_have_stayed", [] { EXPECT_FALSE(seems_to_have_stayed({0, 70, 0})); });
 }
 
 TEST(Locate, RepeatsOfABlockedPairDoNotRuleOutTheTruePlace) {

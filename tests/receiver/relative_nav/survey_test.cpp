@@ -262,8 +262,17 @@ TEST(Survey, AForeignClockThatStartsSomeExchangesLateGivesDistances) {
 
 // A count that has leapt ahead gives the same results, so these are dated by their requests.
 TEST(Survey, OpenExchangesThatStartVeryLateAreNotDatedTooOld) {
-  const Dates dates = dates_of({.is_asked = true, .busy_share = 0.15, .busy_ns = 300 * kNsPerMs});
-  testing::expect_failure("dates.worst_s", [&] { EXPECT_LT(dates.worst_s, 0.1); });
+  double worst_s = 0;
+  for (const int peers : {1, 3, 5}) {
+    for (const double share : {0.15, 0.25}) {
+      for (unsigned seed = 1; seed <= 5; ++seed) {
+        const Dates dates = dates_of(
+            {.is_asked = true, .peers = peers, .busy_share = share, .busy_ns = 300 * kNsPerMs, .seed = seed});
+        worst_s = std::max(worst_s, dates.worst_s);
+      }
+    }
+  }
+  testing::expect_failure("worst_s", [&] { EXPECT_LT(worst_s, 0.1); });
 }
 
 TEST(Survey, SuchARadioGivesDistancesThoughItsResultsAreLateFromTheFirst) {
