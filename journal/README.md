@@ -196,7 +196,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Changed tests, from ef1c6463 to a144a07f](testing/eleventh-review-of-changed-tests.md)
 - [Changed tests, from fb41720f to eb70dc82](testing/twelfth-review-of-changed-tests.md)
 - [The core's promises at fb41720f](testing/promises-through-suspends.md)
-- [The operator's tools at fb41720f](testing/upgrades-and-key-histories.md)
+- [The operator's tools](testing/upgrades-and-key-histories.md)
 - [Promises that got weaker](weakened-promises.md)
 - [Figures of earlier commits](testing/figures-of-earlier-commits.md)
 - [A new user's trial](testing/new-user-trial.md)

@@ -25,16 +25,16 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K16 | Late samples pass as timely | Open | Mended where a time service keeps the clock, though a tester reports no such guard on a machine that has slept. Without one it is an expected failure. The 3 to 6 ms of a new slew were not tried | [Late samples](bugs/open-samples-late-from-the-start.md) |
 | K17 | A ranging count that leaps dates ranges too fresh | Mended | A stamp counts only up to 100 ms after its request | [Leaping count](bugs/known-17-leaping-count.md) |
 | K18 | A member can have an anchor's id | Mended | The id is reserved, and devices drop such an anchor | [Anchor's id](bugs/member-with-an-anchors-id.md) |
-| K19 | `floor` stays wrong | Open | Guesses are no longer named. A barometer that is a whole storey off still gives a wrong one | [Floors](bugs/known-19-floors-that-were-guesses.md) |
+| K19 | `floor` stays wrong | Open | Guesses are no longer named, nor [a floor after a wait in the street](bugs/warden-01-wrong-floor-after-the-street.md). A barometer that is a whole storey off still gives a wrong one. Asking for 99.999% left 88% without a floor, and did not mend it | [Floors](bugs/known-19-floors-that-were-guesses.md) |
 
 ## Data, security and hangs
 
 | | Subject | Verdict | What was tried | Entry |
 |---|---|---|---|---|
 | K20 | Fixes of b367a66, and some among forgers, do not replay | No fix possible | A replay must give every digit, and mended code gives other bounds on purpose. Runs of b367a66 and ef1c6463 were tried: each is refused with the build to use, and its logs still open. A forged grid is in no log | [Replay](bugs/breaker-a-guests-fix-did-not-replay.md) |
-| K21 | A crash forgets a new bulletin | Mended | It is used only once written, unless the disk is full or stalls for over 10 s | [Bulletin](bugs/crash-forgets-a-new-bulletin.md) |
+| K21 | A crash forgets a new bulletin | Mended | It is used only once written, unless the disk stalls for over 10 s. Its heads have room on a full disk | [Bulletin](bugs/crash-forgets-a-new-bulletin.md) |
 | K22 | A torn page loses published grids | Mended | Two mirrors keep the last page, for pages of up to 4 KiB | [Torn page](bugs/log-torn-page-loses-published-grids.md) |
-| K23 | The operator's clock decides whether a roll has begun | Open | A device that has had a fix keeps ended keys ended, and [a revocation needs no clock](bugs/caveat-w22-revoked-device-reads-multicasts.md). One without a fix still goes back | [Slow clock](bugs/known-23-a-slow-clock-brings-ended-keys-back.md) |
+| K23 | The operator's clock decides whether a roll has begun | Open | A device keeps ended keys ended by a fix or by its own clock, and [a revocation needs no clock](bugs/caveat-w22-revoked-device-reads-multicasts.md). A new device, or one whose clock is slow too, still uses them | [Slow clock](bugs/known-23-a-slow-clock-brings-ended-keys-back.md) |
 | K24 | Junk prolongs old keys, and an abandoned folder can outrank the true one | Open | Terms are now dates, which mends the second under a right clock. Junk still prolongs old keys, though a revoked device no longer reads the messages | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
 | K25 | Stolen signers' keys, no forward secrecy, revoked readers and open ports | Open | A revoked device now sees only ids. The other three were not tried, and only the manual states them | [Revoked reader](bugs/caveat-w22-revoked-device-reads-multicasts.md) |
 | K26 | An oscillator over 620 ppm off silences a device | Mended | It answers each epoch with a reason, though with no fix | [Mistuned daemon](bugs/auditor-11-mistuned-daemon-falls-silent.md) |
@@ -83,7 +83,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K54 | A crowd of liars stays inside the anchors' region | Mended | The own signal must confirm the pool's place and height, without the satellites that may be wrong. That check is at about three deviations | [Reflections](bugs/skeptic-01-reflections-confirm-a-lying-pool.md) |
 | K55 | A repeater's fifth goes unheard | Mended | By beacons, five more are always allowed for. Lone devices and tight groups state 10 km | [Fifth](bugs/known-55-unlisted-fifth.md) |
 | K56 | Brief witnesses pass a thin link unheard | Mended | Under 250 kbit/s they are never excluded | [Beacons](position/what-beacons-can-bound.md#the-older-wrong-answers) |
-| K57 | A lost key record forgets a revocation | Open | Not tried. Asking neighbours and a third copy were rejected on paper | [Keys](leads-on-keys-and-files.md#a-device-that-has-lost-both-copies-of-its-record) |
+| K57 | A lost key record forgets a revocation | Open | Nothing was built. A test shows that a sound device has the same bytes, so a cure would leave every new device without peers | [Keys](leads-on-keys-and-files.md#a-device-that-has-lost-both-copies-of-its-record) |
 | K58 | A key from an old backup is refused | Open | Dated terms mend it, unless the clock has gone back too | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
 | K59 | A stalled remote reader gets old fixes | Open | The offered window limits long JSON lines to a few. NMEA is as before | [Stalled reader](bugs/open-stalled-reader-on-another-machine.md) |
 | K60 | gpsd keeps a dead service's fix | Open | A third process takes it back, unless the whole cgroup goes. No live systemd was tried | [gpsd](bugs/known-22-gpsd-keeps-the-fix-of-a-dead-service.md) |

@@ -9,7 +9,7 @@
 **Fix:** A record of a later key is believed, since a device has that key from a key file. A list has a twin: a thief of the first key can sign the same bytes, even naming the folder's key, which is public.
 So where doubting such a list would revoke a signer, or put another generation in force than the list's, the command changes nothing and asks for the record or `--trust`.
 
-**Test:** `EndedKeys.ASecondRestoreStarts…`. The tester's script gives a list, and so now ends in that refusal.
+**Test:** `EndedKeys.OpenASecondRestore…`, in which only the list alone is still expected to fail. The tester's script gives a list, and so now ends in that refusal.
 
 **Cost:** That refusal, also for a thief's list.
 

@@ -22,5 +22,6 @@ In that street, 11% of the fixes name the top floor, where all did. They are tho
 **Cost:** In runs of 25 solo devices on four floors, on eight seeds, 89.2% of the fixes name the right floor, where 92.0% did.
 A visit to the next floor no longer proves a bias of over half a storey, since that floor may be the street. `Floors.OpenShowTheBarometersOwnBias` keeps those assertions.
 
-**What failed:** Weighing each reading by the length of its stay left 18% without a floor, since one reading's noise then decided.
+**What failed:** A barometer that is 0.5 to 1 m off with storeys of 4 m now waits 9 s for its floor, where it waited 1 to 3 s. Using a level's mean from the third reading ends that, but tripled the wrong floors on stairs.
+Weighing each reading by the length of its stay left 18% without a floor, since one reading's noise then decided.
 Taking an earlier stay off every floor for ten times less likely would keep that test, but named 1.5 to 4.4% of the floors wrongly after a street one storey up.

@@ -1,6 +1,6 @@
-# The operator's tools at fb41720f: what held
+# The operator's tools: what held
 
-The tester `steward`, a model, kept this record with scripts of its own. Its finds are in `bugs/`.
+The tester `steward`, a model, kept this record at fb41720f, with scripts of its own. Its finds are in `bugs/`.
 
 | Trial | Count | Result |
 |---|---|---|
@@ -23,3 +23,21 @@ The tester `steward`, a model, kept this record with scripts of its own. Its fin
 - By reading: a roof takes a list of a lower term. Under the unit it cannot write `KEY.earlier`.
 - Not tried: the unit under a real systemd, which needs the machine's cgroups. 300 venues among 60 daemons at 300 kbit/s overloaded my cores.
 
+## Again, after those finds were mended
+
+The model that mended them ran these.
+
+| Trial | Count | Result |
+|---|---|---|
+| Random key histories on new seeds: 700 from ef1c6463 and 300 from b367a66, of which a third begin on this release | 1,000 | 987 held at once, and the 13 others are below. In over 110, a device was behind and started early |
+| Three real daemons by multicast at the end of a history, half of them histories with such a device | 20 | Each device had 6 to 11 fixes of all three in 14 s |
+| `metro.py`, seed 11: 12 receivers, 3 guests, a roof, 300 venues and 1,800 anchors, with a new operator's key, and a revoked device and signer | 23 faults, 2,319 fixes | No broken bound, order, deadline or edition. The worst error was 0.20 of its bound. A 24th fault, a cut of the roof, failed in the script |
+| The reproducers of equipment, keys and files, each with its control | 30 | See below |
+
+The script now does what a message asks: it gives `reconcile` records where it asks for them, and reconciles once after a restore that an earlier release made without that command. A device that only starts early is no failure.
+Ten of the 13 odd seeds were such restores, and nine then held. In 93149 a second device rightly asks for the same. Three were failures of `faketime`, or held when run again.
+An earlier 632 histories found [one true fault](../bugs/steward-10-second-restore-starts-a-cancelled-generation.md).
+
+Three reproducers no longer fit, and pass when adapted. `equipment/10` must reserve its anchors' ids, and a renewal then costs a device 8 kB. The controls of `inputs/02` and `09` have the standard atmosphere indoors, and must state `temperature_c`.
+
+No device in `metro.py` ended on an all-clear, though the roof signed them. Its two systems may give too vague a statement. That was not traced.

@@ -107,7 +107,7 @@ TEST_F(EndedKeys, UnlockNoFileOfASignersThatOthersCanRead) {
 }
 
 // The second backup has a key whose roll was cancelled by a restore of the first.
-TEST_F(EndedKeys, ASecondRestoreStartsNoCancelledGeneration) {
+TEST_F(EndedKeys, OpenASecondRestoreStartsNoCancelledGeneration) {
   const auto restore = [&](const auto& backup) {
     for (const fs::path& file : {members_, folder_ / "operator.key"}) dir_.write(file, backup.at(file));
   };
@@ -129,11 +129,20 @@ TEST_F(EndedKeys, ASecondRestoreStartsNoCancelledGeneration) {
   EXPECT_TRUE(keeps_the_fleets_keys({data_of(1) / "members.revision"}));
   EXPECT_TRUE(keeps_the_fleets_keys({dir_ / "latest", data_of(1) / "members.revision"}));
   EXPECT_TRUE(keeps_the_fleets_keys({dir_ / "latest"}, true));
-  // A thief of the first key can sign the same list.
+  // A thief of the first key can sign the same list, as in Reconcile.NeitherAdoptsNorCancelsAThiefsRoll.
   restore(second);
   const auto restored = folder_content();
   EXPECT_THAT(keys("reconcile", {dir_ / "latest"}).err, HasSubstr("Give the device's record"));
   EXPECT_EQ(folder_content(), restored);
+  testing::expect_failure("Give the device's record", [&] {
+    std::string refusal;
+    try {
+      EXPECT_TRUE(keeps_the_fleets_keys({dir_ / "latest"}));
+    } catch (const InputError& error) {
+      refusal = error.what();
+    }
+    EXPECT_EQ(refusal, "");
+  });
 }
 
 // As before, but the second backup's own roll is still to come.

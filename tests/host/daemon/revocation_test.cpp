@@ -180,6 +180,13 @@ class Simulation {
     for (const DeviceId id : ids) EXPECT_FALSE(holders_[list.generations.back().number].contains(id)) << id;
   }
 
+  // Whether a key file from the operator's folder has named it. A thief's editions are not among those.
+  bool is_the_operators(const link::PublicKey& key) const {
+    return std::ranges::any_of(editions_, [&](const Edition& edition) {
+      return edition.key_files.at(1).find("operator=" + to_hex(key)) != std::string::npos;
+    });
+  }
+
   void expect_nothing_granted(const link::Membership& before, const link::Membership& after, bool is_timed) {
     const auto expect_same_roles = [&](const link::Membership& list) {
       for (const DeviceId id : common(list.members, after.members))
@@ -201,9 +208,10 @@ class Simulation {
       for (const DeviceId id : common(list.members, before.members))
         reached_["an id has had two roles"] += role_of(list.roles, id) != role_of(before.roles, id) ? 1 : 0;
       // Nor has a later key been replaced, which the operator made from an older backup and handed out.
-      is_vouched_for = is_vouched_for ||
-                       (current.is_lost && device.obeyed && current.number == in_force(list, now_).number &&
-                        term_in(list.terms, *device.obeyed) > term_in(before.terms, own_key));
+      is_vouched_for =
+          is_vouched_for || (current.is_lost && device.obeyed && is_the_operators(*device.obeyed) &&
+                             current.number == in_force(list, now_).number &&
+                             term_in(list.terms, *device.obeyed) > term_in(before.terms, own_key));
       // No thief of an earlier key knows the folder's.
       if (term_in(list.terms, own_key) == 0) continue;
       is_vouched_for = is_vouched_for || in_force(list, now_).number == current.number;
