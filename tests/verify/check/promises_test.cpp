@@ -164,8 +164,12 @@ TEST_F(Promises, AnAnswerIsOwedUnderAFaultTooMildToStopAStart) {
   EXPECT_THAT(check_under("sample_gap", 0, 21), IsEmpty());
   EXPECT_THAT(check_under("kill", 0, 0), IsEmpty());
   EXPECT_THAT(check_under("pause", 0, 0), IsEmpty());
+  run.info.events[0].for_s = 1;
+  EXPECT_THAT(check(), ElementsAre(promise::kAnswers));
+  EXPECT_THAT(check_under("bad_assist", 0, 0), ElementsAre(promise::kAnswers));
   device().truth[kAt].covered = false;
-  EXPECT_THAT(check_under("slow_cpu", 4, 0), IsEmpty());
+  EXPECT_THAT(check_under("bad_assist", 0, 0), IsEmpty());
+  EXPECT_THAT(check_under("slow_cpu", 4, 0), ElementsAre(promise::kAnswers));
 }
 
 TEST_F(Promises, ARunWhollyOutsideTheEnvelopeIsNotCalledSound) {

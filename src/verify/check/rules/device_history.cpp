@@ -151,11 +151,12 @@ void DeviceHistory::add_output(OutputLine output) {
 bool DeviceHistory::owes_answer(const TruthLine& truth) const {
   const auto at_s = static_cast<double>(truth.epoch - run_.start_epoch);
   const auto hinders = [&](const EventInfo& event) {
-    return may_stop_a_start(event) && drew(event, device_) && event.at_s < at_s + 1 &&
+    const bool misleads = event.kind == "bad_assist" && !truth.covered;
+    return (misleads || may_stop_a_start(event)) && drew(event, device_) && event.at_s < at_s + 1 &&
            at_s < event.at_s + event.for_s + kEligibleAgeS;
   };
-  return has_ephemerides_ && truth.running && truth.covered && truth.age_s >= kEligibleAgeS &&
-         has_open_sky(truth) && std::ranges::none_of(run_.events, hinders);
+  return has_ephemerides_ && truth.running && truth.age_s >= kEligibleAgeS && has_open_sky(truth) &&
+         std::ranges::none_of(run_.events, hinders);
 }
 
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
