@@ -18,3 +18,4 @@ The discs must now be those of most of all peers, and of over a fifth of the nei
 
 `doubter` also found the bug still there with ranging of 40 m, which joins few peers in each second. A peer that moves as the device does now counts without that, with 200 m more. That took the tester's run from 14 sure fixes of 23 to 6, and `LikelyError.OpenAllowsForIt…` from 7 of 10 to 4.
 Counting unplaced peers by their chains of ranges gained nothing in those runs.
+It also stays beside a crowd at 11 to 16 dB-Hz, too few of whom show a lock. Nothing was tried for that.
