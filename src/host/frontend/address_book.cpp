@@ -6,6 +6,9 @@
 namespace canopy::frontend {
 namespace {
 
+// A guest speaks only now and then, and all that it is sent counts as a probe.
+constexpr std::int64_t kLatelyNs = 30 * kNsPerSecond;
+
 // An IPv6 socket shows an IPv4 source in its mapped form, and an interface's index may have changed.
 bool is_same_host_and_port(os::UdpAddress one, os::UdpAddress other) {
   one.scope = other.scope = 0;
@@ -19,6 +22,7 @@ bool is_same_host_and_port(os::UdpAddress one, os::UdpAddress other) {
 void AddressBook::list(std::vector<Neighbour> neighbours) {
   std::ranges::stable_sort(neighbours, {}, &Neighbour::id);
   neighbours_ = std::move(neighbours);
+  std::erase_if(heard_ns_, [this](const auto& heard) { return entries_of(heard.first).size() < 2; });
   std::erase_if(chosen_, [this](const auto& chosen) {
     return std::ranges::count(usable(chosen.first), chosen.second) == 0;
   });
@@ -50,15 +54,19 @@ std::optional<os::UdpAddress> AddressBook::address_of(DeviceId neighbour) const 
 
 void AddressBook::note_source(DeviceId neighbour, const os::UdpAddress& source) {
   if (entries_of(neighbour).size() < 2) return;
+  heard_ns_[neighbour] = os::monotonic_ns();
   chosen_.erase(neighbour);
   for (const os::UdpAddress& address : usable(neighbour)) {
     if (is_same_host_and_port(address, source)) chosen_.emplace(neighbour, address);
+    if (address == source) chosen_[neighbour] = address;
   }
 }
 
 void AddressBook::try_another(DeviceId neighbour) {
   const std::vector<os::UdpAddress> addresses = usable(neighbour);
-  if (addresses.size() < 2) return;
+  const auto heard = heard_ns_.find(neighbour);
+  if (addresses.size() < 2 || (heard != heard_ns_.end() && os::monotonic_ns() - heard->second < kLatelyNs))
+    return;
   const auto tried = std::ranges::find(addresses, address_of(neighbour));
   chosen_[neighbour] = addresses[(tried - addresses.begin() + 1) % addresses.size()];
 }

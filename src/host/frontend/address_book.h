@@ -19,7 +19,7 @@ class AddressBook {
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   // A new, authentic datagram has come from there.
   void note_source(DeviceId neighbour, const os::UdpAddress& source);
-  // The neighbour does not answer.
+  // The neighbour may not be there. One that has spoken lately keeps its address.
   void try_another(DeviceId neighbour);
 
  private:
@@ -29,6 +29,7 @@ class AddressBook {
   std::vector<Neighbour> neighbours_;  // sorted by id
   os::UdpAddress own_;
   std::map<DeviceId, os::UdpAddress> chosen_;  // only of those with several addresses
+  std::map<DeviceId, std::int64_t> heard_ns_;  // likewise
 };
 
 }  // namespace canopy::frontend

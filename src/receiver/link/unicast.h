@@ -58,7 +58,7 @@ class Unicast {
   // A listed neighbour may be beyond the reach of multicast, as on another access point.
   bool relies_on_multicast(const Contact& contact, LocalNs now) const {
     return allowance_.multicasting && !contact.is_early &&
-           !(contact.is_given && contact.group.is_missed(now));
+           !(contact.is_given && is_beyond_multicast(contact, now));
   }
   // Two that get each other's multicasts need no link.
   bool is_needless(const Contact& contact, const Terms& terms, LocalNs now) const {
@@ -66,6 +66,12 @@ class Unicast {
   }
 
  private:
+  // A group that was once heard may only have been cut off. On a tight link, the unicasts that follow would
+  // leave no room to join it again.
+  bool is_beyond_multicast(const Contact& contact, LocalNs now) const {
+    return contact.group.is_missed(now) &&
+           (contact.group.heard_at == kLongAgo || 2 * end_.roster.listed().size() <= budget_places());
+  }
   std::size_t served() const { return end_.roster.chosen().size() + end_.roster.listeners().size(); }
   std::size_t most_peers() const { return std::min(allowance_.peers, channel_.most_peers()); }
   int grant_for(Contact& contact, LocalNs now) const;

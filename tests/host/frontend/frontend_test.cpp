@@ -214,6 +214,14 @@ TEST(AddressBook, TriesEachAddressOfASilentNeighbourAndKeepsTheOneThatItSpeaksFr
   EXPECT_EQ(book.address_of(7), old);
 }
 
+TEST(AddressBook, KeepsTheInterfaceThatANeighbourHasJustSpokenOnThroughProbes) {
+  const os::UdpAddress present = os::parse_udp_address("[fe80::1%2]:1");
+  AddressBook book;
+  book.list({{7, os::parse_udp_address("[fe80::1%1]:1")}, {7, present}});
+  book.note_source(7, present);
+  for (int probes = 0; probes < 3; ++probes, book.try_another(7)) EXPECT_EQ(book.address_of(7), present);
+}
+
 TEST_F(FrontEnd, ANeighbourAtSeveralAddressesHasTheFirstThatTheSocketCanSendTo) {
   const std::array addresses{os::parse_udp_address("[2001:db8::1]:1"), os::parse_udp_address("192.0.2.1:1"),
                              os::parse_udp_address("192.0.2.2:1")};

@@ -243,6 +243,18 @@ TEST_F(LinkMulticast, PeersThatMoveBeyondMulticastAreUsedByUnicast) {
   EXPECT_EQ(nodes[0]->link->counters().sent, sent + 3);
 }
 
+TEST_F(LinkMulticast, ANearlyFullLinkHasItsPeersBackSoonAfterALongPartition) {
+  cluster.kbit_s = 100;
+  const std::vector<Node*> nodes = cluster.add(26);
+  cluster.run(8.2);
+  const int before = median();
+  for (Node* node : nodes) node->side = static_cast<int>(node->id % 2);
+  cluster.run(25);
+  for (Node* node : nodes) node->side = 0;
+  cluster.run(10);
+  EXPECT_GE(median(), before - 1);
+}
+
 TEST_F(LinkMulticast, ListedPeersThatAreSwitchedOnLateKeepNoLinkByUnicast) {
   cluster.loss = 0;
   const std::vector<Node*> nodes = cluster.add(20);
