@@ -52,3 +52,13 @@ It was [seen once](reproducers-after-the-redesigns.md), on a crowded machine. Si
 
 One loop is left, by reading. A device that sheds fine bounds, signal or peers has wider bounds. `DutyCycle` answers a bound over 75 m, or a missing fix, with whole windows, which cost more CPU.
 Only the shedding of the window's first 0.26 s works against that. No remedy was built, since it can be judged only on idle cores.
+
+[Withheld answers](../bugs/pilot-01-hurried-daemon-throws-its-fixes-away.md) were another part. `bench/sim/realtime/overload.py` ran before and after that fix, on eight cores of an idle AMD EPYC, beside a second such run.
+
+| Devices | Runs | Good before | Good after | Missed before | Missed after |
+|---|---|---|---|---|---|
+| 360, beside 360 | 6 | 89 to 97% | 84 to 97% | 1.0 to 1.5% | 0.1 to 2.3% |
+| 360, beside 480 | 3 | 63, 62, 74% | 90, 73, **0%** | 1.9, 6.4, 2.9% | 0.8, 1.1, **63%** |
+| 480, beside 360 | 3 | 1, 1, 3% | 2, 2, **0%** | 30, 33, 25% | 27, 31, **69%** |
+
+The two bold runs shared a seed and a minute, and had no fix at all. That seed then gave 84 to 97% three times at 360, so the sky was not the cause. The collapse is not traced, and these runs cannot say whether the fix has a part in it.
