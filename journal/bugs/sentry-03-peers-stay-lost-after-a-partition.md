@@ -8,6 +8,6 @@
 
 **Fix:** A group that was once heard counts as beyond multicast only if the whole list would fit twice by unicast.
 
-**Test:** `LinkMulticast.ANearlyFullLink…`. It was not run without the fix.
+**Test:** `LinkMulticast.ANearlyFullLink…`.
 
 **Cost:** On a tighter link, or with a long list, a peer that moves beyond multicast is again not used.

@@ -123,6 +123,20 @@ bool reaches_this_machine(const SocketAddress& address) {
   return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&any_port), address.size()) == 0;
 }
 
+// With the addresses that the kernel would give a unicast, by which it also chooses among sockets that share
+// a port.
+Flow routed(Flow flow) {
+  const Descriptor probe(::socket(flow.to.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  socklen_t size = sizeof flow.to;
+  if (::connect(probe.get(), reinterpret_cast<sockaddr*>(&flow.to), size) != 0) return flow;
+  ::getpeername(probe.get(), reinterpret_cast<sockaddr*>(&flow.to), &size);
+  // Both families have the port here.
+  const in_port_t port = reinterpret_cast<sockaddr_in&>(flow.from).sin_port;
+  flow.from = own_end(probe);
+  reinterpret_cast<sockaddr_in&>(flow.from).sin_port = port;
+  return flow;
+}
+
 // The kernel refuses a broadcast to a socket that has not asked for them.
 bool is_for_many(const SocketAddress& address) {
   const UdpAddress to = from_sockaddr(*address.get());
@@ -181,7 +195,7 @@ DatagramQueues datagram_queues(const Descriptor& socket, const SocketAddress& re
   if (!reaches_this_machine(reader)) return queues;
   if (is_for_many(reader)) {
     for (const inet_diag_msg& end : all_ends(flow.to)) queues.emplace(end.idiag_inode, end.idiag_rqueue);
-  } else if (const std::optional<inet_diag_msg> end = far_end(flow)) {
+  } else if (const std::optional<inet_diag_msg> end = far_end(routed(flow))) {
     queues.emplace(end->idiag_inode, end->idiag_rqueue);
   }
   return queues;

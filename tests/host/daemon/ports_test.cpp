@@ -248,6 +248,29 @@ TEST(Datagrams, WhatEarlierPortsLeftUnreadMakesNoLaterEpochOld) {
   EXPECT_GE(timely, 25);
 }
 
+TEST(Datagrams, AStallShowsBehindTheUnspecifiedAddressAndInASharedPort) {
+  for (int pair = 0; pair < 12; ++pair) {
+    std::vector<os::Descriptor> readers;
+    os::UdpAddress address = os::parse_udp_address("127.0.0.1:0");
+    for (int k = 0; k < 2; ++k) {
+      const os::Descriptor& reader = readers.emplace_back(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+      const int on = 1;
+      ::setsockopt(reader.get(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+      const os::SocketAddress own(address);
+      ASSERT_EQ(::bind(reader.get(), own.get(), own.size()), 0);
+      address = os::bound_address(reader);
+    }
+    if (pair % 2 == 0) address.ip = 0;
+    std::int64_t now_ns = 0;
+    Broadcaster port(address, "!", [&] { return now_ns; });
+    for (const char* epoch : {"1", "2", "3", "4", "5"}) {
+      now_ns += kNsPerSecond;
+      port.send(epoch);
+    }
+    EXPECT_EQ(drain(readers[0]) + drain(readers[1]), "12!") << pair;
+  }
+}
+
 TEST(Datagrams, AnyReaderOfABroadcastThatStallsFindsTwoEpochsAtMost) {
   for (const std::size_t stalled : {0, 1}) {
     std::vector<os::Descriptor> readers;

@@ -217,6 +217,7 @@ TEST(AddressBook, TriesEachAddressOfASilentNeighbourAndKeepsTheOneThatItSpeaksFr
 TEST(AddressBook, KeepsTheInterfaceThatANeighbourHasJustSpokenOnThroughProbes) {
   const os::UdpAddress present = os::parse_udp_address("[fe80::1%2]:1");
   AddressBook book;
+  book.set_own(os::parse_udp_address("[::]:1"));
   book.list({{7, os::parse_udp_address("[fe80::1%1]:1")}, {7, present}});
   book.note_source(7, present);
   for (int probes = 0; probes < 3; ++probes, book.try_another(7)) EXPECT_EQ(book.address_of(7), present);
