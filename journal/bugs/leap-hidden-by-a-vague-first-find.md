@@ -12,6 +12,8 @@
 
 **Cost:** Not measured. It takes a sound device whose places err by 300 m more than a ride at 100 m/s explains.
 
+**What failed:** At first such a leap also refused fixes, as other leaps do. `liar_behind_a_clock_jump` then had 8 to 12 covered fixes, where it owes 20. It now only widens the bound.
+
 **What is left:** The envelope allows a vehicle 3 s after a restart. If the signal is found over 4 s after that, a ride explains the move.
 Where a tunnel causes that, `twins/ten_under_a_liar_by_beacons` has the same inputs, which `OpenTwin` compares. It is also the twin by beacons.
 Where a slow search does, the samples differ from any rider's, but the device has not kept them.

@@ -179,8 +179,7 @@ void OwnSignal::check_ride(const OwnSighting& sighting) {
     return;
   track_ = ride.from;
   strikes_ = 1;
-  has_leapt_ = true;
-  leapt_s_ = running_s_;
+  has_leapt_ = was_ride_ = true;
 }
 
 void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
@@ -188,6 +187,7 @@ void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
   const Place home = track_.expected();
   if (strikes_++ == 0) {
     has_leapt_ = !track_.could_ride(sighting) && !has_flown(home, sighting.place);
+    was_ride_ = false;
     if (has_leapt_) leapt_s_ = running_s_;
   }
   if (strikes_ < kInARow &&
@@ -358,7 +358,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
       has_leapt_ || is_contradicted_ || (own && hypothesis.device && contradict(*own, *hypothesis.device));
   // A wide bound is still true. Peers that have contradicted the signal may have been the wrong ones, and
   // outside a crowd no peer may ever come to clear a leap.
-  hypothesis.is_refused = (has_leapt_ && is_lately(std::max(in_crowd_s_, leapt_s_))) ||
+  hypothesis.is_refused = (has_leapt_ && !was_ride_ && is_lately(std::max(in_crowd_s_, leapt_s_))) ||
                           (is_contradicted_ && running_s_ - contradicted_s_ < kEnvelope.later_inquiry_s);
   const bool is_at_edge = may_be_edge_of_crowd(own && may_jump_now);
   hypothesis.is_open = may_be_moved(hypothesis, may_jump_now, is_at_edge);

@@ -141,6 +141,7 @@ class OwnSignal {
   int strikes_ = 0;           // sightings in a row that were off the track
   int acquittals_ = 0;        // comparisons in a row in which peers sided with such a signal
   bool has_leapt_ = false;    // the signal has gone further than any vehicle could
+  bool was_ride_ = false;     // that leap first passed for a ride, and only widens the bound
   bool has_stepped_ = false;  // the signal has stepped or turned strong since a whole crowd confirmed it
   bool has_put_off_ = false;  // the last sighting was too vague to judge, so the next one decides
   bool was_strong_ = false;
