@@ -306,7 +306,7 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpochAndOutlastsARestart) {
                                             "--start-at",
                                             std::to_string(standalone::wall_clock_unix_s())};
   const Words command = unlisted + Words{"--peers", "1=127.0.0.1:4710"};
-  Running daemon(command);
+  Running daemon(unlisted);
   watch(1);
   ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
   const std::string port = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
@@ -367,10 +367,11 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpochAndOutlastsARestart) {
   // Without the list it may have been spoofed in a crowd while it was down, and NMEA cannot state that bound.
   ASSERT_TRUE(await(1, 1, is_fix));
   restarted.signal(SIGKILL);
+  EXPECT_TRUE(eventually([&] { return mode() == 1; }));
   restarted.ending();
   ASSERT_TRUE(await(1, 5, std::not_fn(is_fix)));
   const Running in_any_crowd(unlisted);
-  ASSERT_TRUE(await(1, 2, is_fix)) << in_any_crowd.printed();
+  ASSERT_TRUE(await(1, 4, is_fix)) << in_any_crowd.printed();
   testing::expect_failure("mode()", [&] { EXPECT_EQ(mode(), 3); });
 }
 

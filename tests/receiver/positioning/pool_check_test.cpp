@@ -108,6 +108,16 @@ TEST_F(OwnPowerTest, TwoWrongSatellitesHideNoMove) {
   }
 }
 
+TEST_F(OwnPowerTest, TwoWrongSatellitesHideNoDeparture) {
+  for (int epoch = 0; epoch < 30; ++epoch) add_epoch(Vec3::Zero(), 5);
+  ASSERT_LT(check_.reach_m(), 150);
+  for (int epoch = 1; epoch < 6; ++epoch) {
+    const Vec3 place_m(100 * (epoch - 0.5), 0, 0);
+    add_epoch(place_m, 0, most_along(place_m), 30);
+    EXPECT_GT(check_.reach_m(), place_m.x()) << epoch;
+  }
+}
+
 TEST_F(OwnPowerTest, TwoWrongSatellitesExcludeNoRide) {
   const OwnOffset known{.level_hz = 2};
   const std::vector<int> wrong = most_along(Vec3::UnitX());
