@@ -56,13 +56,15 @@ AllClearWriter::AllClearWriter(const Options& options, std::function<Navigation(
       kept_list_(options.data / "members.signer") {
   if (!options.surveyed) return;
   require_statement_or_nothing(options.all_clear);
+  const bool has_copy = is_member_list(kept_list_);
+  if (has_copy) remember(read_member_list(kept_list_).membership());
   try {
     read_key(list_file());
     keep_list();
   } catch (const InputError& error) {
-    // As a running roof keeps its key. A list that can be read has the last word.
-    const bool has_copy = is_member_list(kept_list_);
-    if (is_member_list(list_file()) || (!has_copy && !std::filesystem::exists(list_file()))) throw;
+    // As a running roof keeps its key. A list that can be read has the last word, unless it is outdated.
+    if (is_member_list(list_file()) && !why_outdated(read_member_list(list_file()).membership())) throw;
+    if (!has_copy && !std::filesystem::exists(list_file())) throw;
     if (has_copy) {
       read_key(kept_list_);
     } else {
@@ -77,6 +79,21 @@ std::filesystem::path AllClearWriter::list_file() const {
   return signers_list_file(options_.signing_key, options_.members);
 }
 
+std::optional<std::string> AllClearWriter::why_outdated(const link::Membership& list) const {
+  const link::PublicKey& issuer = list.generations.back().issuer;
+  if (const std::uint32_t term = term_in(terms_, issuer); term != 0 && term < term_in(terms_, issuer_))
+    return "the member list is signed only with an operator's key that has been replaced";
+  if (issuer == issuer_ && list.revision < revision_)
+    return fmt::format("the member list is older than revision {}, which is in use", revision_);
+  return std::nullopt;
+}
+
+void AllClearWriter::remember(const link::Membership& list) {
+  revision_ = list.revision;
+  issuer_ = list.generations.back().issuer;
+  terms_ = list.terms;
+}
+
 void AllClearWriter::read_key(const std::filesystem::path& members) {
   link::SigningKey key = read_signing_key(options_.signing_key, members);
   if (key.role != link::Role::kAllClear) {
@@ -85,19 +102,13 @@ void AllClearWriter::read_key(const std::filesystem::path& members) {
                     options_.signing_key.string(), link::role_name(key.role)));
   }
   const link::Membership list = read_signers_list(options_.signing_key, members).membership();
-  const link::PublicKey& issuer = list.generations.back().issuer;
-  if (const std::uint32_t term = term_in(terms_, issuer); term != 0 && term < term_in(terms_, issuer_))
-    throw InputError("the member list is signed only with an operator's key that has been replaced");
-  if (issuer == issuer_ && list.revision < revision_)
-    throw InputError(fmt::format("the member list is older than revision {}, which is in use", revision_));
+  if (const std::optional<std::string> why = why_outdated(list)) throw InputError(*why);
   const std::optional<KeyEnd> end = end_of(key, list);
   if (end && !key_end_) note(end->in_words());
   key_end_ = end;
   is_list_old_ = end.has_value();
   key_ = std::move(key);
-  revision_ = list.revision;
-  issuer_ = issuer;
-  terms_ = list.terms;
+  remember(list);
 }
 
 void AllClearWriter::renew_key() try {

@@ -31,6 +31,8 @@ class AllClearWriter final : public hal::OutputSink {
 
  private:
   std::filesystem::path list_file() const;
+  std::optional<std::string> why_outdated(const link::Membership& list) const;
+  void remember(const link::Membership& list);
   void read_key(const std::filesystem::path& members);
   void note_old_list(const InputError& error);
   void keep_list();

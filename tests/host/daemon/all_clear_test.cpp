@@ -154,6 +154,26 @@ TEST_F(SurveyedDaemon, TakesNoListOfAReplacedOperatorsKey) {
   EXPECT_TRUE(surveyed.prints("has been replaced. The key in use stays")) << surveyed.printed();
 }
 
+TEST_F(SurveyedDaemon, TakesNoOutdatedListWhenItRestarts) {
+  prepare(1);
+  const auto kept = file(2, ".data") + "/members.signer";
+  for (const auto& [change, why] :
+       {std::pair(Words{"keys", "certify", dir_ / "metro", "3"}, "which is in use"),
+        std::pair(Words{"keys", "roll", dir_ / "metro", "--operator-key"}, "has been replaced")}) {
+    const std::string old_list = testing::read_text(dir_ / "metro/members");
+    ASSERT_EQ(testing::run_canopy(change).status, 0);
+    const std::string new_list = testing::read_text(dir_ / "metro/members");
+    Running(roof(key(2), dir_ / "all-clear")).ending();
+    ASSERT_TRUE(testing::read_text(kept) == new_list);
+    dir_.write("metro/members", old_list);
+    Running restarted(roof(key(2), dir_ / "all-clear"));
+    EXPECT_EQ(restarted.ending(), "exit code 0");
+    EXPECT_THAT(restarted.printed(), HasSubstr(std::string(why) + ". The key in use stays"));
+    EXPECT_TRUE(testing::read_text(kept) == new_list);
+    dir_.write("metro/members", new_list);
+  }
+}
+
 TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
   prepare(1);
   const auto draft = dir_.write("all-clear.123.part", "x");
