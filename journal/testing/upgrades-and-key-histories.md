@@ -40,4 +40,4 @@ An earlier 632 histories found [one true fault](../bugs/steward-10-second-restor
 
 Three reproducers no longer fit, and pass when adapted. `equipment/10` must reserve its anchors' ids, and a renewal then costs a device 8 kB. The controls of `inputs/02` and `09` have the standard atmosphere indoors, and must state `temperature_c`.
 
-No device in `metro.py` ended on an all-clear, though the roof signed them. Its two systems may give too vague a statement. That was not traced.
+No device in `metro.py` ended on an all-clear, though the roof signed them. Its two systems [gave too vague a statement](../bugs/roof-with-two-systems-signs-in-vain.md).

@@ -1,6 +1,7 @@
 // A surveyed receiver and a rider's daemon, both started by hand.
 #include "daemon/keys/key_folder.h"
 #include "support.h"
+#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -57,6 +58,26 @@ TEST_F(SurveyedDaemon, SignsStatementsThatARidersBoundsThenRestOn) {
   })) << rider.printed();
   EXPECT_THAT(status(1).dump(), HasSubstr("\"all_clear\":1"));
   EXPECT_THAT(testing::run_canopy({"bulletin", "show", dir_ / "all-clear"}).out, HasSubstr("m overhead"));
+}
+
+// The audit names the ionosphere only if a fix has rested on a statement.
+TEST_F(SurveyedDaemon, OpenWithTwoSystemsServesDevicesUnderEverySky) {
+  const auto audit = [&](const std::string& systems) {
+    const auto scenario = dir_.write("sky.toml", "systems = " + systems + R"(
+      start = 2027-01-09T23:15:00Z
+      duration_s = 16
+      link = {fixed_list = true}
+      bulletin = {reach = 1, all_clear = true}
+      venue = [{devices = 1, cn0_dbhz = 40, churn_per_min = 0}])");
+    const testing::Outcome run = testing::run_canopy(
+        {"run", scenario, "--virtual", "--signal", "correlator", "--audit", "--out", dir_ / "run"});
+    EXPECT_EQ(run.status, 0) << run.out << run.err;
+    return run.out;
+  };
+  const auto rests_on_a_statement = ::testing::ContainsRegex("\n  ionosphere +[1-9]");
+  EXPECT_THAT(audit("['G', 'E', 'C']"), rests_on_a_statement);
+  const std::string with_two = audit("['G', 'C']");
+  testing::expect_failure("with_two", [&] { EXPECT_THAT(with_two, rests_on_a_statement); });
 }
 
 TEST_F(SurveyedDaemon, SignsWarningsIfItsHeightIsOffByTheGeoid) {

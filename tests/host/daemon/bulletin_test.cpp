@@ -5,6 +5,7 @@
 #include "keys_fixture.h"
 #include "standalone/assistant.h"
 #include "support.h"
+#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -67,6 +68,23 @@ TEST_F(Bulletins, OneThatIsDatedAheadDoesNotStopTheSigner) {
   EXPECT_EQ(sign_after(now + 300, now).status, 0);
   EXPECT_EQ(issued(), now + 301);
   expect_refusal(sign_after(now + 7 * 3600, now + 7 * 3600), "take only a later one");
+}
+
+// The clock has fallen back by an hour, and the navigation file is as old. A last run on a fast clock leaves
+// the same files, and must not stop the signer.
+TEST_F(Bulletins, OpenASignerWhoseClockHasFallenBackFails) {
+  prepare(1, 0.1);
+  const auto now = static_cast<std::uint32_t>(gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds);
+  const auto scenario =
+      dir_.write("now.toml", fmt::format("start = {}\n[[venue]]\ndevices = 1\n", gnss::utc_text({now, 0})));
+  ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "now", "--seconds", "0.1"}).err, "");
+  const Bytes item = bulletin::sign_item(bulletin::Kind::kVenues, now + 3600, now + 3 * 3600, Bytes{0},
+                                         read_signing_key(key(9), {}));
+  dir_.write("bulletin", std::string(item.begin(), item.end()));
+  const testing::Outcome outcome =
+      run_canopy({"bulletin", "sign", dir_ / "bulletin", "--key", key(9), "--navigation", dir_ / "now.rnx"});
+  EXPECT_THAT(outcome.err, HasSubstr("Look at the clock"));
+  testing::expect_failure("outcome.status", [&] { EXPECT_NE(outcome.status, 0); });
 }
 
 TEST_F(Bulletins, TheCommandSaysWhyItRefusesAndChangesNoFile) {
