@@ -58,6 +58,19 @@ TEST(FailureValue, ASurveysDistancesAreConstants) {
   EXPECT_EQ(reported({10, 10, 10, 10, 10, 10, 10, 10, 10}, 3, true), 9);
 }
 
+TEST(FailureValue, ARadioMayCountTicksOfAnyLength) {
+  constexpr double kTickM = 3.747;
+  const std::vector<std::pair<DeviceId, int>> ticks{{2, 5}, {3, 5}, {4, 8}, {5, 8}, {6, 11}, {7, 11}};
+  FailureValue guard;
+  for (int round = 0; round < 4; ++round) {
+    for (const auto& [peer, count] : ticks) {
+      const hal::RangingResult result{.peer = peer, .distance_m = count * kTickM};
+      guard.note(result);
+      EXPECT_TRUE(round < 2 || !guard.is_in(result)) << peer;
+    }
+  }
+}
+
 TEST(FailureValue, ARadioMayRoundToWholeMetres) {
   EXPECT_EQ(reported({3, 3, 4, 3, 3, 3, 3, 3, 3, 3}), std::min<std::size_t>(kMaxReportRangings, 10));
 }

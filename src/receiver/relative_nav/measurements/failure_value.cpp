@@ -39,7 +39,22 @@ bool FailureValue::looks_constant(DeviceId peer, double distance_m) const {
   const auto is_fine = [](const auto& kept) { return !is_multiple(kept.second, kCoarseStepM); };
   const auto is_anothers = [&](const auto& kept) { return kept.first != peer && kept.second == distance_m; };
   return (is_multiple(distance_m, 1) || std::ranges::any_of(distances_m_, is_anothers)) &&
-         std::ranges::any_of(distances_m_, is_fine);
+         std::ranges::any_of(distances_m_, is_fine) && !shows_coarse_steps();
+}
+
+// A radio may count ticks of any length, from any offset. It then repeats more values than a driver has error
+// codes, and never gives one peer two that are close.
+bool FailureValue::shows_coarse_steps() const {
+  constexpr std::size_t kLeastRepeated = 3;
+  std::set<double> repeated_m;
+  for (auto a = distances_m_.begin(); a != distances_m_.end(); ++a) {
+    for (auto b = distances_m_.begin(); b != a; ++b) {
+      if (a->first != b->first || !(std::abs(a->second - b->second) < kCoarseStepM)) continue;
+      if (a->second != b->second) return false;
+      if (a->second > kShortM) repeated_m.insert(a->second);
+    }
+  }
+  return repeated_m.size() >= kLeastRepeated;
 }
 
 // One error code does not bear out another.

@@ -17,6 +17,7 @@ class FailureValue {
 
  private:
   bool looks_constant(DeviceId peer, double distance_m) const;
+  bool shows_coarse_steps() const;
   bool is_borne_out(DeviceId peer, double distance_m) const;
 
   std::deque<std::pair<DeviceId, double>> distances_m_;
