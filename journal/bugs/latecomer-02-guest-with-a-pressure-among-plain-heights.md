@@ -8,4 +8,4 @@
 
 **Fix:** None yet. It was found too late to test one. Hosts could state their datum whenever they have guests.
 
-**Test:** None.
+**Test:** `Datum.OpenAGuests…`, an expected failure.

@@ -13,7 +13,8 @@ struct Driver {
   double error_m = 0;
   bool is_pressure = false;
   bool has_reference = false;
-  bool is_old = false;  // its daemon neither states nor reads a datum
+  bool is_old = false;    // its daemon neither states nor reads a datum
+  bool is_guest = false;  // it sends no reports
 };
 
 constexpr double kWeatherM = 73;
@@ -34,6 +35,7 @@ std::deque<Neighbourhood> stacked(const std::vector<Driver>& drivers) {
                                     false, driver.is_pressure});
       Neighbourhood& sender = devices[i++];
       sender.add_readings(readings, now);
+      if (driver.is_guest) continue;
       const Bytes report = sender.make_report(now);
       for (Neighbourhood& device : devices)
         device.add_report(i, report, now, driver.is_old ? Bytes() : sender.make_datum());
@@ -74,6 +76,12 @@ TEST(Datum, OpenSuchAPeerMayWriteAnotherForm) {
   const double above_m =
       stacked({kReferencedHeight, {kWeatherM, true, true, true}}).front().relative(2).value().offset_m.z();
   testing::expect_failure("above_m", [&] { EXPECT_NEAR(above_m, 5, 0.3); });
+}
+
+TEST(Datum, OpenAGuestsPressureIsComparedWithPlainHeights) {
+  const std::deque<Neighbourhood> devices = stacked({kHeight, {kWeatherM, true, true, false, true}});
+  const double above_m = devices.back().relative(1).value().offset_m.z();
+  testing::expect_failure("above_m", [&] { EXPECT_NEAR(above_m, -5, 0.3); });
 }
 
 TEST(Datum, WithoutAReferenceAPressureIsComparedOnlyWithPressures) {
