@@ -237,8 +237,8 @@ Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder
   const SignalHeights heights = pools ? check_alone(trial, options) : SignalHeights{};
   std::ranges::move(remove_wrong_heights(trial, heights), std::back_inserter(outcome.faults));
   const auto has_slips = [&](SignalPlaces places) {
-    for (auto& [id, place] : places) {
-      if (heights.contains(id)) place.height = heights.at(id);
+    for (const auto& [id, height] : heights) {
+      if (places.contains(id)) places.at(id).height = height;
     }
     const std::vector<std::string> slips = remove_slips(trial, places);
     outcome.faults.insert(outcome.faults.end(), slips.begin(), slips.end());
