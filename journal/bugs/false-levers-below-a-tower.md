@@ -49,3 +49,5 @@ event = [{kind = "bad_barometer", venue = "b", at_s = 24, for_s = 3, offset_m = 
   {kind = "bad_barometer", venue = "a", at_s = 0, for_s = 1, offset_m = 240, share = 0.3},
   {kind = "pause", venue = "a", at_s = 9, for_s = 4, share = 0.5}]
 ```
+
+At 0dfab748 the regression `liar_on_a_busy_channel` with GPS alone passed its `sound_lever` twice, by 98.3 m against 89.4. It held again at 34696953, though no change between them aimed at it. So that fault is probably still there, and it is not traced.

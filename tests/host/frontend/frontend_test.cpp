@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "frontend/receiver.h"
+#include "support/expected_failure.h"
 #include "support/refusal.h"
 #include "support/scratch.h"
 
@@ -221,6 +222,17 @@ TEST(AddressBook, KeepsTheInterfaceThatANeighbourHasJustSpokenOnThroughProbes) {
   book.list({{7, os::parse_udp_address("[fe80::1%1]:1")}, {7, present}});
   book.note_source(7, present);
   for (int probes = 0; probes < 3; ++probes, book.try_another(7)) EXPECT_EQ(book.address_of(7), present);
+}
+
+TEST(AddressBook, OpenTriesTheOtherNetworkSoonAfterOneFails) {
+  const os::UdpAddress failed = os::parse_udp_address("192.0.2.1:1");
+  const os::UdpAddress other = os::parse_udp_address("198.51.100.1:1");
+  AddressBook book;
+  book.list({{7, failed}, {7, other}});
+  book.note_source(7, failed);
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  book.try_another(7);
+  testing::expect_failure("address_of", [&] { EXPECT_EQ(book.address_of(7), other); });
 }
 
 TEST_F(FrontEnd, ANeighbourAtSeveralAddressesHasTheFirstThatTheSocketCanSendTo) {
