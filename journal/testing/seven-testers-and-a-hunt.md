@@ -13,7 +13,7 @@ An earlier tester was also called `warden`.
 | `doubter` | Fusion and integrity | d4d3db7e and later | 3 | 2 | Both of those are mended. 03 is open |
 | `latecomer` | The fixes of those finds | 66dc2c5d and later | 3 | 2 | 01 is mended. 02 and 03 are open |
 
-Nine of the sixteen finds in fixed code came from the fixes. Each of the nine refused too much, or gave a wrong figure inside true bounds. None broke a bound.
+Nine of the sixteen finds in fixed code came from the fixes. None of the nine broke a bound.
 
 ## The core's promises at 35b4f9cc
 
