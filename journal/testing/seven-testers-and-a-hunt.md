@@ -11,9 +11,9 @@ An earlier tester was also called `warden`.
 | `sentry` | The daemon's and link's fixes | d4d3db7e | 5 | 2 | Both of those and one more are mended. 05 and half of 02 are open |
 | `clerk` | Keys, heights, `pool` and `plan` | d4d3db7e | 5 | 3 | 03 is open, and a part of 01 |
 | `doubter` | Fusion and integrity | d4d3db7e and later | 3 | 2 | Both of those are mended. 03 is open |
-| `latecomer` | The fixes of those finds | 66dc2c5d and later | 3 | 2 | 01 is mended. 02 and 03 are open |
+| `latecomer` | The fixes of those finds | 66dc2c5d and later | 4 | 2 | 01 is mended. 02, 03 and 04 are open |
 
-Nine of the sixteen finds in fixed code came from the fixes. None of the nine broke a bound.
+Nine of the seventeen finds in fixed code came from the fixes. None of the nine broke a bound.
 
 ## The core's promises at 35b4f9cc
 
