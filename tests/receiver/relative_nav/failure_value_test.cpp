@@ -38,9 +38,28 @@ TEST(FailureValue, NorIsItForOnePeerOrBesideANearOne) {
   EXPECT_EQ(reported({2.3, 31.2, 2.1, 1, 2.2, 1}, 2), 4);
 }
 
-TEST(FailureValue, OpenNorIsALongOneWithAFraction) {
-  const std::size_t ranges = reported({131.2, 65.535, 130.7, 65.535}, 1);
+TEST(FailureValue, NorIsALongOneWithAFraction) {
+  EXPECT_EQ(reported({131.2, 65.535, 130.7, 65.535}, 1), 2);
+  EXPECT_EQ(reported({131.2, 131.1, 65.535, 65.535, 65.535, 131.3}, 1), 3);
+}
+
+TEST(FailureValue, NorIsItFromARadioThatRoundsToHalfMetres) {
+  EXPECT_EQ(reported({131, 10, 130.5, 10, 131, 10}, 1), 3);
+}
+
+TEST(FailureValue, OpenNorIsItsFirstResult) {
+  const std::size_t ranges = reported({131.2, 130.7, 65.535}, 1);
   testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 2); });
+}
+
+TEST(FailureValue, OpenNorIsItForAPeerThatAlwaysFails) {
+  const std::size_t ranges = reported({31.2, 65.535, 31.1, 65.535, 31.3, 65.535}, 2);
+  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 3); });
+}
+
+TEST(FailureValue, ATrueDistanceMayComeTwice) {
+  EXPECT_EQ(reported({31.21, 31.25, 31.25, 31.25}, 1), 4);
+  EXPECT_EQ(reported({31.21, 18.43, 31.25, 18.43, 31.22, 18.47, 31.23, 18.43}, 2), 8);
 }
 
 TEST(FailureValue, ANearPeerCostsOneRange) {

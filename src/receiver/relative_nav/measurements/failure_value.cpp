@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <vector>
 
 #include "relative_nav/measurements/report.h"
 
@@ -17,6 +18,7 @@ constexpr double kNearM = 1.5;
 constexpr double kShortM = 2;
 // Two ranges of one pair that follow each other mostly differ by less.
 constexpr double kScatterM = 3;
+constexpr double kFineScatterM = 1;
 // No radio that rounds to this or more makes a whole or a repeated distance remarkable.
 constexpr double kCoarseStepM = 0.25;
 
@@ -35,11 +37,28 @@ bool FailureValue::is_in(const hal::RangingResult& result) const {
 }
 
 bool FailureValue::looks_constant(DeviceId peer, double distance_m) const {
-  if (distance_m <= kShortM && is_multiple(distance_m, 1e-3)) return true;
+  if ((distance_m <= kShortM && is_multiple(distance_m, 1e-3)) || is_odd_repeat(peer, distance_m))
+    return true;
   const auto is_fine = [](const auto& kept) { return !is_multiple(kept.second, kCoarseStepM); };
   const auto is_anothers = [&](const auto& kept) { return kept.first != peer && kept.second == distance_m; };
   return (is_multiple(distance_m, 1) || std::ranges::any_of(distances_m_, is_anothers)) &&
          std::ranges::any_of(distances_m_, is_fine) && !shows_coarse_steps();
+}
+
+// A radio that has scattered about one distance to a peer would scatter about another.
+bool FailureValue::is_odd_repeat(DeviceId peer, double distance_m) const {
+  std::vector<double> peers_m;
+  for (const auto& [other, kept_m] : distances_m_) {
+    if (other == peer) peers_m.push_back(kept_m);
+  }
+  if (std::ranges::count(peers_m, distance_m) < 2) return false;
+  const auto is_near = [&](double kept_m) {
+    return kept_m != distance_m && std::abs(kept_m - distance_m) <= kScatterM;
+  };
+  if (std::ranges::any_of(peers_m, is_near)) return false;
+  std::ranges::sort(peers_m);
+  const auto scatter = [](double a_m, double b_m) { return a_m != b_m && b_m - a_m < kFineScatterM; };
+  return std::ranges::adjacent_find(peers_m, scatter) != peers_m.end();
 }
 
 // A radio may count ticks of any length, from any offset. It then repeats more values than a driver has error
@@ -71,6 +90,11 @@ bool FailureValue::note(const hal::RangingResult& result) {
   const double latest_m = *result.distance_m;
   if (distances_m_.size() == kKeptResults) distances_m_.pop_front();
   distances_m_.emplace_back(result.peer, latest_m);
+  if (is_everyones(latest_m)) value_m_ = latest_m;
+  return latest_m == value_m_ || is_odd_repeat(result.peer, latest_m);
+}
+
+bool FailureValue::is_everyones(double latest_m) const {
   std::set<DeviceId> peers;
   int results = 0;
   for (const auto& [peer, distance_m] : distances_m_) {
@@ -79,9 +103,7 @@ bool FailureValue::note(const hal::RangingResult& result) {
     peers.insert(peer);
     ++results;
   }
-  if (peers.size() < kLeastPeers || results < kLeastResults) return false;
-  value_m_ = latest_m;
-  return true;
+  return peers.size() >= kLeastPeers && results >= kLeastResults;
 }
 
 }  // namespace canopy::relative_nav

@@ -17,6 +17,8 @@ class FailureValue {
 
  private:
   bool looks_constant(DeviceId peer, double distance_m) const;
+  bool is_odd_repeat(DeviceId peer, double distance_m) const;
+  bool is_everyones(double latest_m) const;
   bool shows_coarse_steps() const;
   bool is_borne_out(DeviceId peer, double distance_m) const;
 

@@ -78,7 +78,7 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   Node& self = nodes_[kSelf];
   if (readings.neighbours) std::ranges::sort(neighbours_.emplace(*readings.neighbours));
   for (const hal::MotionSample& sample : readings.motion) {
-    if (motion_gate_.admits(sample))
+    if (motion_gate_.trusts(sample))
       self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
   }
   for (const hal::BarometerSample& sample : readings.barometer) {
