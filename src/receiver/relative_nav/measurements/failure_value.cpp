@@ -19,6 +19,8 @@ constexpr double kShortM = 2;
 // Two ranges of one pair that follow each other mostly differ by less.
 constexpr double kScatterM = 3;
 constexpr double kFineScatterM = 1;
+// More than a tick of the coarsest radios.
+constexpr double kFallM = 5;
 // No radio that rounds to this or more makes a whole or a repeated distance remarkable.
 constexpr double kCoarseStepM = 0.25;
 
@@ -32,7 +34,7 @@ bool is_multiple(double distance_m, double step_m) {
 bool FailureValue::is_in(const hal::RangingResult& result) const {
   if (!result.distance_m) return false;
   const double distance_m = *result.distance_m;
-  return distance_m == value_m_ ||
+  return distance_m == value_m_ || is_sudden_low(result.peer, distance_m) ||
          (looks_constant(result.peer, distance_m) && !is_borne_out(result.peer, distance_m));
 }
 
@@ -59,6 +61,15 @@ bool FailureValue::is_odd_repeat(DeviceId peer, double distance_m) const {
   std::ranges::sort(peers_m);
   const auto scatter = [](double a_m, double b_m) { return a_m != b_m && b_m - a_m < kFineScatterM; };
   return std::ranges::adjacent_find(peers_m, scatter) != peers_m.end();
+}
+
+// Only a distance that is too short can make a bound false. A true one is soon borne out by the next.
+bool FailureValue::is_sudden_low(DeviceId peer, double distance_m) const {
+  double least_m = INFINITY;
+  for (const auto& [other, kept_m] : distances_m_) {
+    if (other == peer && kept_m != distance_m) least_m = std::min(least_m, kept_m);
+  }
+  return std::isfinite(least_m) && distance_m < least_m - kFallM;
 }
 
 // A radio may count ticks of any length, from any offset. It then repeats more values than a driver has error

@@ -19,6 +19,7 @@ class FailureValue {
   bool looks_constant(DeviceId peer, double distance_m) const;
   bool is_odd_repeat(DeviceId peer, double distance_m) const;
   bool is_everyones(double latest_m) const;
+  bool is_sudden_low(DeviceId peer, double distance_m) const;
   bool shows_coarse_steps() const;
   bool is_borne_out(DeviceId peer, double distance_m) const;
 
