@@ -47,19 +47,37 @@ TEST(FailureValue, NorIsItFromARadioThatRoundsToHalfMetres) {
   EXPECT_EQ(reported({131, 10, 130.5, 10, 131, 10}, 1), 3);
 }
 
-TEST(FailureValue, OpenNorIsItsFirstResult) {
-  const std::size_t ranges = reported({131.2, 130.7, 65.535}, 1);
-  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 2); });
+TEST(FailureValue, NorIsItsFirstResultForAKnownPeer) {
+  EXPECT_EQ(reported({131.2, 130.7, 65.535}, 1), 2);
+  EXPECT_EQ(reported({131.2, 1, 65.535}, 1), 1);
 }
 
-TEST(FailureValue, OpenNorIsItForAPeerThatAlwaysFails) {
+TEST(FailureValue, NorIsItForAPeerThatAlwaysFails) {
+  FailureValue guard;
+  for (int round = 0; round < 20; ++round) {
+    const hal::RangingResult sound{.peer = 2, .distance_m = 31.2 + 0.01 * round};
+    const hal::RangingResult failed{.peer = 3, .distance_m = 65.535};
+    guard.note(sound);
+    EXPECT_FALSE(guard.is_in(sound));
+    guard.note(failed);
+    EXPECT_TRUE(round == 0 || guard.is_in(failed)) << round;
+  }
+}
+
+TEST(FailureValue, OpenNorIsItBeforeTheRadioHasScattered) {
   const std::size_t ranges = reported({31.2, 65.535, 31.1, 65.535, 31.3, 65.535}, 2);
   testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 3); });
 }
 
-TEST(FailureValue, ATrueDistanceMayComeTwice) {
-  EXPECT_EQ(reported({31.21, 31.25, 31.25, 31.25}, 1), 4);
-  EXPECT_EQ(reported({31.21, 18.43, 31.25, 18.43, 31.22, 18.47, 31.23, 18.43}, 2), 8);
+TEST(FailureValue, ANewPeerOrAPathThatClearsCostsOneRange) {
+  EXPECT_EQ(reported({31.21, 31.25, 31.25, 18.43, 18.47, 18.47}, 1), 5);
+  FailureValue guard;
+  guard.note({.peer = 2, .distance_m = 31.21});
+  guard.note({.peer = 2, .distance_m = 31.25});
+  guard.note({.peer = 3, .distance_m = 18.43});
+  const hal::RangingResult second{.peer = 3, .distance_m = 18.47};
+  guard.note(second);
+  EXPECT_FALSE(guard.is_in(second));
 }
 
 TEST(FailureValue, ANearPeerCostsOneRange) {

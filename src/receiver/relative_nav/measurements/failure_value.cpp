@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <set>
-#include <vector>
 
 #include "relative_nav/measurements/report.h"
 
@@ -18,7 +17,6 @@ constexpr double kNearM = 1.5;
 constexpr double kShortM = 2;
 // Two ranges of one pair that follow each other mostly differ by less.
 constexpr double kScatterM = 3;
-constexpr double kFineScatterM = 1;
 // More than a tick of the coarsest radios.
 constexpr double kFallM = 5;
 // No radio that rounds to this or more makes a whole or a repeated distance remarkable.
@@ -29,47 +27,41 @@ bool is_multiple(double distance_m, double step_m) {
   return std::abs(std::remainder(distance_m, step_m)) < 1e-6;
 }
 
+bool is_error_code(double distance_m) { return distance_m <= kShortM && is_multiple(distance_m, 1); }
+
 }  // namespace
 
 bool FailureValue::is_in(const hal::RangingResult& result) const {
   if (!result.distance_m) return false;
   const double distance_m = *result.distance_m;
-  return distance_m == value_m_ || is_sudden_low(result.peer, distance_m) ||
+  return distance_m == value_m_ || is_new_low(result.peer, distance_m) ||
          (looks_constant(result.peer, distance_m) && !is_borne_out(result.peer, distance_m));
 }
 
 bool FailureValue::looks_constant(DeviceId peer, double distance_m) const {
-  if ((distance_m <= kShortM && is_multiple(distance_m, 1e-3)) || is_odd_repeat(peer, distance_m))
-    return true;
+  if (distance_m <= kShortM && is_multiple(distance_m, 1e-3)) return true;
   const auto is_fine = [](const auto& kept) { return !is_multiple(kept.second, kCoarseStepM); };
   const auto is_anothers = [&](const auto& kept) { return kept.first != peer && kept.second == distance_m; };
   return (is_multiple(distance_m, 1) || std::ranges::any_of(distances_m_, is_anothers)) &&
          std::ranges::any_of(distances_m_, is_fine) && !shows_coarse_steps();
 }
 
-// A radio that has scattered about one distance to a peer would scatter about another.
-bool FailureValue::is_odd_repeat(DeviceId peer, double distance_m) const {
-  std::vector<double> peers_m;
-  for (const auto& [other, kept_m] : distances_m_) {
-    if (other == peer) peers_m.push_back(kept_m);
-  }
-  if (std::ranges::count(peers_m, distance_m) < 2) return false;
-  const auto is_near = [&](double kept_m) {
-    return kept_m != distance_m && std::abs(kept_m - distance_m) <= kScatterM;
-  };
-  if (std::ranges::any_of(peers_m, is_near)) return false;
-  std::ranges::sort(peers_m);
-  const auto scatter = [](double a_m, double b_m) { return a_m != b_m && b_m - a_m < kFineScatterM; };
-  return std::ranges::adjacent_find(peers_m, scatter) != peers_m.end();
-}
-
-// Only a distance that is too short can make a bound false. A true one is soon borne out by the next.
-bool FailureValue::is_sudden_low(DeviceId peer, double distance_m) const {
+// Only a distance that is too short can make a bound false, and a true one is borne out by the next. A radio
+// that may never scatter is believed about a new peer, since it might give no other distance.
+bool FailureValue::is_new_low(DeviceId peer, double distance_m) const {
   double least_m = INFINITY;
   for (const auto& [other, kept_m] : distances_m_) {
-    if (other == peer && kept_m != distance_m) least_m = std::min(least_m, kept_m);
+    if (other == peer && kept_m != distance_m && !is_error_code(kept_m)) least_m = std::min(least_m, kept_m);
   }
-  return std::isfinite(least_m) && distance_m < least_m - kFallM;
+  return std::isfinite(least_m) ? distance_m < least_m - kFallM : has_scattered();
+}
+
+bool FailureValue::has_scattered() const {
+  return std::ranges::any_of(distances_m_, [&](const auto& a) {
+    return std::ranges::any_of(distances_m_, [&](const auto& b) {
+      return a.first == b.first && a.second != b.second && std::abs(a.second - b.second) < kCoarseStepM;
+    });
+  });
 }
 
 // A radio may count ticks of any length, from any offset. It then repeats more values than a driver has error
@@ -79,19 +71,16 @@ bool FailureValue::shows_coarse_steps() const {
   std::set<double> repeated_m;
   for (auto a = distances_m_.begin(); a != distances_m_.end(); ++a) {
     for (auto b = distances_m_.begin(); b != a; ++b) {
-      if (a->first != b->first || !(std::abs(a->second - b->second) < kCoarseStepM)) continue;
-      if (a->second != b->second) return false;
-      if (a->second > kShortM) repeated_m.insert(a->second);
+      if (*a == *b && a->second > kShortM) repeated_m.insert(a->second);
     }
   }
-  return repeated_m.size() >= kLeastRepeated;
+  return repeated_m.size() >= kLeastRepeated && !has_scattered();
 }
 
 // One error code does not bear out another.
 bool FailureValue::is_borne_out(DeviceId peer, double distance_m) const {
   const auto last = std::find_if(distances_m_.rbegin(), distances_m_.rend(), [&](const auto& kept) {
-    return kept.first == peer && kept.second != distance_m &&
-           !(kept.second <= kShortM && is_multiple(kept.second, 1));
+    return kept.first == peer && kept.second != distance_m && !is_error_code(kept.second);
   });
   return last != distances_m_.rend() && std::abs(last->second - distance_m) <= kScatterM;
 }
@@ -101,11 +90,6 @@ bool FailureValue::note(const hal::RangingResult& result) {
   const double latest_m = *result.distance_m;
   if (distances_m_.size() == kKeptResults) distances_m_.pop_front();
   distances_m_.emplace_back(result.peer, latest_m);
-  if (is_everyones(latest_m)) value_m_ = latest_m;
-  return latest_m == value_m_ || is_odd_repeat(result.peer, latest_m);
-}
-
-bool FailureValue::is_everyones(double latest_m) const {
   std::set<DeviceId> peers;
   int results = 0;
   for (const auto& [peer, distance_m] : distances_m_) {
@@ -114,7 +98,9 @@ bool FailureValue::is_everyones(double latest_m) const {
     peers.insert(peer);
     ++results;
   }
-  return peers.size() >= kLeastPeers && results >= kLeastResults;
+  if (peers.size() < kLeastPeers || results < kLeastResults) return false;
+  value_m_ = latest_m;
+  return true;
 }
 
 }  // namespace canopy::relative_nav
