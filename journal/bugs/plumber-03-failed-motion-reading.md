@@ -21,4 +21,4 @@ does not count the readings that are left out.
 ## A reading that is stuck
 
 The tester `pilot`, a model, reported an error of 22 m at a `confidence` of 1 from a sensor that stuck at 65.535 m/s. The gate allows more speed with each second, so the reading passed after three.
-A speed that has been refused now stays out for as long as it is repeated exactly. `MotionGate.AReadingThatIsStuckStaysOut` tests it. One that is stuck from the first reading still passes, as a vehicle's would.
+A speed that has been refused now stays out for as long as it is repeated exactly. `MotionGate.AReadingThatIsStuckStaysOut` tests it. One that is stuck from the first reading [was mended later](motion-sensor-stuck-from-its-start.md).
