@@ -4,8 +4,10 @@
 
 **How it showed:** Eight receivers were listed on two networks, and the one in use failed. All had no peers for 31 s, where it had been 4 s. Two guests had not recovered after 43 s, before that change or after it.
 
-**Cause:** By reading: [the fix for a guest at two addresses](sentry-01-guest-at-two-addresses.md) keeps a neighbour's address for 30 s after it has spoken, and both ends do so.
+**Cause:** [The fix for a guest at two addresses](sentry-01-guest-at-two-addresses.md) kept any neighbour's address for 30 s after it had spoken, and both ends did so. One time served two kinds of neighbour: a peer speaks every second, and a guest perhaps once a minute.
 
-**Fix:** None yet. That fix stays, since without it such a guest loses most of its grids for good. The hold could be short for peers, and long only for guests.
+**Fix:** The member list tells them apart. A host never moves a guest's address, since the guest asks and so shows where it is. Any other neighbour keeps its address for 2 s.
 
-**Test:** `AddressBook.OpenTriesTheOtherNetwork…`, an expected failure.
+**Test:** `AddressBook.TriesTheOtherNetwork…`, which was the expected failure. The tester's script now loses the peers for 4 s. Its guests have all hosts again after 8 s, with [the next fix](latecomer-04-unicast-guests-recover-slowly.md). In sentry-01's script each guest still uses 287 grids.
+
+**Cost:** None found.

@@ -10,4 +10,4 @@
 
 **Test:** `Daemons.HearEachOtherThoughEachLists…` and `AddressBook.…`.
 
-**Cost:** A probe may go to a dead address, so a link can take a second or two longer to form. A neighbour that speaks from none of its listed addresses is sent to at the first.
+**Cost:** A probe may go to a dead address, so a link can take a second or two longer to form. [Two more cases](sentry-02-a-neighbour-speaks-from-an-unlisted-address.md) were mended later.

@@ -11,6 +11,7 @@
 #include "daemon/diagnosis.h"
 #include "daemon/input_monitor.h"
 #include "daemon/keys/key_watcher.h"
+#include "daemon/keys/roles.h"
 #include "daemon/note.h"
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
@@ -34,6 +35,10 @@ constexpr std::int64_t kMaxSleepNs = 250 * kNsPerMs;
 constexpr std::int64_t kReviewPeriodNs = 2 * kNsPerSecond;
 // A solo device opens nothing to the network.
 constexpr const char* kUnusedPort = "127.0.0.1:0";
+
+bool is_guest(const link::Keyring& keyring, DeviceId id) {
+  return !keyring.empty() && keyring.back().roles && role_of(*keyring.back().roles, id) == link::Role::kGuest;
+}
 
 device::Settings settings_of(const Options& options, const link::Keyring& keyring) {
   if (options.guest && !keyring.empty() &&
@@ -142,7 +147,7 @@ Host::Host(const Options& options)
           {[this](DeviceId id) { return front_end_.address_of(id); }, [this] { return front_end_.link(); },
            [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); },
            [this](DeviceId id, const os::UdpAddress& source) {
-             front_end_.addresses().note_source(id, source);
+             front_end_.addresses().note_source(id, source, is_guest(keys_.keyring(), id));
            },
            [this](DeviceId id) { front_end_.addresses().try_another(id); }},
           options.multicast),

@@ -18,18 +18,25 @@ class AddressBook {
   // At first, the one that is listed first.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   // A new, authentic datagram has come from there.
-  void note_source(DeviceId neighbour, const os::UdpAddress& source);
-  // The neighbour may not be there. One that has spoken lately keeps its address.
+  void note_source(DeviceId neighbour, const os::UdpAddress& source, bool is_guest = false);
+  // The neighbour may not be there. One that has just spoken keeps its address. So does a guest, which speaks
+  // only now and then, and itself tries each address of a host that has fallen silent.
   void try_another(DeviceId neighbour);
 
  private:
+  struct Heard {
+    std::int64_t at_ns = 0;
+    bool is_guest = false;
+    std::optional<os::UdpAddress> unlisted_source{};
+  };
+
   std::span<const Neighbour> entries_of(DeviceId neighbour) const;
   std::vector<os::UdpAddress> usable(DeviceId neighbour) const;
 
   std::vector<Neighbour> neighbours_;  // sorted by id
   os::UdpAddress own_;
   std::map<DeviceId, os::UdpAddress> chosen_;  // only of those with several addresses
-  std::map<DeviceId, std::int64_t> heard_ns_;  // likewise
+  std::map<DeviceId, Heard> heard_;            // likewise
 };
 
 }  // namespace canopy::frontend

@@ -208,7 +208,7 @@ TEST(AddressBook, TriesEachAddressOfASilentNeighbourAndKeepsTheOneThatItSpeaksFr
   book.note_source(7, os::parse_udp_address("[::ffff:192.0.2.2]:1"));
   book.list(list);
   EXPECT_EQ(book.address_of(7), present);
-  book.note_source(7, os::parse_udp_address("192.0.2.9:1"));
+  book.note_source(7, os::parse_udp_address("192.0.2.9:2"));
   EXPECT_EQ(book.address_of(7), old);
   book.try_another(7);
   book.list({list[0], list[1]});
@@ -224,15 +224,32 @@ TEST(AddressBook, KeepsTheInterfaceThatANeighbourHasJustSpokenOnThroughProbes) {
   for (int probes = 0; probes < 3; ++probes, book.try_another(7)) EXPECT_EQ(book.address_of(7), present);
 }
 
-TEST(AddressBook, OpenTriesTheOtherNetworkSoonAfterOneFails) {
+TEST(AddressBook, TriesTheOtherNetworkSoonAfterOneFails) {
   const os::UdpAddress failed = os::parse_udp_address("192.0.2.1:1");
   const os::UdpAddress other = os::parse_udp_address("198.51.100.1:1");
   AddressBook book;
-  book.list({{7, failed}, {7, other}});
+  book.list({{7, failed}, {7, other}, {8, failed}, {8, other}});
   book.note_source(7, failed);
+  book.note_source(8, failed, true);
   std::this_thread::sleep_for(std::chrono::seconds(4));
   book.try_another(7);
-  testing::expect_failure("address_of", [&] { EXPECT_EQ(book.address_of(7), other); });
+  EXPECT_EQ(book.address_of(7), other);
+  book.try_another(8);
+  EXPECT_EQ(book.address_of(8), failed) << "a guest keeps the address of its last request";
+}
+
+TEST(AddressBook, AnswersANeighbourWithSeveralAddressesAtOneThatTheListLacks) {
+  const auto at = [](const std::string& host) { return os::parse_udp_address("[2001:db8::" + host + "]:1"); };
+  const std::vector<Neighbour> list{{7, at("1")}, {7, at("2")}, {8, at("1")}};
+  AddressBook book;
+  book.set_own(os::parse_udp_address("[::]:1"));
+  book.list(list);
+  for (const char* source : {"33", "44", "2"}) {
+    for (const DeviceId id : {7, 8}) book.note_source(id, at(source));
+    book.list(list);
+    EXPECT_EQ(book.address_of(7), at(source));
+    EXPECT_EQ(book.address_of(8), at("1"));
+  }
 }
 
 TEST_F(FrontEnd, ANeighbourAtSeveralAddressesHasTheFirstThatTheSocketCanSendTo) {
