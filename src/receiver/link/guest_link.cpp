@@ -15,6 +15,10 @@ constexpr double kRequestsShare = 0.04;
 // After a request without an answer. Each further one waits three times as long.
 constexpr LocalNs kRetryNs = 1500 * kNsPerMs;
 constexpr int kMostUnanswered = 3;
+// Silent hosts that have answered before are also asked early, in turn, since a fault may have ended. An
+// answer pays for several more such requests.
+constexpr double kEarlyRequestsPerSecond = 0.5;
+constexpr int kEarlyRequestsForAnAnswer = 4;
 constexpr unsigned kTurnsInAThrong = 5;  // for each that is taken
 constexpr LocalNs kForgetNs = kLongestPassNs + 30 * kNsPerSecond;
 
@@ -53,7 +57,11 @@ void GuestLink::hear(const Opened& opened, LocalNs now) {
   host.own_rangings = contact != nullptr ? contact->group.rangings : 0;
   host.pass_until = host.asked_at + pass.lease_ns;
   host.messages_until = host.request->wants_messages ? now + pass.lease_ns : kLongAgo;
-  host.due_at = host.asked_at + std::max(pass.wait_ns, kNsPerSecond);
+  if (host.unanswered > 1 && host.wait_ns) {
+    early_requests_.set(std::min(early_requests_.available() + kEarlyRequestsForAnAnswer, kMostPasses));
+  }
+  host.wait_ns = std::max(pass.wait_ns, kNsPerSecond);
+  host.due_at = host.asked_at + *host.wait_ns;
   host.request.reset();
   host.unanswered = 0;
   ++end_.counters.passes;
@@ -63,6 +71,11 @@ void GuestLink::hear(const Opened& opened, LocalNs now) {
   const LocalNs second = LocalNs{header.second} * kNsPerSecond;
   times_.push_back({header.from, host.asked_at, second + pass.time->least_ms * kNsPerMs - now,
                     second + pass.time->most_ms * kNsPerMs - host.asked_at});
+}
+
+// A host that was busy has asked for a long wait, or says that it is thronged.
+bool GuestLink::Host::may_be_asked_early(LocalNs now) const {
+  return is_chosen && request && !is_thronged && wait_ns && now - asked_at >= 2 * *wait_ns;
 }
 
 bool GuestLink::expects_messages(DeviceId from) const {
@@ -139,6 +152,7 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
   const double rate = requests_per_second();
   requests_.refill(now.local, rate, chosen > 0 && !waits ? 2 : std::min(phase_ + rate, 2.0));
   if (waits) return;
+  early_requests_.refill(now.local, kEarlyRequestsPerSecond, 1);
 
   const double round_s = std::min(static_cast<double>(chosen) / rate, to_s(kLongestPassNs));
   std::size_t senders = 0;
@@ -155,6 +169,8 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
       // answered moves by up to a round, either way.
       const double shift = host.request ? std::ldexp(host.request->nonce, -31) - 1 : 0;
       due.emplace_back(host.asked_at + to_ns(shift * round_s), id);
+    } else if (host.may_be_asked_early(now.local) && early_requests_.available() > 0) {
+      due.emplace_back(host.asked_at, id);
     }
   }
   if (requests_.available() == 0) return;
@@ -162,8 +178,10 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
                     [&](const auto& entry) { return std::pair(entry.first, order_of(entry.second)); });
   const auto most_senders = static_cast<std::size_t>(std::max(link.capacity, 0) / kLongestMessageBytes);
   for (const auto& [asked_at, id] : due) {
-    if (!requests_.take()) return;
     Host& host = hosts_.at(id);
+    if (requests_.available() == 0) return;
+    if (now.local < host.due_at && !early_requests_.take()) continue;
+    requests_.take();
     // A host that is heard to lack the time loses its turn. To give that turn to another would flood the
     // first few that have it. One that is thronged loses most turns of the guests that it has not admitted.
     const bool holds_back =

@@ -60,12 +60,15 @@ class GuestLink {
     int unanswered = 0;
     LocalNs asked_at = kLongAgo;
     LocalNs due_at = kLongAgo;
+    std::optional<LocalNs> wait_ns;     // by its last pass
     LocalNs messages_until = kLongAgo;  // it may send them for so long
 
     int rangings = 0;  // of its pass
     LocalNs pass_until = kLongAgo;
     LocalNs range_at = kLongAgo;
     int own_rangings = 0;  // a second, as its multicasts stated when the pass came
+
+    bool may_be_asked_early(LocalNs now) const;
   };
 
   void choose_hosts(const Link& link, LocalNs now);
@@ -82,7 +85,8 @@ class GuestLink {
   std::vector<HostTime> times_;
   std::vector<DeviceId> favourites_;
   TokenBucket requests_;
-  double phase_ = 0;  // the share of a request that it starts with
+  TokenBucket early_requests_;  // each takes one of the above too
+  double phase_ = 0;            // the share of a request that it starts with
   LocalNs chosen_at_ = kLongAgo;
   std::size_t places_ = 0;
   bool wants_messages_ = false;

@@ -3,6 +3,7 @@
 
 #include "hal/hardware.h"
 #include "link/guest_link.h"
+#include "load_test.h"
 #include "lone_link.h"
 
 namespace canopy::link::testing {
@@ -193,6 +194,45 @@ TEST_F(Guest, KeyIsOfNoUseToAReceiver) {
   start(Role::kReceiver);
   EXPECT_THAT(sent, IsEmpty());
   EXPECT_FALSE(link->counters().certified);
+}
+
+// Twelve hosts and one guest, with a list and no multicast.
+class ListedGuest : public LoadTest {
+ protected:
+  ListedGuest() {
+    cluster.keyring_of = [](DeviceId id) { return keyring_of(id, true); };
+    cluster.lends_time = true;
+    hosts = cluster.add(13);
+    hosts.erase(hosts.begin());
+    guest().role = Role::kGuest;
+    guest().publishing = false;
+    cluster.start(guest());
+    cluster.run(15.2);
+  }
+  MockCluster::Node& guest() { return cluster.node(kSelf); }
+  std::size_t grids() { return guest().grids[cluster.second() - 1].size(); }
+
+  std::vector<MockCluster::Node*> hosts;
+};
+
+TEST_F(ListedGuest, HasItsHostsBackSoonAfterAnOutageOfAnyLength) {
+  for (const int outage_s : {8, 25, 70}) {
+    guest().side = 1;
+    cluster.run(outage_s);
+    guest().side = 0;
+    cluster.run(8);
+    EXPECT_GE(grids(), 10) << outage_s;
+    cluster.run(45);
+  }
+}
+
+TEST_F(ListedGuest, KeepsTheHostsThatStayWhenMostAreSwitchedOff) {
+  cluster.loss = 0;
+  for (MockCluster::Node* host : std::span(hosts).last(10)) host->link.reset();
+  for (int second = 0; second < 120; ++second) {
+    cluster.run(1);
+    EXPECT_GE(grids(), 2) << second;
+  }
 }
 
 }  // namespace

@@ -100,9 +100,11 @@ void MockCluster::range(Node& asker) {
 }
 
 LinkTime MockCluster::time_of(const Node& node) const {
-  return {(tick_ + node.id) * 100 * kNsPerMs,
-          gnss::GpsTime{kStartSecond, 0.07} + (0.1 * (tick_ - lag_ticks) + node.clock_error_s), time_limit_s,
-          has_signal_time, lag_ticks > 0};
+  LinkTime time{(tick_ + node.id) * 100 * kNsPerMs,
+                gnss::GpsTime{kStartSecond, 0.07} + (0.1 * (tick_ - lag_ticks) + node.clock_error_s),
+                time_limit_s, has_signal_time, lag_ticks > 0};
+  if (lends_time) time.sure_range_s = {-time_limit_s, time_limit_s};
+  return time;
 }
 
 void MockCluster::step(Node& node) {

@@ -80,6 +80,7 @@ class MockCluster {
   hal::LinkOffer offer;  // of devices that are added from now on
   double kbit_s = 300;   // likewise
   bool has_signal_time = true;
+  bool lends_time = false;     // to guests
   double time_limit_s = 0.02;  // of the assistance
   bool filters_multicast = false;
   bool knows_distances = false;  // every link is told those of all its neighbours
