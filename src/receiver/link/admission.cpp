@@ -179,7 +179,8 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
   if (opened.header.cast == Cast::kUnicast && contact.held_grant(now) == 0 &&
       !guest_.expects_messages(contact.id))
     return refuse(end_.counters.over_limit);
-  if (!contact.group.joined || !opened.message) return true;
+  // A message may come both ways, and its group may be joined or left in between.
+  if (!contact.group.first_joined_at || !opened.message) return true;
   const std::size_t hash = hash_of(*opened.message, opened.header.second);
   return std::exchange(contact.message_hash, hash) != hash || refuse(end_.counters.repeated);
 }

@@ -52,6 +52,18 @@ bool is_silent(const Contact& contact, LocalNs now) {
   return now - group.silent_at < kRetryNs;
 }
 
+// A list may name hundreds that are switched off. Those whose groups are untried are taken to be like the
+// rest.
+double likely_running(std::span<Contact* const> listed) {
+  double tried = 0;
+  double running = 0;
+  for (const Contact* contact : listed) {
+    tried += contact->group.first_joined_at ? 1 : 0;
+    running += contact->group.heard_at != kLongAgo && contact->group.silent_at == kLongAgo ? 1 : 0;
+  }
+  return static_cast<double>(listed.size()) * running / std::max(tried, 1.0);
+}
+
 // Lower is better. The silent come last and take turns: the one that was tried longest ago is next.
 std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now, bool has_trial_places) {
   const Subscription& group = contact.group;
@@ -144,14 +156,15 @@ void Multicast::update_typical_demand(LocalNs now) {
 // not hear one another is asked that often by each of them.
 int Multicast::extra_ranging_load(LocalNs now) const {
   const std::vector<Contact*>& joined = end_.roster.subscriptions();
-  const auto listed = static_cast<double>(end_.roster.listed().size());
+  const auto heard =
+      std::ranges::count_if(joined, [now](const Contact* c) { return c->group.is_heard(now); });
+  const double running = likely_running(end_.roster.listed());
   double asked = 0;
   for (const Contact* contact : joined) {
     const Subscription& group = contact->group;
     if (!group.is_heard(now) || group.partners == 0) continue;
     // One with far fewer partners takes all in its reach. So do its like, whose groups this device has left.
-    const double like =
-        std::cmp_less(2 * group.partners, joined.size()) ? listed / static_cast<double>(joined.size()) : 1;
+    const double like = 2 * group.partners < heard ? std::max(running / static_cast<double>(heard), 1.0) : 1;
     asked += like * std::min(group.rangings, end_.budget.rangings_per_second()) / group.partners;
   }
   return std::max(static_cast<int>(asked) - end_.budget.rangings_per_second(), 0) *

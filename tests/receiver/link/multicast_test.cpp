@@ -221,6 +221,26 @@ TEST_F(LinkMulticast, OpenADozenOnAListOf500FindEachOtherSoonWithoutBeacons) {
   canopy::testing::expect_failure("fewest", [&] { EXPECT_EQ(fewest(), 11); });
 }
 
+TEST_F(LinkMulticast, NeighboursWithOnePartnerCostNoPeerThoughHundredsOnTheListAreOff) {
+  cluster.loss = 0;
+  cluster.offer.multicast = false;
+  cluster.add(1);
+  cluster.offer.multicast = cluster.offer.needs_discovery = true;
+  for (Node* node : cluster.add(507)) {
+    node->listed = true;
+    if (node->id > 8) node->link.reset();
+  }
+  cluster.run(25.2);
+  ASSERT_GE(fewest(), 6);
+  // These three then state one partner each, as a new process may.
+  for (const DeviceId id : {2, 3, 4}) cluster.node(id).link->limit_places(1);
+  for (int second = 0; second < 10; ++second) {
+    cluster.run(1);
+    for (DeviceId id = 5; id <= 8; ++id)
+      ASSERT_GE(cluster.node(id).grids[cluster.second() - 1].size(), 6) << second;
+  }
+}
+
 TEST_F(LinkMulticast, ListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMulticast) {
   cluster.loss = 0;
   for (Node* node : cluster.add(12)) node->access_point = static_cast<int>(node->id % 2);
