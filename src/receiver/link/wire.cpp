@@ -131,7 +131,7 @@ bool take_section(Message& message, const Section& section, std::uint32_t second
       if (!section.content.empty()) message.ride_reach_m = section.content.front();
       return false;
     case SectionType::kDatum:
-      message.datum = get_field(section.content);
+      if (section.content.size() <= kMaxFieldBytes) message.datum = get_field(section.content);
       return false;
     default:
       return false;
@@ -198,7 +198,7 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   if (body.empty()) put_section(body, kReport, {});
   if (message.rangings) put_section(body, kRangings, {&*message.rangings, 1});
   if (message.grid && message.ride_reach_m) put_section(body, kRideReach, {&*message.ride_reach_m, 1});
-  if (!message.report.empty()) put_field(body, kDatum, message.datum);
+  if (!message.report.empty() && message.datum) put_section(body, kDatum, within_limit(*message.datum));
   return body;
 }
 

@@ -188,15 +188,15 @@ DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers,
 
 Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }
 
-Bytes Neighbourhood::make_datum() const {
-  const std::optional<Datum> datum = state_->survey.datum_to_state();
-  return datum ? pack_datum(*datum) : Bytes();
+std::optional<Bytes> Neighbourhood::make_datum() const {
+  const std::optional<Datum>& datum = state_->survey.node(kSelf).datum;
+  return datum ? std::optional(pack_datum(*datum)) : std::nullopt;
 }
 
-bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now, ByteView datum) {
+bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now, std::optional<ByteView> datum) {
   std::optional<Report> unpacked = unpack(report);
   if (!unpacked || from == 0 || from == state_->survey.node(kSelf).id) return false;
-  unpacked->datum = unpack_datum(datum);
+  unpacked->datum = datum ? unpack_datum(*datum) : std::nullopt;
   state_->survey.add_report(from, *unpacked, now);
   const DeviceId self = state_->survey.node(kSelf).id;
   if (state_->session_places > 0 && std::ranges::count(unpacked->rangings, self, &Ranging::peer) > 0)

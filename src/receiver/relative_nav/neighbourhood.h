@@ -174,10 +174,10 @@ class Neighbourhood {
 
   // This device's raw measurements of the last second. It may be called at any time.
   Bytes make_report(LocalNs now);
-  // What the height in that report counts from. It may be empty.
-  Bytes make_datum() const;
+  // What the height in that report counts from. Nothing without a barometer.
+  std::optional<Bytes> make_datum() const;
   // False if the report is malformed. Reports can be lost, late and out of order.
-  bool add_report(DeviceId from, ByteView report, LocalNs now, ByteView datum = {});
+  bool add_report(DeviceId from, ByteView report, LocalNs now, std::optional<ByteView> datum = ByteView());
 
   // Work that need not wait for the deadline. Called once a second, between two calls of solve().
   void prepare(LocalNs now);

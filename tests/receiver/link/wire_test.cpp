@@ -66,12 +66,19 @@ TEST_F(Wire, AHostsReachGoesOnlyWithItsGrid) {
 }
 
 TEST_F(Wire, ADatumGoesOnlyWithItsReport) {
-  message = {.withholds_grid = true, .datum = {7}};
+  message = {.withholds_grid = true, .datum = Bytes{7}};
   EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x60));
-  message = {.report = {1}, .datum = {7}};
+  message = {.report = {1}, .datum = Bytes{7}};
   EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x11, 1, 0xB1, 7));
   befriend({kPeer});
-  EXPECT_THAT(received(sealed(header_of())).at(0).message.datum, ElementsAre(7));
+  EXPECT_THAT(received(sealed(header_of())).at(0).message.datum, ::testing::Optional(ElementsAre(7)));
+}
+
+TEST_F(Wire, AnEmptyDatumIsNotAnAbsentOne) {
+  befriend({kPeer});
+  message = {.report = {1}, .datum = Bytes()};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x11, 1, 0xB0));
+  EXPECT_EQ(received(sealed(header_of())).at(0).message.datum, Bytes());
 }
 
 // Release 0.3.0 sealed these. They must never change either.

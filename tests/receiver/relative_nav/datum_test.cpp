@@ -38,7 +38,7 @@ std::deque<Neighbourhood> stacked(const std::vector<Driver>& drivers) {
       if (driver.is_guest) continue;
       const Bytes report = sender.make_report(now);
       for (Neighbourhood& device : devices)
-        device.add_report(i, report, now, driver.is_old ? Bytes() : sender.make_datum());
+        device.add_report(i, report, now, driver.is_old ? std::nullopt : sender.make_datum());
     }
     for (Neighbourhood& device : devices) device.solve(now, now, {});
   }
@@ -68,20 +68,29 @@ TEST(Datum, ReferencesTieEveryFormOfTheLine) {
   expect_true_differences({kPressure, kHeight, kReferencedHeight, kReferencedPressure});
 }
 
-TEST(Datum, APeerThatStatesNoneIsTakenToWriteTheSameForm) {
-  expect_true_differences({kReferencedPressure, {kWeatherM, true, true, true}});
+// Its height may be a pressure's or not, whichever this device's is.
+TEST(Datum, APeerThatStatesNoneCountsAsHavingNoBarometer) {
+  for (const Driver& own : {kHeight, kReferencedHeight, kPressure, kReferencedPressure}) {
+    for (Driver peer : {kHeight, kPressure}) {
+      peer.is_old = true;
+      EXPECT_EQ(stacked({own, peer}).front().relative(2).value().offset_m.z(), 0);
+    }
+  }
 }
 
-TEST(Datum, OpenSuchAPeerMayWriteAnotherForm) {
-  const double above_m =
-      stacked({kReferencedHeight, {kWeatherM, true, true, true}}).front().relative(2).value().offset_m.z();
-  testing::expect_failure("above_m", [&] { EXPECT_NEAR(above_m, 5, 0.3); });
+TEST(Datum, OpenAPeerThatStatesNoneMayWriteTheSameForm) {
+  testing::expect_failure("offset_m", [] {
+    expect_true_differences({kReferencedPressure, {kWeatherM, true, true, true}});
+  });
 }
 
-TEST(Datum, OpenAGuestsPressureIsComparedWithPlainHeights) {
-  const std::deque<Neighbourhood> devices = stacked({kHeight, {kWeatherM, true, true, false, true}});
-  const double above_m = devices.back().relative(1).value().offset_m.z();
-  testing::expect_failure("above_m", [&] { EXPECT_NEAR(above_m, -5, 0.3); });
+TEST(Datum, AGuestsPressureIsComparedWithPlainHeightsOnlyByItsReference) {
+  const auto host_above_m = [](Driver guest) {
+    guest.is_guest = true;
+    return stacked({kHeight, guest}).back().relative(1).value().offset_m.z();
+  };
+  EXPECT_NEAR(host_above_m(kReferencedPressure), -5, 0.3);
+  EXPECT_EQ(host_above_m(kPressure), 0);
 }
 
 TEST(Datum, WithoutAReferenceAPressureIsComparedOnlyWithPressures) {
@@ -92,8 +101,8 @@ TEST(Datum, WithoutAReferenceAPressureIsComparedOnlyWithPressures) {
   }
 }
 
-TEST(Datum, PlainHeightsCostNoBytes) {
-  EXPECT_TRUE(stacked({kHeight, kHeight}).front().make_datum().empty());
+TEST(Datum, APlainHeightsIsEmpty) {
+  EXPECT_TRUE(stacked({kHeight, kHeight}).front().make_datum().value().empty());
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ constexpr SteppedField kError{.step = 0.1, .order = 9, .most = 13'000};
 
 Bytes pack_datum(const Datum& datum) {
   Bytes bytes;
+  if (!datum.is_pressure && !datum.error_m) return bytes;
   BitWriter out(bytes);
   out.put_flag(datum.is_pressure);
   out.put_flag(datum.error_m.has_value());
@@ -22,6 +23,7 @@ Bytes pack_datum(const Datum& datum) {
 }
 
 std::optional<Datum> unpack_datum(ByteView bytes) {
+  if (bytes.empty()) return Datum();
   BitReader in(bytes);
   Datum datum{in.get_flag()};
   if (in.get_flag()) datum.error_m = kError.get(in);
@@ -42,8 +44,7 @@ DatumShifts::DatumShifts(const Datum& own, std::span<const Datum> peers) : own_(
   if (own.error_m) errors_m_[own.is_pressure ? 1 : 0] = own.error_m;
 }
 
-std::optional<double> DatumShifts::shift_m(const std::optional<Datum>& datum) const {
-  const Datum& peer = datum ? *datum : own_;
+std::optional<double> DatumShifts::shift_m(const Datum& peer) const {
   if (!own_.error_m && !peer.error_m && peer.is_pressure == own_.is_pressure) return 0;
   const std::optional<double> from_m = peer.error_m ? peer.error_m : errors_m_[peer.is_pressure ? 1 : 0];
   const std::optional<double> to_m = own_.error_m ? 0 : errors_m_[own_.is_pressure ? 1 : 0];

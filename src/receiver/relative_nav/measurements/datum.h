@@ -16,8 +16,9 @@ struct Datum {
   std::optional<double> error_m{};
 };
 
+// Empty for a plain height.
 Bytes pack_datum(const Datum& datum);
-// Nothing if the bytes are too few.
+// Nothing if it is cut short.
 std::optional<Datum> unpack_datum(ByteView bytes);
 
 // Brings peers' heights to this device's datum, which is the ellipsoid if it has a reference.
@@ -25,9 +26,8 @@ class DatumShifts {
  public:
   DatumShifts(const Datum& own, std::span<const Datum> peers);
 
-  // What to add to a reading. Nothing if no reference ties its datum to this device's. A peer that states
-  // none is taken to have this device's.
-  std::optional<double> shift_m(const std::optional<Datum>& datum) const;
+  // What to add to a reading. Nothing if no reference ties its datum to this device's.
+  std::optional<double> shift_m(const Datum& peer) const;
 
  private:
   Datum own_;

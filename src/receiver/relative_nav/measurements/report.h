@@ -29,7 +29,8 @@ struct Report {
   std::optional<double> height_m;
   std::vector<Ranging> rangings;
   bool foreign_timestamps = false;  // the sender's timestamps are not on its oscillator, whoever asks
-  std::optional<Datum> datum{};     // of the height. It is packed by itself
+  // Of the height, which is of no use without it. It is packed by itself.
+  std::optional<Datum> datum = Datum();
 };
 
 // The peer's reading minus this device's.

@@ -117,14 +117,9 @@ void Survey::shift_heights() {
                   : own_datum(),
       stated);
   for (Node& node : nodes_) {
-    const std::optional<double> shift_m = node.reading_m ? shifts.shift_m(node.datum) : std::nullopt;
+    const std::optional<double> shift_m = node.datum ? shifts.shift_m(*node.datum) : std::nullopt;
     node.height_m = node.reading_m && shift_m ? std::optional(*node.reading_m + *shift_m) : std::nullopt;
   }
-}
-
-std::optional<Datum> Survey::datum_to_state() const {
-  const auto is_pressure = [](const Node& node) { return node.datum && node.datum->is_pressure; };
-  return own_datum().error_m || std::ranges::any_of(nodes_, is_pressure) ? nodes_[kSelf].datum : std::nullopt;
 }
 
 void Survey::judge_own_timestamps() {
@@ -196,7 +191,7 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
     node.track.add(report.at, report.velocity_m_s, 1);
     node.reading_m = report.height_m;
     node.reading_at = report.at;
-    node.datum = report.datum;
+    node.datum = report.height_m ? report.datum : std::nullopt;
     shift_heights();
   }
   node.foreign_timestamps = report.foreign_timestamps;

@@ -98,8 +98,6 @@ class Survey {
   const Node& node(int slot) const { return nodes_[slot]; }
   // By the reference barometer of this device's venue.
   std::optional<double> reference_error_m() const { return own_datum().error_m; }
-  // What peers need to know of this device's heights. Nothing while all barometers give plain heights.
-  std::optional<Datum> datum_to_state() const;
   // Of `to` above `from`, by their barometers' last readings.
   double rise_m(int from, int to) const;
   std::span<const Edge> edges() const { return edges_; }
