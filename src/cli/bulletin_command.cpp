@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <sys/timex.h>
 
 #include <ctime>
 #include <map>
@@ -108,6 +109,17 @@ bool shows_slow_clock(const gnss::NavigationData& navigation, std::uint32_t now)
   return !is_ahead.empty() && std::ranges::all_of(is_ahead, [](const auto& entry) { return entry.second; });
 }
 
+// Zero if there is none yet.
+std::int64_t date_of(const fs::path& file) {
+  if (!os::has_content(file)) return 0;
+  os::require_replaceable(file, bulletin::kMagic, "bulletin");
+  const std::string content = os::read_file(file, bulletin::kMaxFileBytes);
+  const Bytes bytes(content.begin(), content.end());
+  ByteReader in(bytes);
+  const std::optional<bulletin::Head> head = bulletin::Head::read(in);
+  return head ? head->label().issued : 0;
+}
+
 // Devices take only a bulletin that was issued later than the one they have, unless that is dated ahead. So a
 // time that is too early or too late would make this one, or the next ones, useless.
 std::uint32_t time_of_issue(const Arguments& arguments, const gnss::NavigationData& navigation) {
@@ -118,27 +130,41 @@ std::uint32_t time_of_issue(const Arguments& arguments, const gnss::NavigationDa
     throw InputError(fmt::format(
         "--at is in the future: it is now {}. Devices would refuse every bulletin until then", utc(now)));
   if (!os::has_content(arguments.file)) return static_cast<std::uint32_t>(issued);
-  os::require_replaceable(arguments.file, bulletin::kMagic, "bulletin");
-  const std::string earlier = os::read_file(arguments.file, bulletin::kMaxFileBytes);
-  const Bytes bytes(earlier.begin(), earlier.end());
-  ByteReader in(bytes);
-  const std::optional<bulletin::Head> head = bulletin::Head::read(in);
-  const std::int64_t last = head ? head->label().issued : 0;
+  const std::int64_t last = date_of(arguments.file);
   // A date that is little ahead would come before a bulletin with an earlier one had spread.
   if (arguments.at.empty() && last < now + kSpreadS) issued = std::max(issued, last + 1);
   const bool is_last_ahead = arguments.at.empty() && last >= now + kMostAheadS;
-  if (is_last_ahead && !shows_slow_clock(navigation, now)) {
-    fmt::print(stderr,
-               "canopy: the last bulletin is dated {}, and it is now {}. Look at the clock: if it is slow, "
-               "devices keep that bulletin\n",
-               gnss::utc_text({last, 0}), utc(now));
+  if (issued > last || (is_last_ahead && !shows_slow_clock(navigation, now)))
     return static_cast<std::uint32_t>(issued);
-  }
-  if (issued > last) return static_cast<std::uint32_t>(issued);
   throw InputError(fmt::format(
       "{} was issued at {}, and once that time has come, devices that have it take only a later one. Look at "
       "the clock and at --at. If that date is the wrong one, delete the file and sign again",
       arguments.file.string(), gnss::utc_text({last, 0})));
+}
+
+bool is_clock_synchronised() {
+  timex clock{};
+  return ::adjtimex(&clock) >= 0 && (clock.status & STA_UNSYNC) == 0;
+}
+
+// A clock that is slow now leaves the same files as one that was fast in the last run, and only in the second
+// case do devices take this bulletin. So the one that is ahead stays beside it, as evidence for later runs.
+// Returns whether the doubt remains.
+bool keep_one_that_is_ahead(const fs::path& file, std::uint32_t issued) {
+  const fs::path kept = file.string() + ".ahead";
+  const std::int64_t kept_date = date_of(kept);
+  const std::int64_t ahead = std::max(date_of(file), kept_date);
+  const bool is_in_doubt = ahead >= issued && !is_clock_synchronised();
+  if (is_in_doubt && ahead > kept_date) os::replace_file(kept, os::read_file(file, bulletin::kMaxFileBytes));
+  if (!is_in_doubt && kept_date != 0) fs::remove(kept);
+  if (ahead >= issued) {
+    fmt::print(stderr,
+               "canopy: an earlier bulletin is dated {}, and it is now {}. Look at the clock: if it is slow, "
+               "devices ignore the new one{}\n",
+               gnss::utc_text({ahead, 0}), utc(issued),
+               is_in_doubt ? ". If it is right, delete " + kept.string() : "");
+  }
+  return is_in_doubt;
 }
 
 bulletin::Venues read_venues(const Arguments& arguments) {
@@ -198,11 +224,13 @@ void sign(const Arguments& arguments) {
     fmt::print(stderr, "canopy: {}\n", end->in_words());
   }
   const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
+  const bool may_be_ignored = arguments.at.empty() && keep_one_that_is_ahead(arguments.file, issued);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));
   for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);
   if (const std::string left_out = gnss::describe_left_out(navigation, {issued, 0}); !left_out.empty())
     fmt::print("{}: {}\n", arguments.navigation.string(), left_out);
   warn_of_missing_keys(list, key, issued);
+  if (may_be_ignored) throw CLI::RuntimeError(1);
 }
 
 void show(const Arguments& arguments) {

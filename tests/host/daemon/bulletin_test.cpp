@@ -1,11 +1,11 @@
 // Bulletins as an operator meets them: `canopy bulletin`, and daemons that are started by hand.
 #include <sys/stat.h>
+#include <sys/timex.h>
 
 #include "bulletin/shelf.h"
 #include "keys_fixture.h"
 #include "standalone/assistant.h"
 #include "support.h"
-#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -65,6 +65,7 @@ TEST_F(Bulletins, OneThatIsDatedAheadDoesNotStopTheSigner) {
   };
   EXPECT_THAT(sign_after(now + 7200, now).err, HasSubstr("Look at the clock"));
   EXPECT_NEAR(issued(), now, 100);
+  fs::remove(dir_ / "bulletin.ahead");
   EXPECT_EQ(sign_after(now + 300, now).status, 0);
   EXPECT_EQ(issued(), now + 301);
   expect_refusal(sign_after(now + 7 * 3600, now + 7 * 3600), "take only a later one");
@@ -72,7 +73,7 @@ TEST_F(Bulletins, OneThatIsDatedAheadDoesNotStopTheSigner) {
 
 // The clock has fallen back by an hour, and the navigation file is as old. A last run on a fast clock leaves
 // the same files, and must not stop the signer.
-TEST_F(Bulletins, OpenASignerWhoseClockHasFallenBackFails) {
+TEST_F(Bulletins, ASignerWhoseClockMayHaveFallenBackFailsInEveryRun) {
   prepare(1, 0.1);
   const auto now = static_cast<std::uint32_t>(gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds);
   const auto scenario =
@@ -81,10 +82,25 @@ TEST_F(Bulletins, OpenASignerWhoseClockHasFallenBackFails) {
   const Bytes item = bulletin::sign_item(bulletin::Kind::kVenues, now + 3600, now + 3 * 3600, Bytes{0},
                                          read_signing_key(key(9), {}));
   dir_.write("bulletin", std::string(item.begin(), item.end()));
-  const testing::Outcome outcome =
-      run_canopy({"bulletin", "sign", dir_ / "bulletin", "--key", key(9), "--navigation", dir_ / "now.rnx"});
-  EXPECT_THAT(outcome.err, HasSubstr("Look at the clock"));
-  testing::expect_failure("outcome.status", [&] { EXPECT_NE(outcome.status, 0); });
+  const auto run = [&] {
+    return run_canopy(
+        {"bulletin", "sign", dir_ / "bulletin", "--key", key(9), "--navigation", dir_ / "now.rnx"});
+  };
+  timex clock{};
+  const bool is_known_right = ::adjtimex(&clock) >= 0 && (clock.status & STA_UNSYNC) == 0;
+  for (int runs = is_known_right ? 1 : 3; runs > 0; --runs) {
+    const testing::Outcome outcome = run();
+    EXPECT_THAT(outcome.err, HasSubstr("Look at the clock"));
+    EXPECT_EQ(outcome.status, is_known_right ? 0 : 1);
+  }
+  EXPECT_EQ(fs::remove(dir_ / "bulletin.ahead"), !is_known_right);
+  EXPECT_EQ(run().status, 0);
+  // The doubt also ends once the date has passed.
+  const Bytes passed =
+      bulletin::sign_item(bulletin::Kind::kVenues, now - 10, now, Bytes{0}, read_signing_key(key(9), {}));
+  dir_.write("bulletin.ahead", std::string(passed.begin(), passed.end()));
+  EXPECT_EQ(run().status, 0);
+  EXPECT_FALSE(fs::exists(dir_ / "bulletin.ahead"));
 }
 
 TEST_F(Bulletins, TheCommandSaysWhyItRefusesAndChangesNoFile) {
