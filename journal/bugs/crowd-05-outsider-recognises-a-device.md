@@ -13,3 +13,15 @@
 **Cost:** Answers to undated datagrams have 3 bytes more. Decoys take at most a twentieth of the budget, and a flood past that shows the true answer again. A repeated question about key notices, or a guest's parcel, is still answered only by its receiver.
 
 **What failed:** Never answering an undated unicast locks out two devices whose clocks differ. The first decoys left at once, while a lone device's first true answer waits a second; the test showed that.
+
+## Floods, and guests' parcels
+
+**Fix:** True answers to undated datagrams now take the decoys' allowance, so both run out together. A guest's parcel is taken only once that guest has made a request that is no replay.
+
+**Test:** `Replayed.AFlood…`, `Replayed.AGuestsRequestInAFlood…` and `Replayed.AParcel…`.
+
+**Cost:** An outsider that repeats about 20 old datagrams a second, or 2 at 30 kbit/s, keeps a neighbour with a wrong clock from being challenged. It could already use up the radio's budget.
+Thirty mock links whose clocks all differ meet in 4 s, as they did before.
+
+**Still open:** A question about notices draws an answer only from its teller (`Replayed.OpenAQuestion…`). It has no date, and its asker may share no key with the teller, so a replay has the bytes of a sound question.
+A decoy would have to be a notice to the whole group, from every device that hears a question. A question that echoes the notice's salt would end it, but daemons of ef1c6463 send none, and would never learn of a revocation.

@@ -11,6 +11,12 @@ constexpr std::size_t kMostSenders = 256;
 
 }  // namespace
 
+bool may_answer_old(Endpoint& end, std::size_t body_bytes, LocalNs now) {
+  const double rate = kShare * end.budget.capacity() / end.wire_bytes(Cast::kUnicast, body_bytes);
+  end.old_answers.refill(now, rate, std::max(rate, 1.0));
+  return end.old_answers.available() > 0;
+}
+
 // No member's address is changed: the decoy goes by the one that the device's own id has no other use for.
 void Decoys::owe(DeviceId sender, LocalNs at) {
   if (turns_.size() >= kMostSenders && !turns_.contains(sender)) return;
@@ -27,13 +33,11 @@ LocalNs Decoys::yield(DeviceId sender, LocalNs at) {
 }
 
 bool Decoys::send(std::size_t body_bytes, const LinkTime& now) {
-  const int bytes = end_.wire_bytes(Cast::kUnicast, body_bytes);
-  const double rate = kShare * end_.budget.capacity() / bytes;
-  allowance_.refill(now.local, rate, std::max(rate, 1.0));
-  if (!allowance_.take()) return false;
+  if (!may_answer_old(end_, body_bytes, now.local)) return false;
+  end_.old_answers.take();
   const Bytes datagram = end_.sealer.seal_for_no_one(end_.next_header(Cast::kUnicast, {}, now), body_bytes);
   if (datagram.empty()) return false;
-  end_.budget.charge(now.local, bytes);
+  end_.budget.charge(now.local, end_.wire_bytes(Cast::kUnicast, body_bytes));
   end_.network.probe(end_.self, datagram);
   ++end_.counters.sent;
   return true;

@@ -12,6 +12,10 @@ namespace canopy::link {
 // Between two answers to one sender.
 inline constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
 
+// Whether the allowance has room for an answer to an old datagram. True answers and decoys share it, or a
+// flood would leave only the true ones. The caller takes it.
+bool may_answer_old(Endpoint& end, std::size_t body_bytes, LocalNs now);
+
 class Decoys {
  public:
   explicit Decoys(Endpoint& endpoint) : end_(endpoint) {}
@@ -36,7 +40,6 @@ class Decoys {
 
   Endpoint& end_;
   std::map<DeviceId, Turn> turns_;
-  TokenBucket allowance_{kSenderBurst};
 };
 
 }  // namespace canopy::link

@@ -110,6 +110,7 @@ struct Endpoint {
   std::uint32_t counter;
   std::uint32_t unused_challenge;
   std::optional<LocalNs> started_at;
+  TokenBucket old_answers{kSenderBurst};  // see decoys.h
   // For the terms of every datagram.
   bool has_signal = false;
   LocalNs warns_until = kLongAgo;

@@ -202,10 +202,18 @@ void Greeter::reply(const LinkTime& now) {
       return true;
     const bool is_due = contact->owed_echo || now.local >= contact->challenge_at;
     if (!is_due || now.local - contact->sent_at < kRoundTripNs) return false;
+    const bool is_old = end_.answers_anyone() && contact->undated_at > contact->heard_at;
+    if (is_old && !may_answer_old(end_, 2 * kChallengeBytes, now.local)) {
+      contact->challenge_at.reset();
+      contact->owed_echo = false;
+      return true;
+    }
     // The terms of an undated greeting are unknown, so the reply to it is a probe.
     const bool probes =
         contact->challenge_at && !unicast_.is_multicasting() && end_.roster.is_welcome(*contact);
-    return send(*contact, contact->is_served() || probes, now);
+    if (!send(*contact, contact->is_served() || probes, now)) return false;
+    if (is_old) end_.old_answers.take();
+    return true;
   });
 }
 

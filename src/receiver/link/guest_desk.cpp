@@ -1,6 +1,7 @@
 #include "link/guest_desk.h"
 
 #include "hal/hardware.h"
+#include "link/decoys.h"
 
 namespace canopy::link {
 namespace {
@@ -98,6 +99,10 @@ void GuestDesk::hear(const Sealed& sealed, std::size_t datagram_bytes, const Lin
   guest.guard.count_sleep(now.slept_ns);
   const ReplayGuard::Verdict verdict = guest.guard.admit(opened->header, is_recent, now.local);
   if (verdict == ReplayGuard::Verdict::kRepeated) return;
+  if (verdict == ReplayGuard::Verdict::kUndated && end_.answers_anyone()) {
+    if (!may_answer_old(end_, GuestPass::kBodyBytes, now.local)) return;
+    end_.old_answers.take();
+  }
   // An undated request is a replay, or from a guest whose clock is wrong. It gets only the time.
   GuestPass pass{.wait_ns = kShortestWaitNs};
   if (verdict != ReplayGuard::Verdict::kUndated) {
@@ -112,6 +117,11 @@ void GuestDesk::hear(const Sealed& sealed, std::size_t datagram_bytes, const Lin
     end_.network.note_sender(id);
   const Bytes body = encode_pass(pass);
   if (send(id, body, now)) exchanged_.add(now.local, end_.wire_bytes(Cast::kUnicast, body.size()));
+}
+
+bool GuestDesk::has_heard(DeviceId id) const {
+  const auto guest = guests_.find(id);
+  return guest != guests_.end() && guest->second.asked_at != kLongAgo;
 }
 
 GuestPass GuestDesk::issue(Guest& guest, LocalNs now) {

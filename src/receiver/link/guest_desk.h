@@ -37,6 +37,8 @@ class GuestDesk {
   int surplus_load() const { return surplus_load_; }
   bool is_thronged(LocalNs now) const { return now < thronged_until_; }
   bool has_guests() const { return !guests_.empty(); }
+  // Whether that guest has made a request that was no replay.
+  bool has_heard(DeviceId id) const;
   // As of the last review, sorted by id.
   std::span<const DeviceId> guests() const { return ids_; }
   // Whether a guest has other ephemerides, and the budget has room for the longer grids that it needs.

@@ -23,10 +23,10 @@ void Parcels::hear_bulk(ByteView datagram, const LinkTime& now) {
   if (sections.empty() || sections[0].type != SectionType::kParcel || arrived_.size() >= kMostWaiting) return;
   std::optional<Parcel> parcel = end_.sealer.open_parcel(sections[0].content, stamp(now));
   if (!parcel) return;
-  // A parcel has no date. An answer to one from a receiver that is not here would show an outsider whom it
+  // A parcel has no date. An answer to one from a device that is not here would show an outsider whom it
   // was for.
   const Contact* sender = end_.roster.find(parcel->from);
-  if (!end_.answers_anyone() || end_.sealer.has_other_role(parcel->from) ||
+  if (!end_.answers_anyone() || desk_.has_heard(parcel->from) ||
       (sender != nullptr && sender->heard_at != kLongAgo))
     arrived_.push_back(std::move(*parcel));
 }

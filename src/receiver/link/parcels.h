@@ -4,14 +4,15 @@
 #include <utility>
 
 #include "link/bulk.h"
+#include "link/guest_desk.h"
 #include "link/parcel_port.h"
 
 namespace canopy::link {
 
 class Parcels final : public ParcelPort {
  public:
-  Parcels(Endpoint& endpoint, Bulk& bulk, SharedChannel& channel)
-      : end_(endpoint), bulk_(bulk), channel_(channel) {}
+  Parcels(Endpoint& endpoint, Bulk& bulk, SharedChannel& channel, const GuestDesk& desk)
+      : end_(endpoint), bulk_(bulk), channel_(channel), desk_(desk) {}
 
   void hear_bulk(ByteView datagram, const LinkTime& now);
   // Call at the end of every poll. `peers_load` is what messages take, in bytes a second.
@@ -39,6 +40,7 @@ class Parcels final : public ParcelPort {
   Endpoint& end_;
   Bulk& bulk_;
   SharedChannel& channel_;
+  const GuestDesk& desk_;
   LinkTime now_;
   std::vector<Parcel> arrived_;
   std::vector<DeviceId> partners_;

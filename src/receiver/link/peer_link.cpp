@@ -61,7 +61,7 @@ struct PeerLink::State {
   Admission admission{end, unicast, greeter, multicast, desk, guest};
   Bulk bulk{end};
   Herald herald;
-  Parcels parcels{end, bulk, unicast.channel()};
+  Parcels parcels{end, bulk, unicast.channel(), desk};
 
   std::vector<DeviceId> listed_by_hardware;
   std::vector<DeviceId> neighbours;

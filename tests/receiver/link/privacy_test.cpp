@@ -1,6 +1,7 @@
 // What an outsider could follow a device by: its datagrams' bytes, and its group.
 #include <gtest/gtest.h>
 
+#include "link/bulk.h"
 #include "link/group_aliases.h"
 #include "load_test.h"
 #include "lone_link.h"
@@ -167,6 +168,9 @@ class Replayed : public LoneLink {
   hal::LinkOffer offer() override {
     return {.multicast = true, .needs_discovery = true, .groups_are_public = true};
   }
+  void send_to_group(hal::GroupId /*group*/, ByteView datagram) override {
+    if (read_telling(datagram)) ++tellings;
+  }
   // From three hours ago.
   Bytes old(DeviceId from, std::optional<DeviceId> to, std::optional<std::uint32_t> challenge = {},
             ByteView body = {}) {
@@ -191,6 +195,8 @@ class Replayed : public LoneLink {
     EXPECT_FALSE(answers.empty());
     return answers;
   }
+
+  int tellings = 0;
 };
 
 TEST_F(Replayed, AUnicastDrawsTheSameFromItsReceiverAsFromItsSenderOrAnyOther) {
@@ -215,7 +221,7 @@ TEST_F(Replayed, AGuestsRequestDrawsTheSameFromItsHostAsFromAnyOther) {
   EXPECT_EQ(answers_to({old(kGuest, kOther, {}, request)}), answers_to({old(kGuest, kSelf, {}, request)}));
 }
 
-TEST_F(Replayed, OpenAFloodDrawsTheSameFromTheReceiverAsFromAnyOther) {
+TEST_F(Replayed, AFloodDrawsTheSameFromTheReceiverAsFromAnyOther) {
   const auto answers_in_a_flood = [&](DeviceId receiver) {
     answers_to({old(kPeer, receiver)});
     std::vector<Bytes> flood;
@@ -225,9 +231,58 @@ TEST_F(Replayed, OpenAFloodDrawsTheSameFromTheReceiverAsFromAnyOther) {
     deliver(flood);
     return sent.size();
   };
-  canopy::testing::expect_failure("the decoys have run out", [&] {
-    EXPECT_EQ(answers_in_a_flood(kSelf), answers_in_a_flood(kOther)) << "the decoys have run out";
+  EXPECT_EQ(answers_in_a_flood(kSelf), answers_in_a_flood(kOther)) << "the decoys have run out";
+}
+
+TEST_F(Replayed, AGuestsRequestInAFloodDrawsTheSameFromItsHostAsFromAnyOther) {
+  keyring.at(0).roles = std::make_shared<const Roles>(Roles{{kGuest, Role::kGuest}});
+  const auto answers_in_a_flood = [&](DeviceId host) {
+    std::vector<Bytes> flood;
+    for (DeviceId id = 10; id < 110; ++id) flood.push_back(old(id, kOther));
+    flood.push_back(old(kGuest, host, {}, encode_request({})));
+    answers_to({old(kPeer, kOther)});
+    sent.clear();
+    deliver(flood);
+    return sent.size();
+  };
+  EXPECT_EQ(answers_in_a_flood(kSelf), answers_in_a_flood(kOther));
+}
+
+TEST_F(Replayed, AParcelIsTakenOnlyFromAGuestThatIsThere) {
+  keyring.at(0).roles = std::make_shared<const Roles>(Roles{{kGuest, Role::kGuest}});
+  Sealer guest(kGuest, certified(kGuest));
+  const Bytes parcel = bulk_datagram(SectionType::kParcel, guest.seal_parcel(kSelf, Bytes{1}, kStartSecond));
+  answers_to({old(kGuest, kSelf, {}, encode_request({})), parcel});
+  EXPECT_TRUE(link->parcels().take().empty());
+  deliver({guest.seal(kSelf, header_of(kGuest), encode_request({})), parcel});
+  EXPECT_EQ(link->parcels().take().size(), 1);
+}
+
+TEST_F(Replayed, OpenAQuestionDrawsTheSameFromItsTellerAsFromAnyOther) {
+  Membership latest = membership_of(2);
+  latest.revoked = {900};
+  keyring = MemberList(sign_member_list(latest, {&kKey, 1})).keyring(std::array{device_key(kSelf)});
+  const auto tellings_after_one_to = [&](DeviceId teller) {
+    entropy.seed(1);
+    restart();
+    wait(10);
+    tellings = 0;
+    deliver({Sealer(kPeer, certified(kPeer))
+                 .seal_question({kPeer, teller, tag_of(issuer_of(kKey).public_key())}, latest.revoked)});
+    return tellings;
+  };
+  canopy::testing::expect_failure("tellings_after_one_to", [&] {
+    EXPECT_EQ(tellings_after_one_to(kSelf), tellings_after_one_to(kOther));
   });
+}
+
+// Such datagrams share the decoys' allowance.
+TEST_F(PublicGroups, ACrowdWhoseClocksAllDifferStillMeets) {
+  cluster.has_signal_time = false;
+  for (MockCluster::Node* node : cluster.add(30)) node->clock_error_s = 100.3 * node->id;
+  for (cluster.run(2.2); fewest() < 29 && cluster.second() < 60;) cluster.run(1);
+  RecordProperty("seconds", static_cast<int>(cluster.second()));
+  EXPECT_LT(cluster.second(), 20);
 }
 
 }  // namespace
