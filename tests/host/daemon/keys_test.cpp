@@ -1203,6 +1203,22 @@ TEST_F(Keys, TheFoldersOfVersion02KeepTheirRevision) {
   for (const int id : {1, 2}) EXPECT_FALSE(watcher(id).keyring().empty()) << id;
 }
 
+TEST_F(Keys, TheSpareListKeepsARevocationThatBothCopiesOfTheRecordHaveLost) {
+  keys("certify", {"1-3"});
+  const std::string old_list = testing::read_text(members_);
+  keys("revoke", {"3"});
+  watcher(1);
+  for (const fs::path& file : {data_of(1) / "members.revision", fs::path(key_of(1).string() + ".revision")})
+    ASSERT_TRUE(fs::remove(file));
+  dir_.write(members_, old_list);
+  for (int start = 0; start < 2; ++start) {
+    const KeyWatcher device = watcher(1);
+    EXPECT_FALSE(device.keyring().at(0).public_key_of(3));
+    EXPECT_TRUE(device.keyring().at(0).public_key_of(2));
+    EXPECT_TRUE(device.is_list_old());
+  }
+}
+
 // Until a neighbour speaks, it has the files of a new device from before the revocation, which must pool.
 TEST_F(Keys, OpenARevocationOutlastsTheLossOfBothCopiesOfTheRecord) {
   keys("certify", {"1-3"});

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "keys_fixture.h"
-#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -231,8 +230,8 @@ TEST_F(Reconcile, DoesNotGoOnFromAListsTermInTheFuture) {
   EXPECT_EQ(std::ranges::max(list().terms, {}, &link::Term::number).number, kNow);
 }
 
-// The device's one spare list is that of its disputed generation.
-TEST_F(Reconcile, OpenADeviceKeepsItsKeysThroughASecondRestoreAfterADispute) {
+// The device's last complete list is that of its disputed generation.
+TEST_F(Reconcile, ADeviceKeepsItsKeysThroughASecondRestoreAfterADispute) {
   start_afresh();
   back_up();
   at(kNow).roll(kNow, false);
@@ -242,12 +241,15 @@ TEST_F(Reconcile, OpenADeviceKeepsItsKeysThroughASecondRestoreAfterADispute) {
   watcher(1);
   reconcile(kNow + 1000, kNow + 2000);
   ASSERT_FALSE(watcher(1).is_list_old());
-  restore();
+  // The device's own files lie in the folder too, and the operator's loss does not take them.
+  for (const char* name : {"operator.key", "members"})
+    dir_.write(folder_ / name, testing::read_text(copy_ / name));
   reconcile(kNow + 3000, kNow + 4000);
-  const link::Keyring keyring = watcher(1).keyring();
-  testing::expect_failure("no keys until the roll", [&] {
+  for (int start = 0; start < 3; ++start) {
+    const link::Keyring keyring = watcher(1).keyring();
     EXPECT_LE(keyring.at(0).from_second, kNow + 3000) << "no keys until the roll";
-  });
+    EXPECT_EQ(keyring.at(0).number, list().generations.front().number);
+  }
 }
 
 }  // namespace

@@ -121,10 +121,12 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
                second_record.empty() ? fs::path(key_.string() + ".revision") : second_record},
               note_),
       earlier_list_file_(data / "members.earlier"),
+      interim_list_file_(data / "members.interim"),
       // Not in the data folder, which is copied for audits.
       earlier_keys_file_(beside_record("locked")) {
   if (key_.empty()) return;
   record_damage_ = keeper_.read(device_keys_of(read_own_key(), id_).authorities);
+  if (record_damage_.empty() && !keeper_.record().last) recall_revocations();
   const Look found = look(std::nullopt, true);
   if (found.stamps[1][0] < 0 && !found.loaded) throw InputError(found.error);
   reported_error_ = found.error;
@@ -141,6 +143,15 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
              (found.loaded->needs_saying || keyring_.empty() || starts_early_ || is_list_old())) {
     note_(describe(*found.loaded));
   }
+}
+
+// The spare list may have outlasted both copies of the record.
+void KeyWatcher::recall_revocations() try {
+  const link::MemberList list = read_member_list(earlier_list_file_);
+  if (list.is_issued_by(device_keys_of(read_own_key(), id_).authorities.back().key))
+    keeper_.record().revoked = united(keeper_.record().revoked, list.membership().revoked);
+} catch (const InputError&) {
+  return;
 }
 
 void KeyWatcher::recall_last_good() try {
@@ -165,12 +176,12 @@ KeyFile KeyWatcher::read_own_key() const {
 }
 
 // The file may be lost, damaged or old. The record says whether it still counts.
-KeyWatcher::Earlier KeyWatcher::load_earlier(std::span<const link::DeviceKey> keys,
-                                             const Loaded& loaded) const {
-  const std::string bytes = content_or_nothing(earlier_list_file_, link::kMaxMemberListBytes);
+KeyWatcher::Earlier KeyWatcher::load_kept(const fs::path& file, std::span<const link::DeviceKey> keys,
+                                          const Loaded& loaded) {
+  const std::string bytes = content_or_nothing(file, link::kMaxMemberListBytes);
   if (bytes == *loaded.list) return {loaded.keyring, loaded.offer.membership.generations};
   try {
-    const link::MemberList list = parse_member_list(bytes, earlier_list_file_);
+    const link::MemberList list = parse_member_list(bytes, file);
     return {list.keyring(keys), list.membership().generations};
   } catch (const InputError&) {
     return {};
@@ -228,7 +239,8 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
                 shared != nullptr,
                 bytes};
   loaded.locker = own.locker;
-  if (needs_earlier) loaded.earlier = load_earlier(keys, loaded);
+  if (needs_earlier) loaded.earlier = load_kept(earlier_list_file_, keys, loaded);
+  if (membership.generations.front().is_lost) loaded.interim = load_kept(interim_list_file_, keys, loaded);
   if (role_of(membership.roles, id_) == link::Role::kGuest) {
     loaded.needs_saying = true;
     loaded.description +=
@@ -300,6 +312,9 @@ void KeyWatcher::use(const Loaded& taken) {
   if (!disputed && !is_revived && is_behind(earlier_.generations, taken.offer.membership))
     earlier_.keyring.clear();
   const bool lacks_keys_in_force = forgotten.roll || generations.front().is_lost || is_revived;
+  const link::Keyring of_interim = forgotten.roll || is_revived
+                                       ? link::Keyring()
+                                       : only_generation(taken.interim.keyring, generations.front().number);
   if (disputed) {
     const bool is_left = std::ranges::binary_search(record.left_behind, *disputed);
     listed_ = with_keys_before_roll(is_left ? link::Keyring() : only_generation(earlier_.keyring, *disputed),
@@ -313,23 +328,27 @@ void KeyWatcher::use(const Loaded& taken) {
                             &link::Generation::number) > 0) ||
         (!forgotten.roll && !earlier_.generations.empty() &&
          earlier_.generations.back().number == generations.front().number);
-    listed_ =
-        with_keys_before_roll(is_latest ? earlier_.keyring : link::Keyring(), listed_, generations.back());
+    listed_ = with_keys_before_roll(is_latest ? earlier_.keyring : of_interim, listed_, generations.back());
   } else if (!forgotten.members.empty()) {
     listed_ = with_members_of(earlier_.keyring, listed_);
   } else {
     earlier_ = {taken.keyring, generations};
     keeper_.keep_beside(earlier_list_file_, taken.list);
   }
+  if (earlier_.generations != generations && of_interim.empty())
+    keeper_.keep_beside(interim_list_file_, taken.list);
   starts_early_ = listed_.size() == 1 && (disputed || lacks_keys_in_force);
-  if (taken.locker) lock_earlier_keys(*taken.locker);
+  if (taken.locker) lock_keys_in_use(*taken.locker);
 }
 
-void KeyWatcher::lock_earlier_keys(const link::Secret& locker) {
+void KeyWatcher::lock_keys_in_use(const link::Secret& locker) {
   std::vector<link::DeviceKey> keys;
-  keys.reserve(earlier_.keyring.size());
-  for (const link::Credentials& held : earlier_.keyring)
-    keys.push_back({id_, held.issuer, held.device_secret});
+  for (const link::Keyring* keyring : {&earlier_.keyring, &listed_}) {
+    for (const link::Credentials& held : *keyring) {
+      if (std::ranges::count(keys, held.issuer, &link::DeviceKey::issuer) == 0)
+        keys.push_back({id_, held.issuer, held.device_secret});
+    }
+  }
   if (!keys.empty())
     keeper_.keep_beside(earlier_keys_file_, std::make_shared<const std::string>(lock_keys(keys, locker)));
 }

@@ -60,6 +60,7 @@ class KeyWatcher {
     std::shared_ptr<const std::string> list{};  // the file's content
     std::optional<link::Secret> locker{};
     Earlier earlier{};  // as it was kept, if that was asked for
+    Earlier interim{};  // likewise, if this list has lost its generation in force
   };
   // Of each file: its inode, size and time of change.
   using Stamps = std::array<std::array<std::int64_t, 3>, 2>;
@@ -72,15 +73,17 @@ class KeyWatcher {
 
   // These run on another thread.
   KeyFile read_own_key() const;
-  Earlier load_earlier(std::span<const link::DeviceKey> keys, const Loaded& loaded) const;
+  static Earlier load_kept(const std::filesystem::path& file, std::span<const link::DeviceKey> keys,
+                           const Loaded& loaded);
   Loaded load(std::vector<link::Notice>& ends, bool needs_earlier) const;
   Look look(const std::optional<Stamps>& seen, bool needs_earlier) const;
 
   // Why the files are refused, or nothing.
   std::string take(const Look& found);
   void use(const Loaded& taken);
+  void recall_revocations();
   void recall_last_good();
-  void lock_earlier_keys(const link::Secret& locker);
+  void lock_keys_in_use(const link::Secret& locker);
   std::string describe(const Loaded& taken) const;
   std::string outdated_text() const;
   void follow_record();
@@ -92,6 +95,8 @@ class KeyWatcher {
   const Clock clock_;
   RecordKeeper keeper_;
   const std::filesystem::path earlier_list_file_;
+  // The last list that did need something. The operator may lose the key of its roll too.
+  const std::filesystem::path interim_list_file_;
   const std::filesystem::path earlier_keys_file_;
   std::optional<Stamps> seen_;
   std::string reported_error_;
