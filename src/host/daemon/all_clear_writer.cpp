@@ -163,6 +163,12 @@ void AllClearWriter::write(const hal::Output& output, const gnss::NavigationData
   if (key_end_) key_end_->require_valid_at(output.epoch);
   const Bytes item = surveyed::sign_statement(*statement, output.epoch, key_);
   os::replace_file(options_.all_clear, std::string(item.begin(), item.end()));
+  if (!surveyed::is_of_use(*statement)) {
+    return report(
+        "signing all-clears that are too vague for devices to use. It takes three satellite systems, and "
+        "Galileo needs --galileo-codes",
+        in_words(*statement, output.fix));
+  }
   ++statements_;
   report(statement->is_clear ? "signing all-clears"
                              : "signing warnings, for a storm, a wrong satellite or a wrong --surveyed",

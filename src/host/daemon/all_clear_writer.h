@@ -22,7 +22,7 @@ class AllClearWriter final : public hal::OutputSink {
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override { sink_.keep_alignment(epoch, alignment); }
 
-  // How many statements it has written. Nothing without --surveyed.
+  // How many statements it has written that devices can use. Nothing without --surveyed.
   std::optional<std::uint64_t> statements() const {
     return options_.surveyed ? std::optional(statements_.load()) : std::nullopt;
   }

@@ -51,7 +51,7 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kAnchorsInconsistent, "anchors_inconsistent",
      "the ranges to anchors fit no place and are ignored: more are misplaced than their list allows for"},
     {kNotSigning, "not_signing",
-     "this surveyed receiver writes no statements: the daemon's messages say why. Check --surveyed"},
+     "this surveyed receiver writes no usable statements: the daemon's messages say why. Check --surveyed"},
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are missing, or near their end: the device needs a new navigation file or bulletin"},
     {kTimeWrong, "time_wrong",

@@ -2,6 +2,7 @@
 
 #include "gnss/atmosphere.h"
 #include "gnss/orbit.h"
+#include "integrity/measured_ionosphere.h"
 #include "integrity/protection_level.h"
 #include "integrity/subsets.h"
 
@@ -225,6 +226,11 @@ bulletin::AllClear for_any_survey(bulletin::AllClear statement, std::span<const 
   variances += (across * move.covariance_m2.topLeftCorner<2, 2>() * across.transpose()).diagonal();
   statement.sigma = variances.cwiseSqrt();
   return statement;
+}
+
+bool is_of_use(const bulletin::AllClear& statement) {
+  const integrity::MeasuredIonosphere measured{statement.plane, statement.sigma, statement.bias};
+  return !statement.is_clear || measured.after(1, 0).vagueness() <= 1;
 }
 
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,

@@ -27,6 +27,9 @@ std::optional<bulletin::AllClear> fit_ionosphere(std::span<const Excess> excesse
 bulletin::AllClear for_any_survey(bulletin::AllClear statement, std::span<const Excess> excesses,
                                   double usual_level_m);
 
+// False for an all-clear that every device ignores, since it leaves more open than a storm does.
+bool is_of_use(const bulletin::AllClear& statement);
+
 // Nothing unless the output is a fix from the receiver's own signal, with enough strong satellites.
 std::optional<bulletin::AllClear> measure_ionosphere(const hal::Output& output, const gnss::Geodetic& place,
                                                      const gnss::NavigationData& navigation);

@@ -11,8 +11,8 @@ using ::testing::HasSubstr;
 class SurveyedDaemon : public Daemons {
  protected:
   // The roof and the rider play the same recording, of an antenna under the open sky.
-  void prepare(int seconds, int cn0_dbhz = 45) {
-    const auto scenario = dir_.write("roof.toml", R"(systems = ["G", "C"]
+  void prepare(int seconds, int cn0_dbhz = 45, const std::string& start = "") {
+    const auto scenario = dir_.write("roof.toml", start + R"(systems = ["G", "C"]
       clock = {offset_ppm = [-0.03, 0.03], ramp_ppb_s = [-0.3, 0.3]}
       [[venue]]
       devices = 1
@@ -78,6 +78,13 @@ TEST_F(SurveyedDaemon, OpenWithTwoSystemsServesDevicesUnderEverySky) {
   EXPECT_THAT(audit("['G', 'E', 'C']"), rests_on_a_statement);
   const std::string with_two = audit("['G', 'C']");
   testing::expect_failure("with_two", [&] { EXPECT_THAT(with_two, rests_on_a_statement); });
+}
+
+TEST_F(SurveyedDaemon, SaysThatItsAllClearsAreTooVagueToUse) {
+  prepare(24, 45, "start = 2027-01-09T23:15:00Z\n");
+  const Running surveyed(roof(key(2), dir_ / "all-clear"));
+  ASSERT_TRUE(surveyed.prints("too vague")) << surveyed.printed();
+  EXPECT_TRUE(eventually([&] { return status(2).dump().find("not_signing") != std::string::npos; }));
 }
 
 TEST_F(SurveyedDaemon, SignsWarningsIfItsHeightIsOffByTheGeoid) {
