@@ -20,6 +20,13 @@ for package in packages/*.deb; do
 done
 rm -rf source
 
+# The package makes a running systemd load the new unit. A mock stands in for that.
+dpkg-deb --control packages/canopy_*.deb control
+mkdir -p mock/run/systemd/system
+printf '#!/bin/sh\necho "$@"\n' | install /dev/stdin mock/systemctl
+[[ -x control/postinst ]]
+sed "s|/run/|$scratch/mock/run/|" control/postinst | PATH=$scratch/mock:$PATH sh -s configure | grep -x daemon-reload
+
 grep -q "^ExecStart=$scratch/from-git/bin/canopyd" from-git/lib/systemd/system/canopyd.service
 grep -q '^ExecStart=/usr/bin/canopyd' from-deb/usr/lib/systemd/system/canopyd.service
 

@@ -1,23 +1,25 @@
-# A driver's constant with a fraction passed for a distance
+# A driver's constant with a fraction passes for a distance
 
 **Found by:** the fixer of [`pilot-03`](pilot-03-failure-constant-counts-for-anchors.md), a model, who left it as an expected failure.
 
-**How it showed:** A driver that wrote 65.535 m for each failed exchange had it taken for a peer 131 m away.
+**How it showed:** A driver that wrote 65.535 m for each failed exchange had it taken, every time, for a peer 131 m away.
 
 **Cause:** The guard knew a constant by its looks: short, whole, or shared by peers. Any other number passed.
 
-**Fix:** The guard now also asks for evidence. A distance over 5 m under the recent ones to its peer waits until a different one bears it out. So does a peer's first, once the radio has shown that it scatters by under 25 cm.
+**Fix:** Only in part. Once a radio has scattered by under 25 cm, an exact repeat is left out if it is its peer's only distance, or over 5 m under the others. The first still passes, and so do all from a radio that has not scattered.
 
-**Test:** `FailureValue.NorIsALongOneWithAFraction`, `…FirstResultForAKnownPeer`, `…FromARadioThatRoundsToHalfMetres` and `…ForAPeerThatAlwaysFails`. The inputs of the first three were seen to pass the old guard. The scripts of `pilot-03` and `latecomer-01` pass.
+**Test:** `FailureValue.NorAreTheRepeatsOfALongOne…` and `…NorIsItForAPeerThatAlwaysFails`, which fail without the fix. `FailureValue.OpenNor…` show what is left. The scripts of `pilot-03` and `latecomer-01` passed on the first form of the fix.
 
-**Cost:** Good fixes under four skies from 8801, on correlator signal, with ranging by distances alone. A peer that comes nearer by over 5 m between two exchanges loses that range.
+**Cost:** A true distance is lost if it is a new peer's second and equals the first. Simulated distances never repeat, so no good fix is lost there.
 
-| | Before | A fall waits | And a first distance, as kept | Every distance waits for another within 3 m |
+**What failed:** Three cures of the first result were built. These are good fixes under four skies from 8801, on correlator signal, with ranging by distances alone.
+
+| | Before | A fall of 5 m waits for a second distance | And so does each peer's first | Every distance waits for another within 3 m |
 |---|---|---|---|---|
 | `radios/distance-only`, 45 s | 97.3% | 96.3% | 96.3% | 58.2% |
 | `radios/handsets`, 45 s | 19.6% | 18.6% | 16.5% | 7.1% |
 | `equipment/anchors`, 60 s | 88.3% | | 87.5% | |
 
-**What failed:** I first doubted only exact repeats. That let the first result through, and the rule for falls covers it.
-The last column is the whole cure, and one rule in place of five. It was not kept: it gives a radio whose steps are coarser than its noise no range at all to a standing peer, which is the bug [`latecomer-01`](latecomer-01-coarse-radio-loses-its-true-ranges.md), and the input that it guards against is outside the envelope.
-What it would have mended stays open: a peer whose exchanges have all failed, on a radio that has not scattered. A steady radio gives a true distance in the same way.
+The middle two landed as e6540761, and were undone, because **they broke a bound inside the envelope.** A range that falls suddenly may be all that shows a ride, and older ranges then hold the rider at its old place. In `ShortRanging.ARepeatersAntennaDoesNotHideAShortRide` one of twelve seeds erred by 1.35 times its bound.
+My guess that a range which is left out only widens a bound was wrong. The last cure leaves out the same ranges. Holding each first distance also left 66% of a sparse crowd pooled after 5 s, against over 95%.
+That ranges lost at random could do the same is a lead, which was not followed.

@@ -20,6 +20,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 import audit_promises  # noqa: E402
 from audit import claims, clients, faults, geodesy, outputs, provenance, records, witness  # noqa: E402
 from audit.documents import status_names  # noqa: E402
+from audit.status import public_bound_m  # noqa: E402
 from audit.verdict import Verdict  # noqa: E402
 
 CANOPY = Path(sys.argv.pop(1))
@@ -209,6 +210,17 @@ class Doctored(unittest.TestCase):
             ("recovers", lambda: self.miss(self.honest.outputs, (33, 34))),
             ("no_crash", lambda: self.records.manifest.update(machine={"crashes": 1})),
         )
+
+    def test_a_late_kill_is_no_restart_within_one_segment(self):
+        syncs = [(14.9, "a"), (15.05, "b")]
+        self.records.writers.update(a="a", b="a")
+        for segment, first in (("a", None), ("b", 1)):
+            self.records.segments.update(a="a", b=segment)
+            self.assertEqual(provenance.first_of_new_process(self.records, syncs, 15), first)
+
+    def test_the_status_may_round_only_a_wide_bound(self):
+        for bound_m, public_m in ((999, 999), (1001, 2000), (5000, 5000), (14026, 20000), (60000, 100000)):
+            self.assertEqual(public_bound_m(bound_m), public_m)
 
     def test_a_reader_that_is_held_up_blames_no_recorder(self):
         ours, theirs = socket.socketpair()

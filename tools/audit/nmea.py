@@ -73,15 +73,19 @@ def check_nmea(run: Run, client: Json, fixes_sent: dict[tuple[str, int], Json], 
             verdict.hold("nmea_agrees", apart_m <= SAME_PLACE_M, device, report.epoch, f"{apart_m:.2f} m")
             both_m = math.hypot(fix["bound_h_m"], fix["bound_v_m"])
             verdict.hold("nmea_drops_a_wide_fix", both_m < WIDEST_M + 1, device, report.epoch, both_m)
-    check_pauses(run, device, reports, verdict)
+    check_pauses(run, client, verdict)
 
 
-def check_pauses(run: Run, device: str, reports: list[Report], verdict: Verdict) -> None:
+def check_pauses(run: Run, client: Json, verdict: Verdict) -> None:
+    """An undated sentence takes a fix back too, as after a restart."""
+    device = client["device"]
+    reports = [(read_s, sentence.split(",")[6] != "0") for read_s, sentence in client["lines"]
+               if sentence.split(",")[0].endswith("GGA")]
     for pause in run.events("pause"):
         from_s, to_s = pause["at_s"], pause["at_s"] + pause["for_s"]
-        earlier = [report for report in reports if report.read_s < from_s]
+        earlier = [has_place for read_s, has_place in reports if read_s < from_s]
         # A reader that the daemon's death cut off is told so by the end of its stream.
         connected = 0 < len(earlier) < len(reports)
-        if device in pause["devices"] and pause["for_s"] >= 3 and connected and earlier[-1].place:
-            told = any(report.place is None and from_s <= report.read_s < to_s for report in reports)
+        if device in pause["devices"] and pause["for_s"] >= 3 and connected and earlier[-1]:
+            told = any(not has_place and from_s <= read_s < to_s for read_s, has_place in reports)
             verdict.hold("nmea_tells_of_a_pause", told, device, "at", from_s, "s")

@@ -73,7 +73,7 @@ def first_of_new_process(run: Run, syncs: list[tuple[float, str]], restart_s: fl
     """The index in `syncs` of the restarted process's first grid.
 
     On a busy machine a kill comes late, so the log's segments tell best where a process ends. A restart
-    beside a full segment looks like none, and the longest silence near the restart then stands for it.
+    beside a full segment looks like none, and the longest silence between two segments then stands for it.
     """
     silences = []
     for index, ((before_s, before), (after_s, after)) in enumerate(pairwise(syncs), 1):
@@ -81,7 +81,7 @@ def first_of_new_process(run: Run, syncs: list[tuple[float, str]], restart_s: fl
             continue
         if run.writers.get(before, before) != run.writers.get(after, after):
             return index
-        if before_s <= restart_s + 0.1:
+        if before_s <= restart_s + 0.1 and run.segments.get(before, before) != run.segments.get(after, after):
             silences.append((after_s - before_s, index))
     return max(silences)[1] if silences else None
 

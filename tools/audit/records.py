@@ -11,7 +11,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from .segments import read_writers
+from .segments import read_segments, read_writers
 
 Json = dict[str, Any]
 DEADLINE_S = 1.25  # from the start of a window
@@ -36,6 +36,7 @@ class Run:
     logs: dict[str, list[list[Json]]]  # for each device: its folder and each archive
     traffic: dict[str, Traffic]
     writers: dict[str, str]  # by grid id, a name for the process that logged it
+    segments: dict[str, str]  # and one for the segment that holds it
 
     def second(self, epoch: int) -> int:
         """When the epoch's window starts, in seconds into the run."""
@@ -155,4 +156,6 @@ def read_run(canopy: Path, folder: Path, rotted: Collection[str] = ()) -> Run:
                {device: {line["epoch"]: line for line in truth.get(device, [])} for device in devices},
                logs, {device: read_traffic(folder / "audit" / f"{device}.csv") for device in devices},
                {name: writer for device in devices
-                for name, writer in read_writers(device, copies_of_log(folder, device)).items()})
+                for name, writer in read_writers(device, copies_of_log(folder, device)).items()},
+               {name: segment for device in devices
+                for name, segment in read_segments(device, copies_of_log(folder, device)).items()})

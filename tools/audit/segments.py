@@ -21,6 +21,17 @@ def frames_of(segment: Path) -> list[bytes]:
     return frames
 
 
+def grids_of(device: str, frames: list[bytes]) -> list[str]:
+    ids = (GRID_ID.unpack_from(frame, HEAD.size) for frame in frames if frame.startswith(b"GRD3"))
+    return [f"{device}/{epoch}/{part.decode()}" for epoch, part in ids]
+
+
+def read_segments(device: str, copies: list[Path]) -> dict[str, str]:
+    """For each grid's id, the id of the first grid in its segment."""
+    segments = (grids_of(device, frames_of(path)) for copy in copies for path in copy.glob("grids-*.log"))
+    return {name: names[0] for names in segments for name in names}
+
+
 def read_writers(device: str, copies: list[Path]) -> dict[str, str]:
     """For each grid's id, the id of the first grid that the same process logged.
 
@@ -34,9 +45,7 @@ def read_writers(device: str, copies: list[Path]) -> dict[str, str]:
             if len(frames) < 2 or len(frames[1]) <= room:
                 first = ""
             room = SEGMENT_BYTES - sum(map(len, frames))
-            for epoch, part in (GRID_ID.unpack_from(frame, HEAD.size) for frame in frames
-                                if frame.startswith(b"GRD3")):
-                name = f"{device}/{epoch}/{part.decode()}"
+            for name in grids_of(device, frames):
                 first = first or name
                 writers[name] = first
     return writers

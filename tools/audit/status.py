@@ -14,6 +14,12 @@ def is_within(answer: Json, event: Json, after_s: float) -> bool:
                 and answer["answered_s"] <= event["at_s"] + event["for_s"])
 
 
+def public_bound_m(bound_m: float) -> float:
+    """The status rounds a strict bound of over 1 km up to 2, 5, 10 or 20 km and so on."""
+    steps_m = (step * 10.0**power for power in range(3, 12) for step in (2, 5, 10))
+    return next(step_m for step_m in steps_m if bound_m <= step_m) if bound_m > 1000 else bound_m
+
+
 def check_content(run: Run, answer: Json, line: Json | None, verdict: Verdict) -> None:
     """`line` is what a client got for the epoch that the status names."""
     status, case = answer["status"], (answer["device"], f"at {answer['asked_s']:.2f} s")
@@ -33,8 +39,8 @@ def check_content(run: Run, answer: Json, line: Json | None, verdict: Verdict) -
     verdict.hold("status_is_never_stale",
                  answer["asked_s"] <= run.second(status["epoch"] + 1) + DEADLINE_S, *case)
     if line and line["status"] != "missed":
-        same = all(abs(status[f"{name}_meters"] - line.get(f"{name}_m", -1)) <= ROUNDING_M
-                   for name in ("bound_h", "sound_bound_h"))
+        same = (abs(status["bound_h_meters"] - public_bound_m(line.get("bound_h_m", -1))) <= ROUNDING_M
+                and abs(status["sound_bound_h_meters"] - line.get("sound_bound_h_m", -1)) <= ROUNDING_M)
         verdict.hold("status_agrees", same, *case)
 
 

@@ -17,16 +17,22 @@ constexpr double kMostHurriedDoubtS = 0.2;
 // A greater doubt than this says nothing, and might not fit a count of nanoseconds.
 constexpr double kMostStatedDoubtS = 1e6;
 
+bool is_leap(LocalNs gain_ns) { return static_cast<double>(gain_ns) * 1e-9 > kLeapS; }
+
 }  // namespace
 
 // The host's clock is read first, so a wait between the two readings passes for a leap and cannot hide one.
 LocalNs EpochGuard::read(hal::Hardware& hardware) {
-  const std::optional<std::int64_t> host_ns = expects_waits_ ? hardware.host_now_ns() : std::nullopt;
-  return watch(hardware.now(), host_ns);
+  const std::optional<std::int64_t> host_ns = hardware.host_now_ns();
+  const LocalNs now = hardware.now();
+  const std::optional<std::int64_t> ahead_ns = host_ns ? std::optional(now - *host_ns) : std::nullopt;
+  if (ahead_ns && last_ahead_ns_ && is_leap(*ahead_ns - *last_ahead_ns_) && is_leap(now - expected_))
+    outran_host_at_ = now;
+  last_ahead_ns_ = ahead_ns;
+  return watch(now, expects_waits_ ? host_ns : std::nullopt);
 }
 
 LocalNs EpochGuard::watch(LocalNs now, std::optional<std::int64_t> host_ns) {
-  const auto is_leap = [](LocalNs gain_ns) { return static_cast<double>(gain_ns) * 1e-9 > kLeapS; };
   const bool has_kept_pace =
       host_ns && ahead_of_host_ns_ && !is_leap(std::abs(now - *host_ns - *ahead_of_host_ns_));
   ahead_of_host_ns_ = host_ns ? std::optional(now - *host_ns) : std::nullopt;
@@ -106,6 +112,8 @@ LocalNs EpochGuard::window_end(Epoch epoch) const {
 std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
   if (!range || !can_place_deadline() || tracker_.is_clock_suspect()) return std::nullopt;
+  // By an oscillator that has leapt, epochs seem over that have not begun.
+  if (tracker_.assistance().at < outran_host_at_) return std::nullopt;
   const LocalNs due = deadline(epoch);
   if (now < window_end(epoch) || (now > due && !tracker_.knows_time())) return std::nullopt;
   return due;

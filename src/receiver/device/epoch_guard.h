@@ -66,6 +66,8 @@ class EpochGuard {
   bool expects_waits_ = false;
   std::optional<std::int64_t> ahead_of_host_ns_;  // the oscillator, at its last reading
   LocalNs leapt_at_ = 0;
+  std::optional<std::int64_t> last_ahead_ns_;  // the same, whether or not waits are expected
+  LocalNs outran_host_at_ = 0;                 // a leap that was no pause
   std::optional<Epoch> oldest_unused_;
 };
 

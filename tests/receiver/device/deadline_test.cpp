@@ -96,6 +96,33 @@ class DeafDevice : public ::testing::Test {
   TimeRange strongest_peers_stamps_;  // as it says
 };
 
+struct TwoClocks : hal::Hardware {
+  LocalNs now() override { return local_ns; }
+  std::optional<std::int64_t> host_now_ns() override { return host_ns; }
+  hal::Readings poll() override { return {}; }
+  void request_ranging(DeviceId /*peer*/, hal::RangingToken /*token*/) override {}
+  LocalNs local_ns = 0;
+  std::int64_t host_ns = 0;
+};
+
+TEST_F(DeafDevice, GivesNoLineByAnOscillatorThatHasLeaptUntilItIsAssistedAgain) {
+  join(0);
+  run(2 + kWaited);
+  TwoClocks clocks;
+  const auto advance = [&](int local_s, int host_s) {
+    clocks.local_ns = local_at(second_ += local_s);
+    clocks.host_ns += host_s * kNsPerSecond;
+    guard_.read(clocks);
+  };
+  advance(0, 0);
+  advance(1, 1);
+  EXPECT_TRUE(due_s()) << "A pause leaves the time known.";
+  advance(2, 0);
+  EXPECT_FALSE(due_s());
+  assist();
+  EXPECT_TRUE(due_s());
+}
+
 TEST_F(DeafDevice, AllowsForTimestampsThatAreAheadAndStillAnswers) {
   join(0.128);
   run(2);

@@ -34,7 +34,7 @@ bool is_error_code(double distance_m) { return distance_m <= kShortM && is_multi
 bool FailureValue::is_in(const hal::RangingResult& result) const {
   if (!result.distance_m) return false;
   const double distance_m = *result.distance_m;
-  return distance_m == value_m_ || is_new_low(result.peer, distance_m) ||
+  return distance_m == value_m_ || is_low_repeat(result.peer, distance_m) ||
          (looks_constant(result.peer, distance_m) && !is_borne_out(result.peer, distance_m));
 }
 
@@ -46,14 +46,15 @@ bool FailureValue::looks_constant(DeviceId peer, double distance_m) const {
          std::ranges::any_of(distances_m_, is_fine) && !shows_coarse_steps();
 }
 
-// Only a distance that is too short can make a bound false, and a true one is borne out by the next. A radio
-// that may never scatter is believed about a new peer, since it might give no other distance.
-bool FailureValue::is_new_low(DeviceId peer, double distance_m) const {
+// A distance that comes again to the last bit, far under the peer's others, or as its only one from a radio
+// that scatters. The first passes, since a sudden fall may be all that shows a ride.
+bool FailureValue::is_low_repeat(DeviceId peer, double distance_m) const {
+  if (std::ranges::count(distances_m_, std::pair(peer, distance_m)) < 2) return false;
   double least_m = INFINITY;
   for (const auto& [other, kept_m] : distances_m_) {
     if (other == peer && kept_m != distance_m && !is_error_code(kept_m)) least_m = std::min(least_m, kept_m);
   }
-  return std::isfinite(least_m) ? distance_m < least_m - kFallM : has_scattered();
+  return (!std::isfinite(least_m) || distance_m < least_m - kFallM) && has_scattered();
 }
 
 bool FailureValue::has_scattered() const {

@@ -17,7 +17,7 @@ class FailureValue {
 
  private:
   bool looks_constant(DeviceId peer, double distance_m) const;
-  bool is_new_low(DeviceId peer, double distance_m) const;
+  bool is_low_repeat(DeviceId peer, double distance_m) const;
   bool has_scattered() const;
   bool shows_coarse_steps() const;
   bool is_borne_out(DeviceId peer, double distance_m) const;

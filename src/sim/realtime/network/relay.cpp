@@ -94,6 +94,7 @@ bool Relay::turn() {
     const bool gone = now_s > station.rig->leave_s + kLingerS;
     if (now_s >= station.sensors_due_s && now_s < station.rig->leave_s) serve_sensors(station, now_s);
     write_truth(station, gone ? now_s : now_s - kTruthDelayS);
+    if (gone) audit_syncs(station);
     // Closing is not enough while a child that is being started still shares the socket.
     if (gone) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, station.socket.get(), nullptr);
     entry = gone ? stations_.erase(entry) : std::next(entry);
@@ -105,7 +106,10 @@ bool Relay::turn() {
 
 void Relay::finish() {
   for (const std::shared_ptr<Rig>& rig : newcomers_.take()) admit(rig);
-  for (auto& [id, station] : stations_) write_truth(station, stage_.clock.now_s() - 1);
+  for (auto& [id, station] : stations_) {
+    write_truth(station, stage_.clock.now_s() - 1);
+    audit_syncs(station);
+  }
 }
 
 void Relay::admit(const std::shared_ptr<Rig>& rig) {
