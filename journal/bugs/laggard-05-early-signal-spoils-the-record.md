@@ -6,7 +6,7 @@
 
 **Cause:** It came with [the fix of ledger-07](ledger-07-stale-fixes-behind-a-backlog.md). The true signal is then 3 s later than the record, exactly as a backlog of 3 s is.
 
-**Fix:** A record is dropped if the samples are later than any backlog explains, which is 5 s. Under that, the refusal stays, since its twin gives stale fixes.
+**Fix:** A record is dropped if the samples are over 5 s later, unless [the assistance speaks for it](ferryman-04-restart-behind-a-long-backlog.md). Under that, the refusal stays, since its twin gives stale fixes.
 
 **Test:** `Keeping.SamplesThatWaitedThroughARestart…` has both cases.
 

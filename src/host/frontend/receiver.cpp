@@ -116,9 +116,11 @@ hal::Readings Receiver::poll() {
   if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& block) { fresh = block; })) {
     if (sample_delay_s_) fresh = with_sample_delay(fresh, *sample_delay_s_);
     readings.assistance = fresh;
+    keeper_.note_assisted(static_cast<double>(fresh.time.seconds) + fresh.time.fraction, fresh.at);
     keeper_.set_dated_by_arrival(fresh.sample_delay_s != 0.0 || fresh.time_covers_present);
     most_delay_ns_ = limit_ns(fresh.sample_delay_s.value_or(0));
     time_limit_ns_ = limit_ns(fresh.time_limit_s);
+    allow_for_grown_delay(*readings.assistance);
   }
   slew_filter_.apply(readings.assistance, now(), slewed_());
   readings.motion = take_due(layout_.motion, motion_, time);
@@ -128,6 +130,16 @@ hal::Readings Receiver::poll() {
     readings.ranging.push_back(ranging.result);
   }
   return readings;
+}
+
+void Receiver::allow_for_grown_delay(hal::Assistance& assistance) {
+  const std::int64_t room_ns = std::max<std::int64_t>(limit_ns(hal::kMostSampleDelayS) - most_delay_ns_, 0);
+  const std::int64_t added_ns =
+      assistance.sample_delay_s > 0.0 ? std::min(keeper_.grown_delay_ns(), room_ns) : 0;
+  keeper_.set_delay(most_delay_ns_, added_ns);
+  if (added_ns > 0)
+    assistance.sample_delay_s =
+        std::min(static_cast<double>(most_delay_ns_ + added_ns) * 1e-9, hal::kMostSampleDelayS);
 }
 
 void Receiver::poll_breaks(hal::Readings& readings) {

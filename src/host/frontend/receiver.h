@@ -69,6 +69,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   template <typename T, std::uint64_t N>
   std::vector<T> take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time);
   void watch_host();
+  void allow_for_grown_delay(hal::Assistance& assistance);
   void poll_breaks(hal::Readings& readings);
   void poll_navigation(hal::Readings& readings);
   void poll_neighbours(hal::Readings& readings);

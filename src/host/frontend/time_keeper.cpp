@@ -139,12 +139,22 @@ std::int64_t TimeKeeper::gained_ns() const {
   return gained_ns;
 }
 
-// One that is further ahead than any backlog explains was of another signal.
+// A longer backlog than any driver should hold counts only if the assistance's time speaks for it.
+bool TimeKeeper::may_be_backlog(Epoch epoch, const Interval& due, const Interval& shown) const {
+  const std::int64_t backlog_ns = shown.least_ns - due.most_ns;
+  if (backlog_ns <= kMostBacklogNs) return true;
+  if (!assisted_) return false;
+  const std::int64_t at_ns = monotonic_ns_at(assisted_->at) + host_.suspended_ns;
+  const double error_s = static_cast<double>(at_ns + kWindowToDeadlineNs - due.most_ns) * 1e-9 +
+                         (static_cast<double>(epoch) - assisted_->gps_s);
+  return 2 * std::abs(error_s) < static_cast<double>(backlog_ns) * 1e-9;
+}
+
 void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {
   std::optional<Held> held = std::exchange(recalled_, {});
   if (!held || !is_dated_by_arrival_ ||
       std::abs(held->host.suspended_ns - host_.suspended_ns) > os::kSuspendedSlackNs ||
-      shown.least_ns - kMostBacklogNs > counted_on(*held, epoch).most_ns)
+      !may_be_backlog(epoch, counted_on(*held, epoch), shown))
     return;
   // No fix has renewed it for all the time down, in which the allowance for a very fast clock would hide
   // seconds.
@@ -160,7 +170,7 @@ std::optional<TimeKeeper::Interval> TimeKeeper::by_wall_clock(Epoch epoch, const
   if (!gps_zero_ns_ || !is_dated_by_arrival_) return std::nullopt;
   const std::int64_t due_ns = epoch * kNsPerSecond + kWindowToDeadlineNs;
   const Interval due{gps_zero_ns_->least_ns + due_ns, gps_zero_ns_->most_ns + due_ns};
-  if (shown.least_ns - kMostBacklogNs > due.most_ns || shown.most_ns < due.least_ns) return std::nullopt;
+  if (!may_be_backlog(epoch, due, shown) || shown.most_ns < due.least_ns) return std::nullopt;
   return due;
 }
 
@@ -219,6 +229,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
 
   Interval stated = shown;
   hal::Reason why = hal::Reason::kLate;
+  grown_delay_ns_ = 0;
   const bool crosses_suspend = is_of_older_generation() || slept_through;
   if (crosses_suspend) {
     // Where a wrong measure of the sleep explains why they differ, either may be right.
@@ -228,7 +239,7 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
     // The device may not have heard of the sleep, and then only its measure places the deadline.
     if (held_ && slept_through)
       stated = {stated.least_ns - sleep_error_ns_, stated.most_ns + sleep_error_ns_};
-  } else if (is_dated_by_arrival_ && shown.least_ns > old.most_ns) {
+  } else if (is_dated_by_arrival_ && shown.least_ns + added_delay_ns_ > old.most_ns) {
     stated = old;
     why = hal::Reason::kSamplesLate;
   } else if (wall && shown.least_ns > wall->most_ns) {
@@ -241,8 +252,12 @@ Deadline TimeKeeper::deadline(const hal::Output& output, LocalNs due) {
         narrow({-kFarNs, old.most_ns}, {shown.least_ns - kMostBacklogNs, shown.most_ns}, by_count_ns, output);
     why = hal::Reason::kSamplesLate;
   } else {
-    stated = narrow(old, shown, by_count_ns, output);
-    why = hal::Reason::kClockJump;
+    const std::int64_t unallowed_ns =
+        is_dated_by_arrival_ ? shown.least_ns + stated_delay_ns_ - old.most_ns : -kFarNs;
+    grown_delay_ns_ = std::max<std::int64_t>(unallowed_ns + added_delay_ns_, 0);
+    stated = narrow(old, {shown.least_ns - std::max<std::int64_t>(unallowed_ns, 0), shown.most_ns},
+                    by_count_ns, output);
+    why = unallowed_ns > 0 ? hal::Reason::kSamplesLate : hal::Reason::kClockJump;
     is_vouched_ = is_vouched_ || output.status == hal::Status::kFix;
   }
   CANOPY_INVARIANT(stated.least_ns <= by_count_ns && stated.least_ns <= stated.most_ns);

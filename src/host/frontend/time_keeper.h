@@ -18,6 +18,9 @@
 // it lies later and the samples are dated by their arrival, they are later than was stated, and the old one
 // stands. Of two answers, the earlier deadline is thus always the one that is given.
 //
+// The stated delay may have been used up when the old interval was shown. So if the samples have grown later
+// since, by however little, the deadline stays, and the device is told to allow for that much more.
+//
 // A suspend stops the count, and the host measures it only roughly, so it begins a new generation. Nothing
 // is intersected across generations: the old interval's early end stands until the signal has shown the time
 // in the new generation, and is then dropped.
@@ -97,6 +100,15 @@ class TimeKeeper {
   // The driver suspects that it has lost so many samples, which its readings do not show yet.
   void note_overdue(std::int64_t overdue_ns) { overdue_ns_ = overdue_ns; }
   void set_dated_by_arrival(bool is_so) { is_dated_by_arrival_ = is_so; }
+  // The limit on the samples' delay, and what the device has been told to allow for beyond it.
+  void set_delay(std::int64_t stated_ns, std::int64_t added_ns) {
+    stated_delay_ns_ = stated_ns;
+    added_delay_ns_ = added_ns;
+  }
+  // By how much the samples have grown later since an earlier fix, if a device can still answer in time.
+  std::int64_t grown_delay_ns() const { return grown_delay_ns_; }
+  // GPS time by the assistance, when the count read `at`.
+  void note_assisted(double gps_s, LocalNs at) { assisted_ = {gps_s, at}; }
   // When GPS time was zero on CLOCK_BOOTTIME, by a synchronised wall clock. Call it before deadline(). One
   // that is not sure may have been put off by a suspend, so it refuses samples but never ends a refusal.
   void note_synchronised(std::optional<Interval> gps_zero_ns, bool is_sure = true) {
@@ -135,6 +147,11 @@ class TimeKeeper {
     LocalNs local;
   };
 
+  struct Assisted {
+    double gps_s;
+    LocalNs at;
+  };
+
   LocalNs extrapolated(std::int64_t monotonic_ns) const;
   void remember_origin(std::int64_t monotonic_ns);
   Interval origins_since(LocalNs since) const;
@@ -146,6 +163,8 @@ class TimeKeeper {
   int gains_in_last(std::size_t seconds) const;
   // The most by which the origin has moved earlier in the seconds that are remembered.
   std::int64_t gained_ns() const;
+  // Whether samples that seem so much later than `due` may be behind a backlog, and not of another signal.
+  bool may_be_backlog(Epoch epoch, const Interval& due, const Interval& shown) const;
   void take_recalled(Epoch epoch, const Interval& shown);
   std::optional<Interval> by_wall_clock(Epoch epoch, const Interval& shown) const;
   Interval counted_on(const Held& held, Epoch epoch) const;
@@ -162,6 +181,10 @@ class TimeKeeper {
   std::int64_t gain_slewed_ns_ = host_.slewed_ns;  // just before the origin last moved earlier
   std::int64_t overdue_ns_ = 0;
   bool is_dated_by_arrival_ = false;
+  std::int64_t stated_delay_ns_ = 0;
+  std::int64_t added_delay_ns_ = 0;
+  std::int64_t grown_delay_ns_ = 0;
+  std::optional<Assisted> assisted_;
   std::deque<Second> seconds_;
   std::optional<Held> held_;
   std::int64_t sleep_error_ns_ = 0;  // of the suspends since then, at most

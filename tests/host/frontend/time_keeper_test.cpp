@@ -177,6 +177,25 @@ TEST_F(Keeping, SamplesThatWaitedThroughARestartAreLateUnlessTheHostHasSlept) {
   }
 }
 
+TEST_F(Keeping, ALongBacklogIsLateAfterARestartOrFromTheStartIfTheAssistanceSpeaksForIt) {
+  keeper_.set_dated_by_arrival(true);
+  fix(0, 1250 * kMs);
+  const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
+  // The assistance agrees with the host's clock, with the samples, or with neither.
+  for (const auto& [assisted_s, why] :
+       {std::pair{10.4, hal::Reason::kSamplesLate}, {2.0, hal::Reason::kNone}, {-1e8, hal::Reason::kNone}}) {
+    for (const bool has_record : {true, false}) {
+      keeper_ = TimeKeeper({10 * kS});
+      has_record ? keeper_.recall(held) : keeper_.note_synchronised({{-200 * kMs, 200 * kMs}});
+      keeper_.set_dated_by_arrival(true);
+      keeper_.follow({10 * kS, 0, 0}, 10 * kS);
+      keeper_.note_assisted(assisted_s, 0);
+      keeper_.watch({29200 * kMs});
+      EXPECT_EQ(fix(20, 19250 * kMs).why_missed, why) << assisted_s << ' ' << has_record;
+    }
+  }
+}
+
 // The samples fall behind as fast as the clock is held back, so on that clock they seem as prompt as ever.
 TEST_F(Keeping, ABackwardSlewHidesNoBacklog) {
   constexpr Epoch kUp = 3600;

@@ -80,6 +80,10 @@ class LiveHost : hal::Network, hal::OutputSink {
     clock_jitter_s_ = seconds;
     settings_.sample_delay_s += seconds;
   }
+  // Call it before the first run. The stated limit is then nearly used up.
+  void set_delay(double seconds) { settings_.sample_delay_s += seconds - std::exchange(delay_s_, seconds); }
+  // A loss that passes for jitter, the doubt of a subframe, and the host's drift over half a minute.
+  void forgive_jitter() { deadline_s_ = kDeadlineS + 0.02 + 0.013 + 0.015; }
   // Beyond what the daemon was told.
   void lag(double seconds, double drains_s_s = 0) {
     lag_s_ = seconds;
@@ -354,6 +358,18 @@ TEST_P(LiveHosts, StateNoLateDeadlineWhileTheSamplesGrowLaterThanWasStated) {
   EXPECT_GT(host_.count(hal::Reason::kSamplesLate), 0);
   host_.lag(0);
   EXPECT_TRUE(host_.recovers());
+}
+
+TEST_P(LiveHosts, KeepTheirDeadlinesAndFixesWhenTheSamplesGrowLaterByLessThanWasStated) {
+  host_.set_delay(0.25);
+  ASSERT_TRUE(host_.recovers());
+  host_.forgive_jitter();
+  host_.lag(0.2);
+  host_.run(8);
+  EXPECT_TRUE(host_.recovers());
+  const int before = host_.count(hal::Reason::kNone);
+  host_.run(12);
+  EXPECT_GE(host_.count(hal::Reason::kNone) - before, 11);
 }
 
 TEST_P(LiveHosts, StateNoLateDeadlineBehindABacklogThatDrainsFromTheStart) {
