@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/bytes.h"
+#include "daemon/ports/broadcaster.h"
 #include "local_link.h"
 #include "standalone/assistant.h"
 #include "support/refusal.h"
@@ -194,6 +195,15 @@ TEST_P(LocalLink, AnInterfaceIsFollowedThoughItIsMadeAnewBetweenAnyTwoLooks) {
     address = interfaces.present(address);
     EXPECT_EQ(address, os::parse_udp_address("[fe80::1%air0]:4710")) << turn;
   }
+}
+
+TEST_P(LocalLink, NmeaToALinkLocalAddressOutlastsItsInterface) {
+  if (!is_inside()) return;
+  Broadcaster port(os::parse_udp_address("[fe80::77%air0]:10110"));
+  ASSERT_EQ(testing::run_program({"sh", "-c", kRemakeLink}).status, 0);
+  ASSERT_EQ(testing::run_program({"sh", "-c", "ip addr add fe80::77/64 dev air0 nodad"}).status, 0);
+  const os::Descriptor reader = os::bind_udp(os::parse_udp_address("[::]:10110"));
+  EXPECT_TRUE(eventually([&] { return port.send("fix"), !drain(reader).empty(); }));
 }
 
 TEST_P(LocalLink, DaemonsFindEachOtherWithoutAListAndPool) {

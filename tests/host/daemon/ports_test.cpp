@@ -182,6 +182,7 @@ TEST(Datagrams, AReaderThatStallsFindsTwoEpochsAtMostAndThenTheLastWords) {
         port.send_by(os::boottime_ns() + 100 * kNsPerSecond, epoch, "late");
       }
       EXPECT_EQ(drain(reader), "12!") << bound;
+      EXPECT_EQ(port.counts().dropped, stalls + 1);
     }
   }
 }
@@ -227,6 +228,21 @@ TEST(Datagrams, APromptReaderGetsEveryEpochThoughAnotherSendersDatagramsOutweigh
     port.watch();
     drain(reader);
   }
+}
+
+TEST(Datagrams, AReaderThatSharesItsPortGetsEpochsAgainAfterAStall) {
+  const os::Descriptor reader = os::bind_udp(os::parse_udp_address("127.0.0.1:0"));
+  std::int64_t now_ns = 0;
+  Broadcaster port(os::bound_address(reader), "!", [&] { return now_ns; });
+  Broadcaster compass(os::bound_address(reader), "", [] { return 0; });
+  std::string found;
+  for (int epoch = 0; epoch < 8; ++epoch) {
+    now_ns += kNsPerSecond;
+    port.send("fix");
+    if (epoch >= 2) found = drain(reader);
+    for (int k = 0; k < 8; ++k, port.watch()) compass.send("n");
+  }
+  EXPECT_EQ(found, "nnnnnnnnfix");
 }
 
 TEST(Datagrams, WhatEarlierPortsLeftUnreadMakesNoLaterEpochOld) {
@@ -286,6 +302,28 @@ TEST(Datagrams, AnyReaderOfABroadcastThatStallsFindsTwoEpochsAtMost) {
     }
     EXPECT_EQ(drain(readers[stalled]), "12!") << stalled;
   }
+}
+
+TEST(PublicPort, TakesNoPromptReaderOnThisMachineForStalledWhenItsBufferShrinks) {
+  bool isolated = false;
+  std::thread([&] {
+    isolated = ::unshare(CLONE_NEWNET) == 0;
+    if (!isolated) return;
+    set_second_address("192.0.2.10");
+    const os::Endpoint endpoint("192.0.2.10:10110");
+    Broadcaster port(endpoint);
+    const os::Descriptor reader = os::connect_stream(endpoint);
+    ASSERT_TRUE(eventually([&] { return port.accept(), port.counts().connected == 1; }));
+    const int bytes = 8192;
+    ::setsockopt(reader.get(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
+    const std::string fix(4200, 'F');
+    for (int epoch = 0; epoch < 8; ++epoch) {
+      port.send_by(os::boottime_ns() + 100 * kNsPerSecond, fix, "missed");
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));  // past a delayed acknowledgement
+      ASSERT_EQ(drain(reader).size(), fix.size()) << epoch;
+    }
+  }).join();
+  if (!isolated) GTEST_SKIP() << "this user may not make a network namespace";
 }
 
 // A port whose connections lie in a network namespace that the sending thread cannot see into.

@@ -44,9 +44,10 @@ Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<
 Broadcaster::Broadcaster(const os::UdpAddress& reader, std::string last_words,
                          std::function<std::int64_t()> now_ns)
     : socket_(::socket(reader.ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-      destination_({os::SocketAddress(reader), std::move(last_words)}),
+      destination_({reader, os::SocketAddress(reader), std::move(last_words)}),
       now_ns_(std::move(now_ns)) {
   if (!socket_) os::fail("cannot send to " + os::to_text(reader));
+  destination_->interfaces.present(reader);
   const int on = 1;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on);
 }
@@ -79,17 +80,22 @@ bool Broadcaster::Lag::is_too_long(bool has_unread, std::int64_t now_ns) {
 }
 
 bool Broadcaster::watch() {
-  if (!destination_ || destination_->is_behind || !destination_->unread.oldest_ns()) return false;
+  if (!destination_ || !destination_->unread.oldest_ns()) return false;
   destination_->unread.look(os::datagram_queues(socket_, destination_->address));
   return destination_->unread.oldest_ns().has_value();
 }
 
 // A reader that is behind must read all, up to the last words.
 bool Broadcaster::keeps_up(Destination& reader) {
+  reader.interfaces.renew();
+  reader.address = os::SocketAddress(reader.interfaces.present(reader.given));
   reader.unread.look(os::datagram_queues(socket_, reader.address));
   const std::optional<std::int64_t> oldest_ns = reader.unread.oldest_ns();
   const bool is_behind = oldest_ns && (reader.is_behind || now_ns_() - *oldest_ns > kMostLagNs);
-  if (!std::exchange(reader.is_behind, is_behind) && is_behind) send_datagram(reader, reader.last_words);
+  if (!std::exchange(reader.is_behind, is_behind) && is_behind) {
+    ++dropped_;
+    send_datagram(reader, reader.last_words);
+  }
   return !is_behind;
 }
 
@@ -122,7 +128,9 @@ bool Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
   bool any_sent = false;
   serve([&](Client& client) {
     if (!send_after(client.socket, client.unsent, "")) return false;
-    if (const int backlog = is_public_ ? client.window.count_backlog(client.socket) : 0; backlog > 0)
+    // What a reader on this machine has left unread can be seen, and its window may shrink for other reasons.
+    const bool is_remote = is_public_ && !os::reader_of(client.socket);
+    if (const int backlog = is_remote ? client.window.count_backlog(client.socket) : 0; backlog > 0)
       return backlog <= kMostBacklogEpochs && send_after(client.socket, client.unsent, late_text);
     // `text` cannot wait here, where nothing would hold it to its deadline.
     const ssize_t sent = client.unsent.empty() ? message.send(client.socket) : 0;

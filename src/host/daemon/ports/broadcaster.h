@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/ports/admission.h"
+#include "daemon/ports/interfaces.h"
 #include "daemon/ports/unread_datagrams.h"
 #include "os/offered_window.h"
 #include "os/socket.h"
@@ -72,8 +73,10 @@ class Broadcaster {
     os::OfferedWindow window{};
   };
   struct Destination {
-    os::SocketAddress address;
+    os::UdpAddress given;
+    os::SocketAddress address;  // behind the interface that now has the given one's name
     std::string last_words;
+    Interfaces interfaces{};
     UnreadDatagrams unread{};
     bool is_behind = false;
   };

@@ -1,0 +1,15 @@
+# NMEA to a link-local address ended when its interface was made anew
+
+**Found by:** the tester `ferryman`, a model.
+
+**How it showed:** After `usb0` had gone and come back, its reader got no fix and no retraction.
+
+**Cause:** The interface's index was looked up once. Only the peers' sockets followed its name.
+
+**Fix:** The port uses the same `Interfaces` before each datagram.
+
+**Test:** `LocalLink.NmeaToALinkLocalAddress…`. The tester's reader has every fix again, and the retraction.
+
+**Cost:** One system call an epoch, for such an address only.
+
+**Left:** The shell that speaks for two killed processes keeps its first socket, so after such a change only `canopyd --retract` reaches that reader.
