@@ -8,20 +8,23 @@ SeparationInput question_for(const Source& source, const Margin& margin, const E
           margin.allowance, source.earlier,        margin.wrong.share / margin.wrong.chance};
 }
 
-ProtectionLevel ride_level(const Source& source, double Margin::*reach_m, const Evidence& evidence) {
-  ProtectionLevel level{0, Threat::kRide};
+// The vehicle may be a lift, so its reach counts upwards too.
+ProtectionLevels ride_levels(const Source& source, double Margin::*reach_m, const Evidence& evidence) {
+  ProtectionLevels levels{{0, Threat::kRide}, {0, Threat::kRide}};
   for (const Margin& margin : source.margins) {
-    if (const auto beside_m = level_beside_ride_m(source.ranges, question_for(source, margin, evidence)))
-      level.cover({margin.*reach_m + *beside_m, Threat::kRide});
+    if (const auto beside = levels_beside_ride(source.ranges, question_for(source, margin, evidence))) {
+      levels.horizontal.cover({margin.*reach_m + beside->horizontal.metres, Threat::kRide});
+      levels.vertical.cover({margin.*reach_m + beside->vertical.metres, Threat::kRide});
+    }
   }
-  return level;
+  return levels;
 }
 
 // The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry. The
 // sets of wrong peers cover the higher rungs, all but their rides.
 ProtectionLevels bound_whole(const Source& source, const Views& views, const Evidence& evidence) {
   ProtectionLevels levels = separate(views, question_for(source, source.margins.front(), evidence)).levels;
-  levels.horizontal.cover(ride_level(source, &Margin::ride_m, evidence));
+  levels.cover(ride_levels(source, &Margin::ride_m, evidence));
   return levels;
 }
 
@@ -41,7 +44,7 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
   if (!evidence.pool || !all.is_bounded()) return {all, evidence.fix_m, all};
   const Source& pool = *evidence.pool;
   Separation worst{all};
-  worst.levels.horizontal.cover(ride_level(pool, &Margin::suspects_ride_m, evidence));
+  worst.levels.cover(ride_levels(pool, &Margin::suspects_ride_m, evidence));
   for (const Margin& margin : pool.margins) {
     suspects.peers = std::max(suspects.peers, margin.wrong.count);
     if (suspects.peers == 0 && !suspects.self) continue;

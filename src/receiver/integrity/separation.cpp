@@ -380,8 +380,8 @@ bool must_bound_a_ride(double risk_factor) {
   return ride.risk * risk_factor < ride.prior;
 }
 
-std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
-                                          const SeparationInput& question) {
+std::optional<ProtectionLevels> levels_beside_ride(std::span<const Pseudorange> ranges,
+                                                   const SeparationInput& question) {
   if (!must_bound_a_ride(question.risk_factor)) return std::nullopt;
   Separation separation;
   const auto cover = [&](std::span<const Pseudorange> some, const SeparationInput& asked) {
@@ -394,7 +394,7 @@ std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
     cover(measured->correct(ranges), biased);
   }
   if (!is_all_clear(question.earlier)) cover(ranges, question);
-  return separation.levels.horizontal.metres;
+  return separation.levels;
 }
 
 }  // namespace canopy::integrity

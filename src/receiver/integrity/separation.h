@@ -74,10 +74,10 @@ class Separator {
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question);
 Separation separate(const Views& views, const SeparationInput& question);
 
-// The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride. Nothing
-// if a ride is too rare to count.
-std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
-                                          const SeparationInput& question);
+// The levels with no wrong satellite, at the risk that is left beside the start of a ride. Nothing if a ride
+// is too rare to count.
+std::optional<ProtectionLevels> levels_beside_ride(std::span<const Pseudorange> ranges,
+                                                   const SeparationInput& question);
 
 // False if a ride is rarer than this part of its risk.
 bool must_bound_a_ride(double risk_factor);

@@ -100,11 +100,15 @@ std::optional<Place> WitnessedPlace::by_assistance(const std::optional<Place>& s
   const Ways& ways = memory_->since_witnesses;
   const std::optional<Place> under_liar = by_signal(signal);
   if (!ways.is_followed || may_be_repeated || !under_liar) return std::nullopt;
-  // Neither a ride nor a fault of the assistance changes the height.
   const Place between = ways.between(wander_m_);
+  // The ride may be a lift's, which the assistance and the Doppler shifts do not follow.
+  const auto up_to_m = [&](const Place& place) {
+    return vertical_m(between.ecef, place.ecef) + place.vertical_m;
+  };
+  const double up_m = std::min(up_to_m(*under_liar), up_to_m(memory_->walked));
   const auto levelled = [&](const Vec3& ecef, double level_m) {
     const Vec2 apart_m = to_enu(between.ecef, ecef - between.ecef).head<2>();
-    return Place{between.ecef + from_east_north(between.ecef, apart_m), level_m, between.vertical_m};
+    return Place{between.ecef + from_east_north(between.ecef, apart_m), level_m, up_m};
   };
   const Place by_place = levelled(under_liar->ecef, under_liar->level_m);
   // Only a wrong satellite needs the signal's whole level, and it does not mislead the Doppler shifts.

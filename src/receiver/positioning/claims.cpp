@@ -82,7 +82,7 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   const auto region = [&](const char* kind, const integrity::Allowance& allowance, double reach_m,
                           const Premise& premise) -> hal::Region& {
     hal::Region& lever = claims.region(kind, Vec3::Zero(), integrity::horizontal_level_m(allowance) + reach_m,
-                                       integrity::vertical_level_m(allowance), premise);
+                                       integrity::vertical_level_m(allowance) + reach_m, premise);
     lever.places = places;
     lever.of_offsets = true;
     return lever;

@@ -197,9 +197,9 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
   if (moved.device) {
     // A ride that has just begun is not yet in the assistance. It is rare, so fewer deviations stand beside
     // it.
-    double& level_m = moved.device->level_m;
-    level_m = std::max(level_m, share_beside_ride() * level_m + setting.own_ride.reach_m) +
-              slip_m_s * kMiddleToFixS;
+    for (double* level_m : {&moved.device->level_m, &moved.device->vertical_m})
+      *level_m = std::max(*level_m, share_beside_ride() * *level_m + setting.own_ride.reach_m);
+    moved.device->level_m += slip_m_s * kMiddleToFixS;
   }
   setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
   for (const Fallback& fallback : fallbacks(moved, own))

@@ -373,6 +373,15 @@ TEST_F(OwnSignalTest, TheWitnessedPlaceHasTheWitnessesHeight) {
   EXPECT_LE(device.vertical_m, 40 + 30);
 }
 
+TEST_F(OwnSignalTest, TheWitnessedPlaceHoldsALiftThatTheAssistanceDoesNotFollow) {
+  meet_witnesses(10);
+  for (int up_m = 2; up_m <= 150; up_m += 2) {
+    const std::optional<Place> device = epoch(at(10, 80, up_m)).device;
+    ASSERT_TRUE(device);
+    EXPECT_LE(vertical_m(device->ecef, at(0, 0, up_m).ecef), device->vertical_m) << up_m;
+  }
+}
+
 // A rider under a repeater, whose assistance hides the ride, has the same inputs.
 TEST_F(OwnSignalTest, OpenAveragingNarrowsOnlyTheNoise) {
   witnesses_ = crowd(30, 20);

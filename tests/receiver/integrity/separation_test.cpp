@@ -74,6 +74,20 @@ TEST(Bound, IsNotWidenedByFaintPeersWhereARememberedRegionIsNarrow) {
   EXPECT_EQ(bound(evidence).levels.horizontal.metres, result.parts.by_peers.horizontal.metres);
 }
 
+TEST(Bound, ARideMayGoUpwards) {
+  const Source source{some_ranges(26, 3, 0, 3), {{.ride_m = 500, .suspects_ride_m = 500}}};
+  for (const auto sum : {&Evidence::own, &Evidence::pool}) {
+    Evidence evidence;
+    evidence.*sum = source;
+    const Bound result = bound(evidence);
+    for (const ProtectionLevel& level : {result.levels.vertical, result.if_sound.vertical}) {
+      EXPECT_GT(level.metres, 500);
+      EXPECT_LT(level.metres, 600);
+      EXPECT_EQ(level.set_by, Threat::kRide);
+    }
+  }
+}
+
 TEST(Separation, DowndatesGiveTheFitWithoutTheTwoWrongSatellites) {
   std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
   ranges[3].advance_m -= 150;

@@ -97,6 +97,39 @@ TEST(HeightBound, WithoutBarometersTheExpectedErrorAllowsForAHeightThatPassesFor
   EXPECT_GT(held, 0.9 * upstairs);
 }
 
+// Sky positions show that the device has not left sideways, and say nothing of its height.
+TEST(HeightBound, CoversALiftSinceTheLastRanges) {
+  constexpr DeviceId kDevices = 8;
+  const auto place_m = [](DeviceId id) { return Vec2(20 * std::cos(0.8 * id), 20 * std::sin(0.8 * id)); };
+  const auto range_m = [&](DeviceId a, DeviceId b) { return (place_m(a) - place_m(b)).norm(); };
+  Neighbourhood neighbourhood(1);
+  for (int second = 1; second <= 15; ++second) {
+    const LocalNs now = second * kNsPerSecond;
+    const int stalled_s = std::max(second - 12, 0);
+    hal::Readings readings;
+    readings.barometer.push_back({now, 20});
+    std::vector<SkyPosition> sky;
+    std::vector<Share> shares;
+    for (DeviceId id = 1; id <= kDevices; ++id) {
+      sky.push_back({id, place_m(id), 2, {}, SkyError{.overbound_m = 3, .lasting_m = 2}});
+      shares.push_back({id, 1.0 / kDevices});
+      if (id == 1) continue;
+      if (stalled_s == 0) readings.ranging.push_back({.peer = id, .sent = now, .distance_m = range_m(1, id)});
+      Report report{now, Vec2::Zero(), 20, {}};
+      for (DeviceId other = 2; other < id; ++other)
+        report.rangings.push_back({other, now, {}, range_m(id, other)});
+      neighbourhood.add_report(id, pack(report), now);
+    }
+    neighbourhood.add_readings(readings, now);
+    neighbourhood.solve(now, now, sky);
+    const GeometryError error = neighbourhood.geometry_error(shares, {.ride_m_s = 100});
+    if (second < 10) continue;
+    EXPECT_LT(error.peers_ride_m, 30) << second;
+    EXPECT_GE(error.vertical_bias_m + error.peers_ride_m, 100 * stalled_s) << second;
+    EXPECT_LT(error.vertical_bias_m, 100 * stalled_s + 30) << second;
+  }
+}
+
 TEST(BarometerBias, StartsAgainWhenTheBarometerSteps) {
   BarometerBias bias = learned(12, {});
   bias.advance(242, {});

@@ -106,6 +106,8 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   const Reaches reaches = reaches_of(weights, ladder.back(), estimates);
   const BySlot<Vec2> offsets_m = offsets_of(whole);
   const HeightBound height(estimates);
+  // The hypothesis of a ride covers the rest of a climb.
+  const double climb_m = std::max(ride.climb_m - ride.by_signal_m, 0.0);
   const double travel_m2 = square(kStepError * weights.walked_m) + square(kStandingErrorM);
 
   std::vector<GeometryError> errors(ladder.size());
@@ -150,7 +152,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .ambiguity_m = bound.term.offset_m + unplaced_m,
         .expected_up_m2 = height.expected_m2(weights),
         .vertical_sigma_m = std::sqrt(vertical.variance_m2),
-        .vertical_bias_m = vertical.offset_m,
+        .vertical_bias_m = vertical.offset_m + climb_m,
         .ride_m = ride_m,
         .peers_ride_m = ride.by_signal_m,
         .repeated_ride_m = ride.repeated_m,

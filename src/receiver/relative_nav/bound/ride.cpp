@@ -6,6 +6,7 @@
 #include "base/statistics.h"
 #include "base/work.h"
 #include "relative_nav/bound/ties.h"
+#include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -149,6 +150,22 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
   return std::min(std::max(within_m, older_m), older_m + faults.felt_m);
 }
 
+// Sky positions have no height, so only a path of ranges limits a lift. It can have gone on since the oldest
+// of them. The height's own bound covers the time before, and peers to whom there is no path.
+double climb_m(const Problem& problem, const Doubts& doubts, double untied_m) {
+  const Ties ties(problem, doubts, {problem.faults.unwatched_s}, untied_m, 0);
+  std::vector<double> since_m(problem.graph().ranges().size());
+  std::ranges::transform(problem.graph().ranges(), since_m.begin(),
+                         [&](const Range& range) { return std::min(ties.since_m(range), untied_m); });
+  const BySlot<double> paths_m = bottlenecks_m(problem.graph(), since_m);
+  std::vector<Weighted> partings;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.lever.coefficients[slot] < 0 && problem.graph().connected()[slot])
+      partings.push_back({paths_m[slot], -problem.lever.coefficients[slot]});
+  }
+  return lever_error_m(partings, least_weight_of(problem));
+}
+
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
 // directions.
 template <typename Reach>
@@ -171,7 +188,7 @@ UnseenRide unseen_ride(const Problem& problem, const IfRepeated& if_repeated, do
   const int divisor = doubts.repeated_ride_m < kUnknownReachM ? kByFixDivisor : 1;
   return {in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns / divisor}, by_fix_m),
           in_any_direction_m(problem, doubts, untied_m, {effort, effort.ride_search_ns}, by_signal_m),
-          doubts.repeated_ride_m};
+          doubts.repeated_ride_m, climb_m(problem, doubts, untied_m)};
 }
 
 }  // namespace canopy::relative_nav

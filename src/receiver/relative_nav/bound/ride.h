@@ -12,6 +12,7 @@ struct UnseenRide {
   double by_fix_m = 0;
   double by_signal_m = 0;  // if it does not go on after the devices took their signal
   double repeated_m = 0;   // as GeometryError::repeated_ride_m
+  double climb_m = 0;      // as `by_signal_m`, in a lift
 };
 
 // No peer that is heard is further off than `link_range_m`.
