@@ -79,6 +79,8 @@ TEST(Bound, ARideMayGoUpwards) {
   for (const auto sum : {&Evidence::own, &Evidence::pool}) {
     Evidence evidence;
     evidence.*sum = source;
+    const Eigen::ArrayXXd whole = Eigen::ArrayXXd::Ones(26, 1);
+    evidence.influence = {{{}}, 30 * whole, whole, 0 * whole, whole, whole};
     const Bound result = bound(evidence);
     for (const ProtectionLevel& level : {result.levels.vertical, result.if_sound.vertical}) {
       EXPECT_GT(level.metres, 500);
