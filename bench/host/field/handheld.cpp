@@ -121,6 +121,9 @@ void Handheld::record_datagram(records::AuditRecord::Kind kind, DeviceId from, D
                                ByteView datagram) {
   if (!stage_.options.audit) return;
   record_syncs();
+  // A revocation changes the key of multicasts.
+  if (const auto keyring = provider_.newer_keyring(id_, auditors_list_); keyring && !keyring->empty())
+    auditor_.set_keyring(*keyring);
   if (const auto record = run::datagram_record(kind, auditor_, from, to, datagram, stage_.clock.now_s()))
     records_->add_audit(*record);
 }

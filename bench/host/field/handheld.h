@@ -60,6 +60,7 @@ class Handheld {
   world::SensorFeed sensors_;
   run::Forger forger_;
   link::Sealer auditor_;
+  std::filesystem::file_time_type auditors_list_;
   diskshim::Monitor disk_;
   os::Descriptor sensor_pipe_;
   os::Descriptor request_pipe_;

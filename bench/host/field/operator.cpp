@@ -97,6 +97,16 @@ void Operator::certify(const std::string& role, const std::vector<DeviceId>& ids
 
 fs::path Operator::key_of(DeviceId id) const { return folder_ / fmt::format("keys/devices/{}.key", id); }
 
+std::optional<link::Keyring> Operator::newer_keyring(DeviceId id, fs::file_time_type& seen) const {
+  const fs::path members = folder_ / "keys/members";
+  const fs::file_time_type written = fs::last_write_time(members);
+  if (std::exchange(seen, written) == written) return std::nullopt;
+  const link::MemberList list = daemon::read_member_list(members);
+  if (!list.membership().has_message_keys() || std::ranges::count(list.membership().revoked, id) > 0)
+    return std::nullopt;
+  return list.keyring(std::get<daemon::DeviceKeys>(daemon::read_key_file(key_of(id))).keys);
+}
+
 void Operator::provision(const world::World& world, DeviceId id, const fs::path& folder) {
   run::append_to_file(folder / "sky.rnx",
                       capture::to_rinex(*world::navigation_file(world, world.device(id), 0)));

@@ -2,6 +2,7 @@
 // bulletins, and runs a receiver on a roof. The last two end at the scenario's `bulletin.until_s`.
 #pragma once
 
+#include "link/identity/keys.h"
 #include "realtime/child.h"
 #include "realtime/rig.h"
 #include "sample_radio.h"
@@ -20,6 +21,8 @@ class Operator {
   // The start of that device's command line: the program, its keys, that file, and its rough place.
   std::vector<std::string> command_for(const world::World& world, DeviceId id,
                                        const std::filesystem::path& folder, double now_s) const;
+  // The keys that the member list gives a device, if the list has changed since `seen`.
+  std::optional<link::Keyring> newer_keyring(DeviceId id, std::filesystem::file_time_type& seen) const;
   void turn(double now_s);
 
  private:
