@@ -121,11 +121,14 @@ void Handheld::record_datagram(records::AuditRecord::Kind kind, DeviceId from, D
                                ByteView datagram) {
   if (!stage_.options.audit) return;
   record_syncs();
-  // A revocation changes the key of multicasts.
-  if (const auto keyring = provider_.newer_keyring(id_, auditors_list_); keyring && !keyring->empty())
-    auditor_.set_keyring(*keyring);
-  if (const auto record = run::datagram_record(kind, auditor_, from, to, datagram, stage_.clock.now_s()))
-    records_->add_audit(*record);
+  // A revocation changes the key of multicasts, and each daemon takes it up in its own time.
+  if (const auto keyring = provider_.newer_keyring(id_, list_seen_)) later_auditor_.emplace(id_, *keyring);
+  const auto read_by = [&](link::Sealer& sealer) {
+    return run::datagram_record(kind, sealer, from, to, datagram, stage_.clock.now_s());
+  };
+  auto record = later_auditor_ ? read_by(*later_auditor_) : std::nullopt;
+  if (!record) record = read_by(auditor_);
+  if (record) records_->add_audit(*record);
 }
 
 void Handheld::serve_ranging(double now_s, const std::function<bool(DeviceId)>& answers) {

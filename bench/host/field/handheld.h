@@ -60,7 +60,8 @@ class Handheld {
   world::SensorFeed sensors_;
   run::Forger forger_;
   link::Sealer auditor_;
-  std::filesystem::file_time_type auditors_list_;
+  std::optional<link::Sealer> later_auditor_;  // with the keys of the list that was written at `list_seen_`
+  std::filesystem::file_time_type list_seen_;
   diskshim::Monitor disk_;
   os::Descriptor sensor_pipe_;
   os::Descriptor request_pipe_;
