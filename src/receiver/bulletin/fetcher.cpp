@@ -121,8 +121,16 @@ Parts Fetcher::draw(Parts parts, int most) {
 }
 
 void Fetcher::ask(DeviceId id, Source& source, Kind first, int& room, LocalNs now) {
+  // A thin link cannot bring every roof's statements, and any roof's may be a warning. So they take turns.
+  const auto held_from = [&](const Label& label) {
+    const auto& held = assembly_.shelf().items();
+    const auto same =
+        std::ranges::find_if(held, [&](const auto& item) { return item->label.competes_with(label); });
+    return same == held.end() ? 0 : (*same)->label.issued;
+  };
   std::ranges::sort(source.lots, {}, [&](const Lot& lot) {
-    return std::tuple(lot.label.kind != first, lot.label.kind, ~lot.label.issued, lot.label.signer);
+    return std::tuple(lot.label.kind != first, lot.label.kind, held_from(lot.label), ~lot.label.issued,
+                      lot.label.signer);
   });
   for (const Lot& lot : source.lots) {
     const Request request{source.ticket,

@@ -1,5 +1,7 @@
 #include "bulletin/relay.h"
 
+#include "bulletin/all_clear.h"
+
 namespace canopy::bulletin {
 namespace {
 
@@ -26,6 +28,12 @@ constexpr LocalNs kNewsLastsNs = 8 * kNsPerSecond;
 constexpr std::size_t kLeastPlaces = 3;
 // Three pushes from each device reach 94% of a crowd, and queries bring the rest.
 constexpr int kPushes = 3;
+
+bool is_warning(const Item& item) {
+  const std::optional<AllClear> statement =
+      item.label.kind == Kind::kAllClear ? decode_all_clear(item.content) : std::nullopt;
+  return statement && !statement->is_clear;
+}
 
 }  // namespace
 
@@ -113,7 +121,10 @@ void Relay::pass_on_news(LocalNs now) {
   if (std::ranges::equal(known_, shelf_.items(), {}, {}, label_of)) return;
   news_at_ = now;
   const auto pushes = std::min<std::size_t>(std::lround(kPushes * port_.pace()), port_.partners().size());
-  for (const std::shared_ptr<const Item>& item : shelf_.items()) {
+  // The budget may not last for all.
+  std::vector<std::shared_ptr<const Item>> items(shelf_.items().begin(), shelf_.items().end());
+  std::ranges::stable_partition(items, [](const auto& item) { return is_warning(*item); });
+  for (const std::shared_ptr<const Item>& item : items) {
     const Parts parts = assembly_.parts_of(item->head.label());
     if (item->label.kind != Kind::kAllClear || parts == 0 || std::ranges::count(known_, item->label) > 0)
       continue;

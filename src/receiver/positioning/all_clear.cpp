@@ -20,10 +20,11 @@ double farthest_m(const gnss::Geodetic& place, const Reference& reference,
                   (reference.ecef - ecef).norm());
 }
 
+// It may have expired.
 std::optional<MeasuredIonosphere> read(const bulletin::Item& item, const Reference& reference,
                                        const hal::Assistance& assistance, const gnss::Klobuchar& model) {
   const Epoch age_s = reference.epoch + 1 - item.label.issued;
-  if (age_s < 0 || !item.label.holds_in(reference.epoch)) return std::nullopt;
+  if (age_s < 0 || static_cast<double>(age_s) > integrity::kEnvelope.storm_rise_s) return std::nullopt;
   const std::optional<bulletin::AllClear> stated = bulletin::decode_all_clear(item.content);
   if (!stated) return std::nullopt;
   const double distance_m = farthest_m(stated->place, reference, assistance);
@@ -40,14 +41,18 @@ std::optional<MeasuredIonosphere> ionosphere_by(
     std::span<const std::shared_ptr<const bulletin::Item>> statements, const Reference& reference,
     const hal::Assistance& assistance, const gnss::Klobuchar& model) {
   std::vector<MeasuredIonosphere> held;
+  // A roof whose last word was a warning may still be giving it, over a link that has not brought it.
+  bool is_warned = false;
   for (const auto& item : statements) {
-    if (const auto measured = read(*item, reference, assistance, model)) held.push_back(*measured);
+    const std::optional<MeasuredIonosphere> measured = read(*item, reference, assistance, model);
+    is_warned = is_warned || (measured && !measured->is_clear);
+    if (measured && item->label.holds_in(reference.epoch)) held.push_back(*measured);
   }
   if (held.empty()) return std::nullopt;
   const MeasuredIonosphere first = std::ranges::min(held, {}, [](const MeasuredIonosphere& measured) {
     return std::pair(measured.is_clear, measured.vagueness());
   });
-  return !first.is_clear || first.vagueness() <= 1 ? std::optional(first) : std::nullopt;
+  return !first.is_clear || (!is_warned && first.vagueness() <= 1) ? std::optional(first) : std::nullopt;
 }
 
 IonosphereCorrection correction_of(const Solution& solution,

@@ -53,6 +53,17 @@ TEST_F(Relays, NoReplayDrawsMoreBytesThanItHas) {
   EXPECT_TRUE(tell(2, request).empty());
 }
 
+TEST_F(Relays, TheRoofThatWasHeardLongestAgoIsAskedForFirst) {
+  const auto statement = [&](DeviceId roof, std::uint32_t issued) {
+    return split_items(sign_item(Kind::kAllClear, issued, issued + 30, Bytes(60), metro_.signer(roof)))
+        .front();
+  };
+  shelf_.offer(statement(20, 296));
+  shelf_.offer(statement(21, 280));
+  const Stock stock{.lots = {{statement(20, 300).label, kAllParts}, {statement(21, 298).label, kAllParts}}};
+  EXPECT_EQ(only<Request>(tell(2, stock)).lot.label.signer, 21);
+}
+
 TEST_F(Relays, AMemberThatAsksWithoutEndGetsATrickle) {
   const Item item = edition(200);
   shelf_.offer(item);

@@ -75,6 +75,17 @@ TEST_F(Statements, AWarningComesBeforeAnotherReceiversNewerAllClear) {
   EXPECT_FALSE(used().value().is_clear);
 }
 
+TEST_F(Statements, AWarningThatHasExpiredKeepsOtherReceiversAllClearsOutForTenMinutes) {
+  bulletin::AllClear warning = calm;
+  warning.is_clear = false;
+  for (const int age_s : {31, 590, 610}) {
+    held.clear();
+    hold(calm, kEpoch - 1);
+    hold(warning, kEpoch - age_s);
+    EXPECT_EQ(used().has_value(), age_s > 600) << age_s;
+  }
+}
+
 TEST_F(Statements, AVagueAllClearIsNotUsed) {
   calm.sigma[2] = 0.5;
   EXPECT_FALSE(at_age(1));
