@@ -109,14 +109,18 @@ bool shows_slow_clock(const gnss::NavigationData& navigation, std::uint32_t now)
   return !is_ahead.empty() && std::ranges::all_of(is_ahead, [](const auto& entry) { return entry.second; });
 }
 
-// Zero if there is none yet.
-std::int64_t date_of(const fs::path& file) {
-  if (!os::has_content(file)) return 0;
+std::optional<bulletin::Head> head_of(const fs::path& file) {
+  if (!os::has_content(file)) return std::nullopt;
   os::require_replaceable(file, bulletin::kMagic, "bulletin");
   const std::string content = os::read_file(file, bulletin::kMaxFileBytes);
   const Bytes bytes(content.begin(), content.end());
   ByteReader in(bytes);
-  const std::optional<bulletin::Head> head = bulletin::Head::read(in);
+  return bulletin::Head::read(in);
+}
+
+// Zero if there is none yet.
+std::int64_t date_of(const fs::path& file) {
+  const std::optional<bulletin::Head> head = head_of(file);
   return head ? head->label().issued : 0;
 }
 
@@ -210,6 +214,20 @@ void warn_of_missing_keys(const link::MemberList& list, const link::SigningKey& 
       utc(first->from_second));
 }
 
+// The key file may have come before its list, or the list's keys may have ended. Throws InputError if the
+// last bulletin was signed under keys that the list does not know.
+bool is_list_behind_key(const Arguments& arguments, const link::MemberList& list) {
+  const link::PublicKey newest = daemon::read_signers_authorities(arguments.key).back();
+  if (std::ranges::count(list.membership().generations, newest, &link::Generation::issuer) > 0) return false;
+  const std::string cause =
+      "the key file names a new operator's key that the member list lacks. Give this signer the latest list";
+  const std::optional<bulletin::Head> last = head_of(arguments.file);
+  const auto is_known = [&](std::uint32_t number) { return list.membership().knows_generation(number); };
+  if (last && !std::ranges::all_of(last->generations(), is_known)) throw InputError(cause);
+  fmt::print(stderr, "canopy: {}. Once that key has started, devices refuse this bulletin\n", cause);
+  return true;
+}
+
 void sign(const Arguments& arguments) {
   const link::SigningKey key = daemon::read_signing_key(arguments.key, arguments.members);
   const gnss::NavigationData navigation = gnss::read_navigation(arguments.navigation);
@@ -224,13 +242,14 @@ void sign(const Arguments& arguments) {
     fmt::print(stderr, "canopy: {}\n", end->in_words());
   }
   const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
+  const bool may_be_refused = is_list_behind_key(arguments, list);
   const bool may_be_ignored = arguments.at.empty() && keep_one_that_is_ahead(arguments.file, issued);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));
   for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);
   if (const std::string left_out = gnss::describe_left_out(navigation, {issued, 0}); !left_out.empty())
     fmt::print("{}: {}\n", arguments.navigation.string(), left_out);
   warn_of_missing_keys(list, key, issued);
-  if (may_be_ignored) throw CLI::RuntimeError(1);
+  if (may_be_refused || may_be_ignored) throw CLI::RuntimeError(1);
 }
 
 void show(const Arguments& arguments) {

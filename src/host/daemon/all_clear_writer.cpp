@@ -80,7 +80,19 @@ std::filesystem::path AllClearWriter::list_file() const {
 }
 
 std::optional<std::string> AllClearWriter::why_outdated(const link::Membership& list) const {
-  const link::PublicKey& issuer = list.generations.back().issuer;
+  // Anyone can add a key of their own to a list, so only those that the key file names count.
+  const std::vector<link::PublicKey> named = read_signers_authorities(options_.signing_key);
+  std::optional<link::PublicKey> signer;
+  for (const link::Generation& generation : list.generations) {
+    if (!generation.is_lost && std::ranges::count(named, generation.issuer) > 0) signer = generation.issuer;
+  }
+  if (!signer) {
+    if (revision_ == 0) return std::nullopt;
+    return "no operator's key of this signer's has signed the member list. If that list is the operator's, "
+           "this signer needs its new key file";
+  }
+  const link::PublicKey& last = list.generations.back().issuer;
+  const link::PublicKey& issuer = term_in(terms_, last) != 0 ? last : *signer;
   if (const std::uint32_t term = term_in(terms_, issuer); term != 0 && term < term_in(terms_, issuer_))
     return "the member list is signed only with an operator's key that has been replaced";
   if (issuer == issuer_ && list.revision < revision_)

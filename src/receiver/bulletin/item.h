@@ -66,6 +66,8 @@ class Head {
 
   const Label& label() const { return label_; }
   const Bytes& bytes() const { return bytes_; }
+  // Of the keys that have signed it.
+  const std::vector<std::uint32_t>& generations() const { return generations_; }
   std::size_t content_bytes() const { return content_bytes_; }
   std::size_t pieces() const { return (content_bytes_ + kPieceBytes - 1) / kPieceBytes; }
   bool matches(std::size_t index, ByteView piece) const;

@@ -202,6 +202,20 @@ TEST_F(SurveyedDaemon, TakesNoOutdatedListWhenItRestarts) {
   }
 }
 
+TEST_F(SurveyedDaemon, TakesNoListOfAReplacedKeyThatRollsToAnother) {
+  prepare(1);
+  std::filesystem::copy(dir_ / "metro", dir_ / "thief", std::filesystem::copy_options::recursive);
+  for (const char* folder : {"metro", "thief"})
+    ASSERT_EQ(testing::run_canopy({"keys", "roll", dir_ / folder, "--operator-key"}).status, 0);
+  const std::string true_list = testing::read_text(dir_ / "metro/members");
+  Running(roof(key(2), dir_ / "all-clear")).ending();
+  dir_.write("metro/members", testing::read_text(dir_ / "thief/members"));
+  Running restarted(roof(key(2), dir_ / "all-clear"));
+  EXPECT_EQ(restarted.ending(), "exit code 0");
+  EXPECT_THAT(restarted.printed(), HasSubstr("has been replaced. The key in use stays"));
+  EXPECT_TRUE(testing::read_text(file(2, ".data") + "/members.signer") == true_list);
+}
+
 TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
   prepare(1);
   const auto draft = dir_.write("all-clear.123.part", "x");

@@ -103,6 +103,21 @@ TEST_F(Bulletins, ASignerWhoseClockMayHaveFallenBackFailsInEveryRun) {
   EXPECT_FALSE(fs::exists(dir_ / "bulletin.ahead"));
 }
 
+TEST_F(Bulletins, ASignerWhoseListLacksItsNewOperatorsKeyFails) {
+  prepare(1, 0.1);
+  const std::string old_list = testing::read_text(dir_ / "metro/members");
+  constexpr std::uint32_t kLongAgo = 1'300'000'000;
+  KeyFolder(dir_ / "metro", KeyFolder::Open::kExisting, kLongAgo).roll(kLongAgo, true);
+  ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);
+  const std::string good = testing::read_text(dir_ / "bulletin");
+  dir_.write("metro/members", old_list);
+  const testing::Outcome outcome = sign("2024-03-01T07:51:00Z", "Platform", 9, "other");
+  EXPECT_EQ(outcome.status, 1);
+  EXPECT_THAT(outcome.err, HasSubstr("the latest list"));
+  expect_refusal(sign("2024-03-01T07:51:00Z"), "the latest list");
+  EXPECT_TRUE(testing::read_text(dir_ / "bulletin") == good);
+}
+
 TEST_F(Bulletins, TheCommandSaysWhyItRefusesAndChangesNoFile) {
   prepare(1, 0.1);
   ASSERT_EQ(sign("2024-03-01T07:50:00Z").status, 0);

@@ -253,6 +253,14 @@ link::MemberList read_signers_list(const fs::path& key, const fs::path& members)
   return read_member_list(signers_list_file(key, members));
 }
 
+std::vector<link::PublicKey> read_signers_authorities(const fs::path& key) {
+  const KeyFile file = read_key_file(key);
+  std::vector<link::PublicKey> keys;
+  if (const auto* const own = std::get_if<DeviceKeys>(&file))
+    std::ranges::transform(own->authorities, std::back_inserter(keys), &Authority::key);
+  return keys;
+}
+
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members) {
   const KeyFile file = read_key_file(key);
   const auto* const own = std::get_if<DeviceKeys>(&file);

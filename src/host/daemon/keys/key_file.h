@@ -73,6 +73,8 @@ link::MemberList parse_member_list(std::string_view bytes, const std::filesystem
 std::filesystem::path signers_list_file(const std::filesystem::path& key,
                                         const std::filesystem::path& members);
 link::MemberList read_signers_list(const std::filesystem::path& key, const std::filesystem::path& members);
+// The operator's keys that a signer's key file names, oldest first.
+std::vector<link::PublicKey> read_signers_authorities(const std::filesystem::path& key);
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members);
 
 std::string to_hex(const link::Secret& bytes);
