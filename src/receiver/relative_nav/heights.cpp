@@ -46,6 +46,7 @@ struct Impossible {
   double high_m;
   double range_m;
   int reporter;
+  int partner;
 
   // The gap lies just under `above_m`.
   bool crosses(double above_m) const { return low_m < above_m && high_m >= above_m; }
@@ -66,7 +67,7 @@ std::vector<Impossible> impossible_ranges(const Survey& survey,
     const std::optional<double>& to_m = heights_m[edge.to];
     if (edge.rank > 0 || !from_m || !to_m || !refutes(survey, edge, *to_m - *from_m)) continue;
     const auto [low_m, high_m] = std::minmax(*from_m, *to_m);
-    impossible.push_back({low_m, high_m, edge.range_m, edge.from});
+    impossible.push_back({low_m, high_m, edge.range_m, edge.from, edge.to});
   }
   return impossible;
 }
@@ -88,6 +89,57 @@ std::optional<double> shortest_across_m(std::span<const Impossible> impossible, 
       return range.range_m;
   }
   return std::nullopt;
+}
+
+double median_m(const BySlot<std::optional<double>>& heights_m, const SlotSet& slots) {
+  std::vector<double> sorted_m;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (slots[slot]) sorted_m.push_back(heights_m[slot].value_or(0));
+  }
+  std::ranges::sort(sorted_m);
+  return sorted_m[sorted_m.size() / 2];
+}
+
+// One way to close a gap that ranges are too short to cross.
+struct Levelling {
+  SlotSet moved;
+  double by_m = 0;
+};
+
+// As far as the shortest range asks, or to the level of the others if it leaves under half of the gap.
+Levelling level_with(const SlotSet& others, const SlotSet& moved, double shortest_m,
+                     const BySlot<std::optional<double>>& heights_m) {
+  const double rise_m = median_m(heights_m, others) - median_m(heights_m, moved);
+  const double shown_m = std::abs(rise_m);
+  const double left_m = 2 * shortest_m < shown_m + kRangeToleranceM ? 0 : std::min(shortest_m, shown_m);
+  return {moved, std::copysign(shown_m - left_m, rise_m)};
+}
+
+// The ranges across a gap may all end at a few devices of the larger side, whose barometers only happen to
+// read like that side's. It takes fewer wrong barometers to move those, if their ranges to that side allow
+// it. Several must have such ranges, since they may as well be the near edge of a venue.
+std::optional<Levelling> level_strays(const Survey& survey, const BySlot<std::optional<double>>& heights_m,
+                                      std::span<const Impossible> impossible, double above_m,
+                                      const SlotSet& smaller, std::size_t most_wrong) {
+  SlotSet strays;
+  for (const Impossible& range : impossible) {
+    if (range.crosses(above_m)) strays.set(smaller[range.reporter] ? range.partner : range.reporter);
+  }
+  const std::optional<double> shortest_m = shortest_across_m(impossible, above_m, strays, most_wrong);
+  if (!shortest_m || strays.count() >= smaller.count()) return std::nullopt;
+  const Levelling levelling = level_with(smaller, strays, *shortest_m, heights_m);
+  SlotSet borne_out;
+  for (const Edge& edge : survey.edges()) {
+    const std::optional<double>& from_m = heights_m[edge.from];
+    const std::optional<double>& to_m = heights_m[edge.to];
+    if (edge.rank > 0 || !from_m || !to_m || strays[edge.from] == strays[edge.to] || smaller[edge.from] ||
+        smaller[edge.to])
+      continue;
+    if (refutes(survey, edge, *to_m - *from_m + (strays[edge.to] ? levelling.by_m : -levelling.by_m)))
+      return std::nullopt;
+    borne_out.set(strays[edge.to] ? edge.to : edge.from);
+  }
+  return strays.count() == 1 || borne_out == strays ? std::optional(levelling) : std::nullopt;
 }
 
 bool is_level_with_most(double height_m, const BySlot<std::optional<double>>& heights_m) {
@@ -227,13 +279,15 @@ void RelativeHeights::apply_corrections(const Survey& survey) {
 }
 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller
-// side: as far as the ranges ask, or to the level of the larger if they leave the gap under half of its size.
+// side, or else the strays on the larger.
 void RelativeHeights::level_one_gap(const Survey& survey) {
   const std::vector<Impossible> impossible = impossible_ranges(survey, heights_m_);
   if (impossible.empty()) return;
   std::vector<double> sorted_m;
-  for (const std::optional<double>& height_m : heights_m_) {
-    if (height_m) sorted_m.push_back(*height_m);
+  SlotSet measured;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    measured[slot] = heights_m_[slot].has_value();
+    if (const std::optional<double>& height_m = heights_m_[slot]) sorted_m.push_back(*height_m);
   }
   std::ranges::sort(sorted_m);
   const auto upper_is_smaller = [&](std::size_t cut) { return 2 * cut >= sorted_m.size(); };
@@ -243,31 +297,30 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
       side[slot] = heights_m_[slot] && (*heights_m_[slot] >= sorted_m[cut]) == upper_is_smaller(cut);
     return side;
   };
-  std::size_t cut = 0;
+  const std::size_t most_wrong = sorted_m.size() / kPeersPerWrong;
   double most_m = 0;
-  double shortest_m = 0;
+  std::optional<Levelling> chosen;
   for (std::size_t i = 1; i < sorted_m.size(); ++i) {
     const double gap_m = sorted_m[i] - sorted_m[i - 1];
     if (gap_m < kLeastGapM) continue;
     const auto across = std::ranges::count_if(
         impossible, [&](const Impossible& range) { return range.crosses(sorted_m[i]); });
-    const std::optional<double> range_m =
-        shortest_across_m(impossible, sorted_m[i], smaller_side(i), sorted_m.size() / kPeersPerWrong);
-    if (!range_m || gap_m * static_cast<double>(across) <= most_m) continue;
+    if (gap_m * static_cast<double>(across) <= most_m) continue;
+    const SlotSet smaller = smaller_side(i);
+    std::optional<Levelling> levelling =
+        level_strays(survey, heights_m_, impossible, sorted_m[i], smaller, most_wrong);
+    if (const auto range_m = shortest_across_m(impossible, sorted_m[i], smaller, most_wrong);
+        range_m && !levelling)
+      levelling = level_with(measured & ~smaller, smaller, *range_m, heights_m_);
+    if (!levelling) continue;
     most_m = gap_m * static_cast<double>(across);
-    shortest_m = *range_m;
-    cut = i;
+    chosen = levelling;
   }
-  if (cut == 0) return;
-  const double shown_m = sorted_m[(cut + sorted_m.size()) / 2] - sorted_m[cut / 2];
-  const double step_m =
-      shown_m - (2 * shortest_m < shown_m + kRangeToleranceM ? 0 : std::min(shortest_m, shown_m));
-  const bool upper_moves = upper_is_smaller(cut);
-  const SlotSet moved = smaller_side(cut);
+  if (!chosen) return;
   ++levellings_;
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (!moved[slot]) continue;
-    const double by_m = corrections_[slot].by_m + (upper_moves ? -step_m : step_m);
+    if (!chosen->moved[slot]) continue;
+    const double by_m = corrections_[slot].by_m + chosen->by_m;
     corrections_[slot] = std::abs(by_m) < kLeastGapM ? Correction() : Correction{by_m, {}, levellings_};
   }
   apply_corrections(survey);

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "outcomes.h"
+#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -290,6 +291,51 @@ TEST(RelativeHeights, ALiftIsBelieved) {
     for (int height_m = 10; height_m > -50; height_m -= 10) fast.live(height_m, height_m);
     expect_referenced_at(fast.stay(-50, {-50, -50}), -50);
   }
+}
+
+// Devices 1 to `on_deck` are 80 m above a lobby of ten, and range to all. The last of them reads the lobby's
+// height. Returns the heights that `observer` takes for all, by id.
+std::vector<double> heights_beside_a_stuck_barometer(DeviceId on_deck, DeviceId observer) {
+  const DeviceId devices = on_deck + 10;
+  const auto true_m = [&](DeviceId id) { return Vec3(2.0 * id, 0, id <= on_deck ? 100 : 20); };
+  Survey survey(observer);
+  RelativeHeights heights;
+  for (LocalNs now = kNsPerSecond; now <= 5 * kNsPerSecond; now += kNsPerSecond) {
+    for (DeviceId id = 1; id <= devices; ++id) {
+      const double reading_m = id < on_deck ? 100 : 20;
+      Report report{now, Vec2::Zero(), reading_m, {}};
+      hal::Readings readings;
+      readings.barometer.push_back({now, reading_m});
+      for (DeviceId peer = 1; peer <= 8; ++peer) {
+        if (peer == id) continue;
+        const double range_m = (true_m(peer) - true_m(id)).norm() + 0.3;
+        report.rangings.push_back({peer, now, {}, range_m});
+        readings.ranging.push_back({.peer = peer, .sent = now, .distance_m = range_m});
+      }
+      id == observer ? survey.add_readings(readings, now) : survey.add_report(id, report, now);
+    }
+    heights.solve(survey, survey.advance(now).devices, {});
+  }
+  std::vector<double> heights_m(devices + 1);
+  for (DeviceId id = 1; id <= devices; ++id)
+    heights_m[id] = heights.heights_m()[survey.slot_of(id).value_or(kSelf)].value_or(NAN);
+  return heights_m;
+}
+
+TEST(RelativeHeights, OneStuckBarometerGivesWayToSeveralBesideIt) {
+  for (const DeviceId on_deck : {3, 4}) {
+    for (const DeviceId observer : {DeviceId{1}, on_deck, DeviceId{7}}) {
+      const std::vector<double> heights_m = heights_beside_a_stuck_barometer(on_deck, observer);
+      for (DeviceId id = 1; id < heights_m.size(); ++id)
+        EXPECT_NEAR(heights_m[id], id <= on_deck ? 100 : 20, 1) << id << " as " << observer << " has it";
+    }
+  }
+}
+
+// Their ranges suit either barometer, if the pair may as well be far to the side of the lobby.
+TEST(RelativeHeights, OpenOneStuckBarometerGivesWayToOneBesideIt) {
+  const double height_m = heights_beside_a_stuck_barometer(2, 1)[1];
+  testing::expect_failure("height_m", [&] { EXPECT_NEAR(height_m, 100, 1); });
 }
 
 TEST(RelativeHeights, ATowersAreLeftAlone) {
