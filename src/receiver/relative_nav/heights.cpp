@@ -104,6 +104,7 @@ double median_m(const BySlot<std::optional<double>>& heights_m, const SlotSet& s
 struct Levelling {
   SlotSet moved;
   double by_m = 0;
+  bool is_stray = false;
 };
 
 // As far as the shortest range asks, or to the level of the others if it leaves under half of the gap.
@@ -115,31 +116,27 @@ Levelling level_with(const SlotSet& others, const SlotSet& moved, double shortes
   return {moved, std::copysign(shown_m - left_m, rise_m)};
 }
 
-// The ranges across a gap may all end at a few devices of the larger side, whose barometers only happen to
-// read like that side's. It takes fewer wrong barometers to move those, if their ranges to that side allow
-// it. Several must have such ranges, since they may as well be the near edge of a venue.
-std::optional<Levelling> level_strays(const Survey& survey, const BySlot<std::optional<double>>& heights_m,
-                                      std::span<const Impossible> impossible, double above_m,
-                                      const SlotSet& smaller, std::size_t most_wrong) {
-  SlotSet strays;
+// The ranges across a gap may all end at one device of the larger side, whose barometer only happens to read
+// like that side's. It is the likelier to be wrong, unless a range holds it to that side.
+std::optional<Levelling> level_stray(const Survey& survey, const BySlot<std::optional<double>>& heights_m,
+                                     std::span<const Impossible> impossible, double above_m,
+                                     const SlotSet& smaller, std::size_t most_wrong) {
+  SlotSet stray;
   for (const Impossible& range : impossible) {
-    if (range.crosses(above_m)) strays.set(smaller[range.reporter] ? range.partner : range.reporter);
+    if (range.crosses(above_m)) stray.set(smaller[range.reporter] ? range.partner : range.reporter);
   }
-  const std::optional<double> shortest_m = shortest_across_m(impossible, above_m, strays, most_wrong);
-  if (!shortest_m || strays.count() >= smaller.count()) return std::nullopt;
-  const Levelling levelling = level_with(smaller, strays, *shortest_m, heights_m);
-  SlotSet borne_out;
+  const std::optional<double> shortest_m = shortest_across_m(impossible, above_m, stray, most_wrong);
+  if (!shortest_m || stray.count() > 1 || smaller.count() < 2) return std::nullopt;
+  const double by_m = level_with(smaller, stray, *shortest_m, heights_m).by_m;
   for (const Edge& edge : survey.edges()) {
     const std::optional<double>& from_m = heights_m[edge.from];
     const std::optional<double>& to_m = heights_m[edge.to];
-    if (edge.rank > 0 || !from_m || !to_m || strays[edge.from] == strays[edge.to] || smaller[edge.from] ||
+    if (edge.rank > 0 || !from_m || !to_m || stray[edge.from] == stray[edge.to] || smaller[edge.from] ||
         smaller[edge.to])
       continue;
-    if (refutes(survey, edge, *to_m - *from_m + (strays[edge.to] ? levelling.by_m : -levelling.by_m)))
-      return std::nullopt;
-    borne_out.set(strays[edge.to] ? edge.to : edge.from);
+    if (refutes(survey, edge, *to_m - *from_m + (stray[edge.to] ? by_m : -by_m))) return std::nullopt;
   }
-  return strays.count() == 1 || borne_out == strays ? std::optional(levelling) : std::nullopt;
+  return Levelling{stray, by_m, true};
 }
 
 bool is_level_with_most(double height_m, const BySlot<std::optional<double>>& heights_m) {
@@ -256,18 +253,23 @@ void RelativeHeights::end_refuted_steps(const Survey& survey) {
   }
 }
 
-// A levelling stands while some range from its side to another is too short for the heights without it.
+// A levelling stands while some range from its side to another is too short for the heights without it. A
+// stray's also ends with a range that is too short only for the heights with it.
 void RelativeHeights::end_unfounded_levellings(const Survey& survey) {
   std::set<std::uint64_t> founded{0};
+  SlotSet held_back;
   for (const Edge& edge : survey.edges()) {
     const Correction& from = corrections_[edge.from];
     const Correction& to = corrections_[edge.to];
-    if (from.levelling != to.levelling && readings_[edge.from] && readings_[edge.to] &&
-        refutes(survey, edge, stepped_rise_m(survey, edge)))
+    if (from.levelling == to.levelling || !readings_[edge.from] || !readings_[edge.to]) continue;
+    if (refutes(survey, edge, stepped_rise_m(survey, edge)))
       founded.insert({from.levelling, to.levelling});
+    else if (edge.rank == 0 && refutes(survey, edge, survey.rise_m(edge.from, edge.to) + to.by_m - from.by_m))
+      held_back.set(edge.from).set(edge.to);
   }
-  for (Correction& correction : corrections_) {
-    if (!founded.contains(correction.levelling)) correction = {};
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Correction& correction = corrections_[slot];
+    if (!founded.contains(correction.levelling) || (correction.is_stray && held_back[slot])) correction = {};
   }
 }
 
@@ -279,7 +281,7 @@ void RelativeHeights::apply_corrections(const Survey& survey) {
 }
 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller
-// side, or else the strays on the larger.
+// side, or else a stray on the larger.
 void RelativeHeights::level_one_gap(const Survey& survey) {
   const std::vector<Impossible> impossible = impossible_ranges(survey, heights_m_);
   if (impossible.empty()) return;
@@ -308,7 +310,7 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
     if (gap_m * static_cast<double>(across) <= most_m) continue;
     const SlotSet smaller = smaller_side(i);
     std::optional<Levelling> levelling =
-        level_strays(survey, heights_m_, impossible, sorted_m[i], smaller, most_wrong);
+        level_stray(survey, heights_m_, impossible, sorted_m[i], smaller, most_wrong);
     if (const auto range_m = shortest_across_m(impossible, sorted_m[i], smaller, most_wrong);
         range_m && !levelling)
       levelling = level_with(measured & ~smaller, smaller, *range_m, heights_m_);
@@ -321,7 +323,8 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!chosen->moved[slot]) continue;
     const double by_m = corrections_[slot].by_m + chosen->by_m;
-    corrections_[slot] = std::abs(by_m) < kLeastGapM ? Correction() : Correction{by_m, {}, levellings_};
+    corrections_[slot] =
+        std::abs(by_m) < kLeastGapM ? Correction() : Correction{by_m, {}, levellings_, chosen->is_stray};
   }
   apply_corrections(survey);
 }

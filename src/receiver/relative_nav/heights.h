@@ -39,6 +39,7 @@ class RelativeHeights {
     double by_m = 0;
     std::optional<double> stepped_from_m{};  // the reading before a step that no lift makes
     std::uint64_t levelling = 0;             // the number of the one that moved it, with its whole side
+    bool is_stray = false;                   // that one moved it alone, from the larger side to the smaller
   };
 
   void follow_reading(int slot, const Reading& reading, bool is_misplaced);
