@@ -26,6 +26,9 @@ bool are_too_vague(const Place& a, const Place& b) {
                     vertical_m(a.ecef, b.ecef) + a.vertical_m + b.vertical_m) > kEnvelope.jump_m;
 }
 
+// A quorum's level is mostly for its wrong fifth, and its noise is small.
+Place by_quorum(const Vec3& ecef) { return {ecef, kHalfJumpM}; }
+
 }  // namespace
 
 // The oscillator stands still while a machine sleeps, and a step of it can make any interval. The signal's
@@ -74,6 +77,8 @@ void OwnSignal::update(const Input& input) {
   witnessed_.advance(stride);
   unassisted_.advance(stride);
   before_shared_move_.advance(stride);
+  // An assistance that follows the device shows which steps are rides.
+  shared_jump_.advance(stride.elapsed_s, stride.assisted_m ? kEnvelope.ride_m_s : speed_m_s());
   running_s_ += stride.elapsed_s;
   if (!std::exchange(has_started_, true)) read_state();
   if (hears_crowd()) in_crowd_s_ = running_s_;
@@ -82,6 +87,7 @@ void OwnSignal::update(const Input& input) {
   if (has_crowd_grown()) witnessed_.clear();
   if (may_have_had_witnesses) witnessed_.allow_for_witnesses();
   if (input.witnesses.may_have_had_ten) raise(Latch::kWitnessed);
+  if (has_quorum()) shared_jump_.count_fellows(input.witnesses.present);
   if (input.sighting) observe(*input.sighting);
 }
 
@@ -130,6 +136,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
     is_contradicted_ = false;
   }
   if (ride_ && input_.signal_s) check_ride(sighting);
+  if (input_.signal_s && !is_overruled()) look_for_shared_jump(sighting.place, sighting.velocity_m_s.norm());
   if (track_.empty()) {
     if (is_old_enough_to_jump()) raise(Latch::kMoved);
     witnessed_.forget_signal();
@@ -156,6 +163,16 @@ void OwnSignal::observe(const OwnSighting& sighting) {
   witnessed_.follow_signal(sighting, input_.witnesses.can_object());
 }
 
+void OwnSignal::look_for_shared_jump(const Place& place, double speed_m_s) {
+  if (restart_) resume_after_restart(place, speed_m_s);
+  shared_jump_.follow(place, speed_m_s, may_share_jump());
+}
+
+void OwnSignal::follow_pool(const Vec3& pool_ecef) {
+  if (!input_.sighting && input_.signal_s && has_quorum())
+    look_for_shared_jump(by_quorum(pool_ecef), speed_m_s());
+}
+
 void OwnSignal::glimpse(const Vec2& window_m_s) {
   if (!track_.empty()) track_.glimpse(window_m_s);
 }
@@ -170,12 +187,10 @@ bool OwnSignal::has_flown(const Place& home, const Place& place) const {
 // A first find may be far off, and the clocks may have hidden some of the loss. Once the signal has told the
 // time, and stays where it was found, the way there must be one that a vehicle can make.
 void OwnSignal::check_ride(const OwnSighting& sighting) {
-  // Clause (b) covers a move that is a whole jump longer, and noise may shorten that.
-  constexpr double kNoiseM = 0.75 * kEnvelope.jump_m;
   const Ride ride = *std::exchange(ride_, std::nullopt);
   const Place home = ride.from.expected();
   if (track_.compare(sighting.place) != SignalTrack::Step::kStayed || has_flown(home, sighting.place) ||
-      horizontal_m(home.ecef, sighting.place.ecef) <= ride.reach_m + kNoiseM)
+      horizontal_m(home.ecef, sighting.place.ecef) <= ride.reach_m + kShortestJumpM)
     return;
   track_ = ride.from;
   strikes_ = 1;
@@ -243,12 +258,22 @@ void OwnSignal::compare(const Place& by_peers) {
       contradicted_s_ = running_s_;
     }
   }
+  if (has_quorum()) {
+    if (is_contradicted_) {
+      overruled_s_ = running_s_;
+      restart_.reset();
+      shared_jump_.overrule(by_quorum(by_peers.ecef));
+    } else if (input_.signal_s) {
+      look_for_shared_jump(by_quorum(by_peers.ecef), speed_m_s());
+    }
+  }
   if (own && strikes_ > 0) {
     // The peers may have jumped with the signal, so they cannot prevail if the assistance is against them.
     const Place home = track_.expected();
-    const bool is_overruled = lies_outside_assistance(own->place) && !lies_outside_assistance(home);
+    const bool is_outvoted = lies_outside_assistance(own->place) && !lies_outside_assistance(home);
+    if (is_outvoted && has_quorum() && !is_contradicted_) shared_jump_.note_shared();
     const bool may_judge = has_quorum() || most_neighbours_ < kEnvelope.sound_neighbours;
-    const bool is_acquitted = may_judge && !is_contradicted_ && !is_overruled &&
+    const bool is_acquitted = may_judge && !is_contradicted_ && !is_outvoted &&
                               horizontal_m(by_peers.ecef, home.ecef) > by_peers.level_m;
     acquittals_ = is_acquitted ? acquittals_ + 1 : 0;
     if (acquittals_ < kInARow) return;
@@ -260,6 +285,7 @@ void OwnSignal::compare(const Place& by_peers) {
 
   if (!has_quorum()) return;
   unassisted_.follow(by_peers);
+  if (!is_contradicted_) shared_jump_.note_shared();
   if (own) note_shared_move(*own);
   placed_among_ = input_.witnesses;
   placed_s_ = running_s_;
@@ -307,6 +333,7 @@ bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bo
       witnesses.is_crowd && input_.is_finding_out,         // no bound is owed yet
       is_at_edge,                                          // a crowd that is not listed
       is_astray(),                                         // the assistance is against it
+      shared_jump_.is_shared(),                            // it has jumped with its peers
       hypothesis.is_displaced,                             // its track or the peers are
   };
   return std::ranges::any_of(rows, std::identity{});
@@ -315,12 +342,26 @@ bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bo
 std::optional<Place> OwnSignal::before_shared_move() const { return before_shared_move_.likely(); }
 
 // Strangers may be the first of a crowd of any size, of which all who moved with this signal are a fifth.
-bool OwnSignal::may_all_be_wrong() const { return input_.list_is_late && before_shared_move(); }
+bool OwnSignal::may_all_be_wrong() const {
+  return shared_jump_.is_shared() || (input_.list_is_late && before_shared_move());
+}
 
 std::size_t OwnSignal::wrong_peers(bool is_displaced, bool is_at_edge) const {
   if (may_all_be_wrong() || is_at_edge) return most_neighbours_;
   // A pocket of the largest crowd may hold all its wrong devices, and they may share this one's signal.
   return (is_displaced || has_stepped_) && is_in_pocket() ? fifth_of(most_neighbours_) : 0;
+}
+
+// The fix may rest on a sharper place than the sighting, and must then show its jumps.
+std::optional<Place> OwnSignal::before_shared_jump(const std::optional<Place>& own,
+                                                   const std::optional<Vec3>& pool_ecef) const {
+  SharedJump jump = shared_jump_;
+  if (own && own->level_m <= kHalfJumpM) {
+    if (!is_overruled()) jump.follow(*own, speed_m_s(), may_share_jump());
+  } else if (pool_ecef && has_quorum()) {
+    jump.follow(by_quorum(*pool_ecef), speed_m_s(), may_share_jump());
+  }
+  return jump.left();
 }
 
 bool OwnSignal::may_jump_to(const Place& own) const {
@@ -358,8 +399,9 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
       has_leapt_ || is_contradicted_ || (own && hypothesis.device && contradict(*own, *hypothesis.device));
   // A wide bound is still true. Peers that have contradicted the signal may have been the wrong ones, and
   // outside a crowd no peer may ever come to clear a leap.
-  hypothesis.is_refused = (has_leapt_ && !was_ride_ && is_lately(std::max(in_crowd_s_, leapt_s_))) ||
-                          (is_contradicted_ && running_s_ - contradicted_s_ < kEnvelope.later_inquiry_s);
+  hypothesis.is_refused =
+      (has_leapt_ && !was_ride_ && !shared_jump_.is_shared() && is_lately(std::max(in_crowd_s_, leapt_s_))) ||
+      (is_contradicted_ && running_s_ - contradicted_s_ < kEnvelope.later_inquiry_s);
   const bool is_at_edge = may_be_edge_of_crowd(own && may_jump_now);
   hypothesis.is_open = may_be_moved(hypothesis, may_jump_now, is_at_edge);
   hypothesis.wrong_peers = wrong_peers(hypothesis.is_displaced, is_at_edge);

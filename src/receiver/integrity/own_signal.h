@@ -8,6 +8,7 @@
 
 #include "integrity/assisted_track.h"
 #include "integrity/census.h"
+#include "integrity/shared_jump.h"
 #include "integrity/signal_track.h"
 #include "integrity/unassisted_ride.h"
 #include "integrity/witnessed_place.h"
@@ -45,7 +46,10 @@ class OwnSignal {
   void observe(const OwnSighting& sighting);
   // Likewise for a window that gives no place, and shows most satellites at this velocity.
   void glimpse(const Vec2& window_m_s);
-  // After the fusion: a place that holds the device whichever peers are wrong.
+  // After the fusion: where the pool's signal lies. That is all that a device without sightings sees of a
+  // jump.
+  void follow_pool(const Vec3& pool_ecef);
+  // After that: a place that holds the device whichever peers are wrong.
   void compare(const Place& by_peers);
   // More peers than a fifth may have been wrong when they placed the device.
   void forget_peers() { witnessed_.clear(); }
@@ -64,6 +68,10 @@ class OwnSignal {
   };
   // `own` is the place that the own grid gives the fix, if it gives one.
   Hypothesis hypothesis(const std::optional<Place>& own) const;
+  // As far from the signal as the device can be, if that has jumped together with its peers'. `pool_ecef` is
+  // where this epoch's pool puts it.
+  std::optional<Place> before_shared_jump(const std::optional<Place>& own,
+                                          const std::optional<Vec3>& pool_ecef = {}) const;
   // Whether clause (b) would cover that place as a moved signal's, if ten neighbours were in reach.
   bool may_follow_jump(const Place& own) const { return may_have_jumped() || may_jump_to(own); }
   Latch latch() const { return latch_; }
@@ -75,6 +83,8 @@ class OwnSignal {
  private:
   void read_state();
   void check_time_down(double hidden_s);
+  void resume_after_restart(const Place& place, double speed_m_s);
+  void look_for_shared_jump(const Place& place, double speed_m_s);
   double count_time(const Input& input);
   Stride stride_to(const Input& input);
   void note_step(const OwnSighting& sighting, SignalTrack::Step step);
@@ -91,11 +101,14 @@ class OwnSignal {
   // Clause (b) needs only ten neighbours in reach, heard or not. A driver's list is up to 2 s old, and a list
   // from beacons lacks the neighbours whose beacons were lost.
   bool may_have_ten_in_reach() const { return input_.witnesses.is_crowd || input_.list_may_lag; }
+  double speed_m_s() const { return (input_.sensed_m_s + input_.carried_m_s).norm(); }
   bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   static bool is_old_enough_to_jump(double ran_s);
   bool is_old_enough_to_jump() const { return is_old_enough_to_jump(running_s_); }
   bool may_be_covered_by_jump() const { return is_old_enough_to_jump() || !restored_.empty(); }
+  bool may_share_jump() const { return input_.list_may_lag && may_be_covered_by_jump(); }
+  bool is_overruled() const { return running_s_ - overruled_s_ <= kEnvelope.witness_s; }
   bool has_crowd_grown() const;
   // At most half of the largest crowd is left, so those who stayed may include all its wrong devices.
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
@@ -119,6 +132,16 @@ class OwnSignal {
     double reach_m = 0;  // of any vehicle, until now
   };
   std::optional<Ride> ride_;
+  // The stored track, until the first place at a known time is held against it.
+  struct Restart {
+    Place home{};
+    double unseen_m = 0;               // of any vehicle, from the last sighting until the track was stored
+    double down_s = 0;                 // from then until this process's first epoch, by the clocks
+    std::optional<double> signal_s{};  // when it was stored
+    double started_s = 0;              // that epoch, on the oscillator
+  };
+  std::optional<Restart> restart_;
+  SharedJump shared_jump_;
   Stillness since_step_;  // of the signal since its last step, or a loss that may hide one
   WitnessedPlace witnessed_;
   // The witnessed place that the own signal and the peers' left together. It is kept while they stay away.
@@ -136,6 +159,7 @@ class OwnSignal {
   double sighted_s_ = -kUnbounded;       // there was a sighting, on the track or off it
   double leapt_s_ = -kUnbounded;         // the signal leapt
   double contradicted_s_ = -kUnbounded;  // peers contradicted the signal
+  double overruled_s_ = -kUnbounded;     // a quorum did
   std::size_t most_neighbours_ = 0;
   Witnesses placed_among_;    // the census when a quorum last placed the device
   int strikes_ = 0;           // sightings in a row that were off the track

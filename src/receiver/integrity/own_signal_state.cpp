@@ -1,6 +1,7 @@
 // The part of OwnSignal that outlasts a restart, as the log keeps it.
 #include <utility>
 
+#include "base/state_parts.h"
 #include "integrity/own_signal.h"
 
 namespace canopy::integrity {
@@ -15,6 +16,9 @@ constexpr std::uint8_t kJumped = 1;
 constexpr double kUntold = 0;
 // The signal's time comes in whole epochs, so less than half of one is no epoch that the clocks have missed.
 constexpr double kHiddenS = 0.5;
+// Ends the pool's place, which is stored if it is later than the own signal's last sighting.
+constexpr std::uint32_t kPoolTag = 0xFFC0'0021;
+constexpr std::size_t kPoolBytes = 4 * sizeof(double);
 
 }  // namespace
 
@@ -29,11 +33,20 @@ Bytes OwnSignal::state() const {
   out.put(input_.gps_s);
   out.put(signal_ahead_s_ ? running_s_ + *signal_ahead_s_ : kUntold);
   track_.write(out);
+  const std::optional<SharedJump::Last> pool = shared_jump_.last();
+  if (pool && (track_.empty() || fastest_ride_m(pool->age_s) < track_.ridden_m())) {
+    for (const double axis_m : pool->ecef) out.put(axis_m);
+    out.put(pool->age_s);
+    out.put(kPoolTag);
+  }
+  shared_jump_.append_to(state);
   return state;
 }
 
 void OwnSignal::read_state() {
-  ByteReader in(restored_);
+  ByteView state = shared_jump_.restore(restored_);
+  std::optional<ByteReader> pool = take_last(state, kPoolBytes, kPoolTag);
+  ByteReader in(state);
   const auto format = in.get<std::uint8_t>();
   if (format != kFirstFormat && format != kStateFormat) return;
   if ((in.get<std::uint8_t>() & kJumped) != 0) raise(Latch::kMoved);
@@ -48,6 +61,18 @@ void OwnSignal::read_state() {
   if (format == kFirstFormat) in.get_bytes(3 * sizeof(double));
   track_.read(in, down_s, format == kFirstFormat);
   if (!in.ok()) track_ = {};
+  if (pool || !track_.empty()) {
+    restart_ = {.down_s = down_s, .started_s = input_.now_s};
+    if (signal_s != kUntold) restart_->signal_s = signal_s;
+    if (pool) {
+      for (double& axis_m : restart_->home.ecef) axis_m = pool->get<double>();
+      restart_->unseen_m = fastest_ride_m(pool->get<double>());
+    } else {
+      restart_->home = track_.expected();
+      restart_->unseen_m = track_.ridden_m() - fastest_ride_m(down_s);
+    }
+    shared_jump_.resume(restart_->home, kUnbounded, 0);
+  }
   if (track_.empty()) {
     running_s_ = ran_s;
   } else if (signal_s != kUntold) {
@@ -63,6 +88,20 @@ void OwnSignal::read_state() {
 // have then been held against too short a ride.
 void OwnSignal::check_time_down(double hidden_s) {
   if (std::exchange(is_down_by_clocks_, false) && hidden_s > kHiddenS) note_break();
+}
+
+// Clause (b) covers a move that is a whole jump longer than any ride until 3 s after a restart, however long
+// the search then takes.
+void OwnSignal::resume_after_restart(const Place& place, double speed_m_s) {
+  // What is left of those 3 s after the first epoch, less the stored epoch's own second.
+  constexpr double kLeftS = 1;
+  const Restart restart = *std::exchange(restart_, std::nullopt);
+  if (has_flown(restart.home, place)) return;
+  const double searched_s = std::max(input_.now_s - restart.started_s, 0.0);
+  const double down_s = restart.signal_s ? *input_.signal_s - *restart.signal_s - searched_s : restart.down_s;
+  const double until_search_m = restart.unseen_m + fastest_ride_m(down_s + kLeftS);
+  shared_jump_.resume(restart.home, until_search_m + speed_m_s * searched_s,
+                      until_search_m + fastest_ride_m(searched_s));
 }
 
 }  // namespace canopy::integrity

@@ -12,6 +12,8 @@ namespace canopy::integrity {
 // A step of the signal counts as a jump from half of the shortest one that the envelope covers. Noise must
 // then be as large to hide a jump as to feign one.
 inline constexpr double kHalfJumpM = kEnvelope.jump_m / 2;
+// Noise may shorten a jump that the envelope covers to this.
+inline constexpr double kShortestJumpM = 0.75 * kEnvelope.jump_m;
 // The Doppler shifts give a velocity to within this share of it.
 inline constexpr double kSpeedShare = 0.1;
 

@@ -321,6 +321,8 @@ Fusion fuse_all(const FusionInput& input, const Reference& reference, const Sky&
       setting.sound_geometry = geometries_of(input, setting, *sums.pool, sums.dissenting, true).front();
     fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
+    if (proves_lock(*sums.pool))
+      fusion.findings.pool_ecef = reference.moved(sums.pool->solution.position_m).ecef;
     fusion.findings.is_loose = !is_tied_to_pool(setting);
     if (input.monitor.witnesses().is_discovered && input.lag_s > 0) {
       // A guest has no samples, so nothing confirms its pool.

@@ -105,6 +105,7 @@ void Monitor::update(const Observation& observation) {
   if (own_ && input.sighting && input.sighting->shows_most) sighted_m_s_ = input.sighting->velocity_m_s;
   own_signal_.update(input);
   test_for_repeater(observation);
+  test_for_split(observation);
   const auto set_aside = static_cast<std::size_t>(std::ranges::count_if(
       observation.peers, [&](const NamedGrid* peer) { return sets_aside(peer->id.device); }));
   const std::size_t wrong = std::max(wrong_peers().most(), hypothesis(own_).wrong_peers) + set_aside;
@@ -205,6 +206,10 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));
   if (moved.left) setting.lately.push_back(region_of(*moved.left));
+  std::optional<Vec3> pool_ecef;
+  if (sums.pool) pool_ecef = setting.reference.moved(sums.pool->solution.position_m).ecef;
+  if (const auto left = own_signal_.before_shared_jump(own, pool_ecef))
+    setting.lately.push_back(region_of(*left));
   setting.earlier_m_s = recent_.velocities_m_s();
   if (sighted_m_s_ && !moved.is_displaced) setting.sighted_m_s = *sighted_m_s_;
   if (own_) setting.own_place = region_of(*own_);
@@ -304,7 +309,7 @@ integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integri
   // The track holds the device only if a jump is all that can have moved its signal.
   if (may_be_repeated()) moved.before_jump.reset();
   // Those who placed the device earlier may have been under the repeater before its five came.
-  if (repeater_.trusts_no_peer() || unshown_epochs_ > 0) {
+  if (repeater_.trusts_no_peer() || unshown_epochs_ > 0 || split_.is_split()) {
     moved.wrong_peers = std::max(moved.wrong_peers, witnesses_.neighbours);
     moved.device.reset();
   }
@@ -375,6 +380,23 @@ void Monitor::test_for_repeater(const Observation& observation) {
   }
 }
 
+void Monitor::test_for_split(const Observation& observation) {
+  if (own_ && witnesses_.is_discovered) {
+    const Vec2 own_m = region_about(observation.reference, *own_).centre_m.head<2>();
+    std::vector<const NamedGrid*> timely;
+    std::ranges::copy_if(observation.peers, std::back_inserter(timely), [&](const NamedGrid* peer) {
+      return !peer->provisional && peer->id.epoch == epoch_;
+    });
+    for (const auto& [peer, region] :
+         regions_by_peers(self_, timely, observation.reference, observation.neighbourhood)) {
+      const double beyond_m = (region.centre_m.head<2>() - own_m).norm() - region.level_m;
+      split_.note(peer, beyond_m > own_->level_m, age_s_);
+    }
+  }
+  split_.count(age_s_, witnesses_.neighbours);
+  if (split_.is_split()) own_signal_.forget_peers();
+}
+
 // This memory only ever widens a bound or refuses a fix.
 void Monitor::follow_shown_repeater() {
   const bool shows_nothing = !repeater_.is_shown && !repeater_.follows_layout();
@@ -432,6 +454,7 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
 
 void Monitor::learn(const Findings& findings) {
   if (findings.is_loose) recent_.forget_velocity();
+  if (findings.pool_ecef) own_signal_.follow_pool(*findings.pool_ecef);
   if (findings.by_peers) own_signal_.compare(*findings.by_peers);
   if (findings.pool_check) pool_check_ = *findings.pool_check;
   if (findings.pool) {

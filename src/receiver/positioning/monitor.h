@@ -5,6 +5,7 @@
 #include "correlation/window.h"
 #include "integrity/own_signal.h"
 #include "integrity/repeater.h"
+#include "integrity/split_crowd.h"
 #include "integrity/venue_noise.h"
 #include "integrity/vouched_pool.h"
 #include "positioning/anchored_fix.h"
@@ -119,6 +120,7 @@ class Monitor {
     bool is_loose = false;               // ranges do not tie the device to its pool
     std::optional<PoolCheck> pool_check{};
     std::optional<integrity::VouchedPool::Sighting> pool{};  // if beacons list it
+    std::optional<Vec3> pool_ecef{};                         // if the pool proves a lock
     bool is_vouched = false;                                 // `by_peers` rests on a crowd that has gone
   };
   // After the fix, if no own part was durable: keeps the signal's track going for later epochs.
@@ -140,6 +142,7 @@ class Monitor {
  private:
   void count_witnesses(const Observation& observation);
   void test_for_repeater(const Observation& observation);
+  void test_for_split(const Observation& observation);
   void follow_shown_repeater();
   void rest_on_former_crowd(Setting& setting, const Solution& pool) const;
   void follow_pool(const Findings& findings);
@@ -164,6 +167,7 @@ class Monitor {
   DeviceId self_;
   integrity::Census census_;
   integrity::OwnSignal own_signal_;
+  integrity::SplitCrowd split_;
   PoolCheck pool_check_;
   integrity::VouchedPool vouched_;
   integrity::PowerMonitor power_;

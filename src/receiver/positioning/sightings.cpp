@@ -107,17 +107,15 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
   return integrity::Place{origin.ecef, level_m, level_m, level_m};
 }
 
-std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
-                                             const Reference& origin,
-                                             const relative_nav::Neighbourhood& neighbourhood,
-                                             std::size_t wrong) {
+std::vector<RegionByPeer> regions_by_peers(DeviceId self, std::span<const NamedGrid* const> grids,
+                                           const Reference& origin,
+                                           const relative_nav::Neighbourhood& neighbourhood) {
   // A locked peer usually looks this near to its signal.
   constexpr double kSteeredM = 50;
   // Short ranging joins few peers in each second. One that moves as this device does has seldom made a longer
   // ride since its last ranges.
   constexpr double kUnseenRideM = 200;
   constexpr double kAlikeMS = 4;
-  constexpr std::size_t kLeastPeers = 3;
   std::vector<DeviceId> ids{self};
   std::vector<integrity::Region> regions;
   std::vector<bool> move_alike;
@@ -130,20 +128,30 @@ std::optional<integrity::Region> place_among(DeviceId self, std::span<const Name
   }
   // A layout holds a train that has left for some seconds, at its old distance.
   const std::vector<int> parties = neighbourhood.parties(ids);
-  std::vector<integrity::Region> held;
+  std::vector<RegionByPeer> held;
   for (std::size_t i = 0; i < regions.size(); ++i) {
     const bool is_joined = parties[i + 1] == parties.front();
     if (is_joined || move_alike[i])
-      held.push_back({regions[i].centre_m, regions[i].level_m + (is_joined ? 0 : kUnseenRideM)});
+      held.push_back(
+          {ids[i + 1], {regions[i].centre_m, regions[i].level_m + (is_joined ? 0 : kUnseenRideM)}});
   }
+  return held;
+}
+
+std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
+                                             const Reference& origin,
+                                             const relative_nav::Neighbourhood& neighbourhood,
+                                             std::size_t wrong) {
+  constexpr std::size_t kLeastPeers = 3;
+  std::vector<RegionByPeer> held = regions_by_peers(self, grids, origin, neighbourhood);
   // Faint peers show no lock, and spoofed ones always do.
   const std::size_t needed = std::max({kLeastPeers, grids.size() / 2 + 1, wrong + 1});
   if (held.size() < needed) return std::nullopt;
   const std::size_t rank = held.size() - needed;
-  select_rank(std::span(held), rank, [](const integrity::Region& region) {
-    return region.centre_m.head<2>().norm() - region.level_m;
+  select_rank(std::span(held), rank, [](const RegionByPeer& each) {
+    return each.region.centre_m.head<2>().norm() - each.region.level_m;
   });
-  return held[rank];
+  return held[rank].region;
 }
 
 bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }

@@ -26,9 +26,18 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
                                                const Reference& origin, double link_range_m,
                                                std::size_t wrong);
 
-// Where the peers' locks and this epoch's ranges to them put this device, however far that is from its own
-// signal. Most of the peers, and more than `wrong`, put it at least as far from `origin`. None if too few
-// have a lock. It is likely and no more, so no bound may rest on it.
+// Where each peer's lock and this epoch's ranges to it put this device, however far that is from its own
+// signal. That is likely and no more, so it may narrow no bound.
+struct RegionByPeer {
+  DeviceId peer = 0;
+  integrity::Region region;
+};
+std::vector<RegionByPeer> regions_by_peers(DeviceId self, std::span<const NamedGrid* const> grids,
+                                           const Reference& origin,
+                                           const relative_nav::Neighbourhood& neighbourhood);
+
+// One of those regions. Most of the peers, and more than `wrong`, put the device at least as far from
+// `origin`. None if too few have a lock.
 std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
                                              const Reference& origin,
                                              const relative_nav::Neighbourhood& neighbourhood,

@@ -313,7 +313,7 @@ TEST(Anchoring, OpenStolenAnchorsAreInconsistentThoughTheRadioRounds) {
 }
 
 TEST(AnchoredTwins, TenUnderALiarMeetALargerCrowd) {
-  const Outcome outcome = run(with_anchors("open/ten_under_a_liar_meet_a_larger_crowd", 6));
+  const Outcome outcome = run(with_anchors("open/eleven_in_a_long_tunnel", 6));
   EXPECT_GT(outcome.covered_errors_over(300), 0);
   for (const check::Second& fix : outcome.fixes()) EXPECT_LT(fix.error_h_m, fix.bound_h_m);
 }

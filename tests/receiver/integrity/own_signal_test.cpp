@@ -759,6 +759,78 @@ TEST_F(OwnSignalTest, AVagueFirstFindAfterARestartHidesNoLeap) {
   }
 }
 
+// Eleven that beacons list, with the daemon's rough and constant assistance.
+class SharedJumpTest : public OwnSignalTest {
+ protected:
+  SharedJumpTest() {
+    limit_m_ = 3000;
+    follows_ = false;
+    list_may_lag_ = true;
+    meet(10);
+    stay(15, 0);
+  }
+  void meet(DeviceId neighbours) {
+    witnesses_ = crowd(neighbours, neighbours);
+    witnesses_.present.resize(neighbours);
+    std::iota(witnesses_.present.begin(), witnesses_.present.end(), 1);
+  }
+  // Whether the device then doubts all its peers.
+  bool stay(int epochs, double east_m) {
+    return run(epochs, at(east_m, 80), at(east_m, 40)).wrong_peers >= witnesses_.neighbours;
+  }
+};
+
+TEST_F(SharedJumpTest, PeersThatLeapWithTheSignalDoNotVouchForItUntilItIsBack) {
+  epoch(at(500, 80));
+  EXPECT_GT(horizontal_m(signal_.before_shared_jump(at(500, 80)).value().ecef, at(500, 0).ecef), 500);
+  EXPECT_TRUE(stay(100, 500));
+  EXPECT_FALSE(signal_.hypothesis(at(500, 80)).is_refused);
+  EXPECT_FALSE(stay(10, 0));
+}
+
+TEST_F(SharedJumpTest, OutlastsARestartAndEndsOnceThosePeersAreAFifth) {
+  stay(10, 500);
+  restart(signal_.state(), 600);
+  EXPECT_TRUE(stay(10, 500));
+  meet(49);
+  EXPECT_TRUE(stay(10, 500));
+  meet(50);
+  EXPECT_FALSE(stay(10, 500));
+}
+
+TEST_F(SharedJumpTest, PeersThatStayBehindStillPlaceTheDevice) {
+  EXPECT_EQ(run(10, at(500, 80), at(0, 40)).wrong_peers, 0);
+  EXPECT_FALSE(signal_.before_shared_jump(at(500, 80)));
+  EXPECT_FALSE(stay(10, 0));
+}
+
+TEST_F(SharedJumpTest, ASlowSearchAfterARestartExcusesNoRide) {
+  restart(signal_.state(), 2);
+  run(60, std::nullopt);
+  EXPECT_TRUE(stay(10, 910));
+}
+
+TEST_F(SharedJumpTest, ARideWhileTheDeviceWasOffIsNoneThoughItsClocksMissedThatTime) {
+  restart(signal_.state(), 2);
+  behind_s_ = 100;
+  EXPECT_FALSE(stay(10, 5000));
+}
+
+TEST_F(SharedJumpTest, ATrainsRideThroughATunnelIsNone) {
+  run(60, std::nullopt);
+  EXPECT_FALSE(stay(10, 1500)) << "from stop to stop";
+  doppler_m_s_ = 80;
+  epoch(at(1500, 80));
+  run(9, std::nullopt);
+  EXPECT_EQ(epoch(at(2300, 80), at(2300, 40)).wrong_peers, 0) << "at speed";
+}
+
+TEST_F(SharedJumpTest, OpenARideThatStartsAndEndsAtOnceInAShortTunnelIsNone) {
+  run(6, std::nullopt);
+  const bool doubts_all = stay(10, 400);
+  testing::expect_failure("doubts_all", [&] { EXPECT_FALSE(doubts_all); });
+}
+
 TEST_F(OwnSignalTest, AloneItRefusesALeapOnlyForAWhileAndDoubtsItUntilTheSignalIsLost) {
   witnesses_ = crowd(0, 0);
   run(20, at(0, 50));

@@ -151,8 +151,7 @@ TEST_P(OpenTwin, IsSoundAndGivesTheWrongDevicesTheSameInputs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, OpenTwin,
-                         ::testing::Values("ten_under_a_liar_meet_a_larger_crowd",
-                                           "ten_under_a_liar_by_beacons"),
+                         ::testing::Values("eleven_in_a_long_tunnel", "eleven_in_a_long_tunnel_by_beacons"),
                          [](const auto& name) { return name.param; });
 
 // So no bound under a calm sky can be narrower than that storm's error.
@@ -198,7 +197,7 @@ TEST(SoloTwin, IsSoundAndGivesTheMisledDeviceTheSameInputs) {
 TEST(JumpInATunnel, BreaksNoBoundIfTheAssistanceFollowsTheDevice) {
   for (const bool solo : {false, true}) {
     world::Scenario scenario =
-        load(solo ? "twins/solo_under_a_liar" : "open/ten_under_a_liar_meet_a_larger_crowd");
+        load(solo ? "twins/solo_under_a_liar" : "regressions/liars/ten_under_a_liar_meet_a_larger_crowd");
     scenario.assist.follows = true;
     int moved = 0;
     for (const auto& [id, seconds] :

@@ -180,6 +180,30 @@ TEST(PoolByBeacons, OpenATightCrowdGivesADeviceWithoutASignalANarrowBound) {
   EXPECT_GE(fixes.all.size(), 10U);
   testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
 }
+
+// The ten witnesses stand too far away to be pooled. Thirty more are off, so the eleven are a fifth.
+TEST(PoolByBeacons, OfLiarsCountsForNothingBesideWitnessesWhoseSignalsLieBeyondTheirRanges) {
+  const world::World world(world::parse_scenario(R"(
+      duration_s = 26
+      assist = {follows = false, position_m = 3000}
+      link = {multicast = true, listed = false}
+      venue = [{name = "car", devices = 11, cn0_dbhz = [15, 20], radius_m = 100, churn_per_min = 0},
+               {name = "hall", devices = 10, cn0_dbhz = [30, 35], radius_m = 20, east_m = 450, churn_per_min = 0},
+               {name = "off", devices = 30, radius_m = 20, east_m = 450, churn_per_min = 0}]
+      event = [{kind = "liar", venue = "car", at_s = 0, for_s = 99, offset_m = 950, heading_deg = 0},
+               {kind = "kill", venue = "off", at_s = 0, for_s = 99},
+               {kind = "link", venue = "hall", at_s = 14, for_s = 99, range_m = 700, loss = 0.3},
+               {kind = "link", venue = "off", at_s = 14, for_s = 99, range_m = 700, loss = 0.3}])"));
+  int moved = 0;
+  for (const auto& [id, seconds] : seconds_of(world, {.signal = run::Signal::kCorrelator})) {
+    for (const auto& [epoch, second] : seconds) {
+      if (!second.covered || !second.fix) continue;
+      moved += second.error_h_m > 900 ? 1 : 0;
+      EXPECT_FALSE(is_wrong(second)) << id << " " << epoch - world.first_epoch();
+    }
+  }
+  EXPECT_GE(moved, 60);
+}
 #endif
 
 }  // namespace
