@@ -12,9 +12,6 @@ constexpr double kStepSigmas = 3;
 constexpr double kMostStrayM = 30;
 // The share of its stray by which a sighting moves the track.
 constexpr double kGain = 0.25;
-// The Doppler shifts and the motion sensors may miss this speed for any time, and this share of a ride's.
-constexpr double kDriftMS = 0.1;
-constexpr double kDriftShare = 0.02;
 // In a longer time off the track, a ride can hide a jump that the envelope covers.
 constexpr double kLongestGapS = kEnvelope.jump_m / kEnvelope.ride_m_s + 0.5;
 
@@ -33,21 +30,16 @@ std::optional<Vec3> VouchedPool::stray_m(const Sighting& sighting) const {
 
 std::optional<VouchedPool::Levels> VouchedPool::levels(const Sighting& sighting, std::size_t wrong) const {
   auto vouched = by_wrong_.lower_bound(wrong);
-  if (vouched == by_wrong_.end() || !stray_m(sighting)) return std::nullopt;
+  const std::optional<Vec3> apart_m = stray_m(sighting);
+  if (vouched == by_wrong_.end() || !apart_m) return std::nullopt;
+  const Vec2 crept_m = creep_m_ + to_enu(sighting.ecef, *apart_m).head<2>();
   Levels least;
   for (; vouched != by_wrong_.end(); ++vouched) {
-    least = {std::min(least.level_m, vouched->second.level_m),
-             std::min(least.vertical_m, vouched->second.vertical_m)};
+    const auto& [levels, creep_m] = vouched->second;
+    least = {std::min(least.level_m, levels.level_m + (crept_m - creep_m).norm()),
+             std::min(least.vertical_m, levels.vertical_m)};
   }
   return least;
-}
-
-// The track follows steps that are too small to tell from noise. But noise comes back, and those add up.
-void VouchedPool::add_creep(const Vec2& step_m, double passed_s) {
-  creep_m_ += step_m;
-  const double drift_m = (kDriftMS + kDriftShare * track_->velocity_m_s.norm()) * passed_s;
-  creep_m_ -= std::min(drift_m, creep_m_.norm()) * creep_m_.normalized();
-  if (creep_m_.norm() > kMostStrayM) take_back();
 }
 
 void VouchedPool::follow(const Sighting& sighting) {
@@ -55,7 +47,8 @@ void VouchedPool::follow(const Sighting& sighting) {
     by_wrong_.clear();
     track_ = sighting;
   } else if (const std::optional<Vec3> apart_m = stray_m(sighting)) {
-    add_creep(kGain * to_enu(sighting.ecef, *apart_m).head<2>(), sighting.at_s - track_->at_s);
+    // The track follows steps that are too small to tell from noise. But noise comes back, and those add up.
+    creep_m_ += kGain * to_enu(sighting.ecef, *apart_m).head<2>();
     track_ = sighting;
     track_->ecef -= (1 - kGain) * *apart_m;
   }
@@ -71,9 +64,11 @@ void VouchedPool::compare(const Sighting& pool, const Levels& levels, const Plac
 
 void VouchedPool::vouch(const Sighting& sighting, std::size_t wrong, const Levels& levels) {
   if (!track_ || track_->at_s != sighting.at_s || apart_in_a_row_ > 0) return;
-  creep_m_.setZero();
-  Levels& least = by_wrong_[wrong];
-  least = {std::min(least.level_m, levels.level_m), std::min(least.vertical_m, levels.vertical_m)};
+  Credit& credit = by_wrong_[wrong];
+  credit.levels.vertical_m = std::min(credit.levels.vertical_m, levels.vertical_m);
+  if (levels.level_m > credit.levels.level_m + (creep_m_ - credit.creep_m).norm()) return;
+  credit.levels.level_m = levels.level_m;
+  credit.creep_m = creep_m_;
 }
 
 }  // namespace canopy::integrity

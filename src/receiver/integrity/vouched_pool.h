@@ -28,6 +28,7 @@ class VouchedPool {
   };
 
   // The narrowest levels that this pool has had beside so many wrong neighbours, unless it has stepped since.
+  // They grow as far as it has crept.
   std::optional<Levels> levels(const Sighting& sighting, std::size_t wrong) const;
 
   // Ends an epoch.
@@ -40,14 +41,18 @@ class VouchedPool {
   void vouch(const Sighting& sighting, std::size_t wrong, const Levels& levels);
 
  private:
+  struct Credit {
+    Levels levels;
+    Vec2 creep_m = Vec2::Zero();  // when it was given
+  };
+
   bool has_lapsed(double at_s) const;
   // From where the track expects it. Nothing if that is a step.
   std::optional<Vec3> stray_m(const Sighting& sighting) const;
-  void add_creep(const Vec2& step_m, double passed_s);
 
   std::optional<Sighting> track_;
-  Vec2 creep_m_ = Vec2::Zero();  // of the track since a crowd last vouched, beyond what drift explains
-  std::map<std::size_t, Levels> by_wrong_;
+  Vec2 creep_m_ = Vec2::Zero();  // the sum of the steps of the track that no Doppler shift showed
+  std::map<std::size_t, Credit> by_wrong_;
   int apart_in_a_row_ = 0;  // comparisons
 };
 

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/expected_failure.h"
-
 namespace canopy::integrity {
 namespace {
 
@@ -22,8 +20,9 @@ VouchedPool vouched(double east_m_s = 0) {
 }
 
 TEST(VouchedPool, HasOnlyTheLevelsOfACrowdThatWasLargeEnough) {
-  EXPECT_EQ(vouched().levels(at(1, 5), 15).value().level_m, 40);
-  EXPECT_EQ(vouched().levels(at(1, 5), 16).value().level_m, 150);
+  EXPECT_EQ(vouched().levels(at(1, 0), 15).value().level_m, 40);
+  EXPECT_EQ(vouched().levels(at(1, 0), 16).value().level_m, 150);
+  EXPECT_NEAR(vouched().levels(at(1, 5), 15).value().level_m, 45, 0.01);
   EXPECT_FALSE(vouched().levels(at(1, 5), 21));
 }
 
@@ -44,16 +43,21 @@ TEST(VouchedPool, EndsForGoodWithAStepButNotWithOneStrayPlace) {
   }
 }
 
-// How far a pool that shows no motion can creep at this speed, within 2,000 s, and keep its credit.
-double crept_m(double speed_m_s) {
-  VouchedPool pool = vouched();
-  int second = 1;
-  for (; second < 2000 && pool.levels(at(second, speed_m_s * second), 15); ++second)
-    pool.follow(at(second, speed_m_s * second));
-  return speed_m_s * second;
+// How far a pool can creep at this speed within 2,000 s, beyond its Doppler shifts and the growth of its
+// level.
+double crept_m(double speed_m_s, double ride_m_s = 0) {
+  VouchedPool pool = vouched(ride_m_s);
+  double most_m = 0;
+  for (int second = 1; second < 2000; ++second) {
+    const VouchedPool::Sighting sighting = at(second, (speed_m_s + ride_m_s) * second, ride_m_s);
+    const std::optional<VouchedPool::Levels> levels = pool.levels(sighting, 15);
+    most_m = std::max(most_m, speed_m_s * second - (levels.value_or(VouchedPool::Levels{}).level_m - 40));
+    pool.follow(sighting);
+  }
+  return most_m;
 }
 
-TEST(VouchedPool, EndsOnceSmallStepsAddUp) {
+TEST(VouchedPool, WidensOnceSmallStepsAddUp) {
   for (const double speed_m_s : {0.5, 1.0, 3.5}) EXPECT_LT(crept_m(speed_m_s), 50) << speed_m_s;
 }
 
@@ -63,8 +67,20 @@ TEST(VouchedPool, LastsThroughStepsThatComeBack) {
   EXPECT_TRUE(pool.levels(at(1000, 0), 15));
 }
 
-TEST(VouchedPool, OpenEndsOnceTheSlowestStepsAddUp) {
-  testing::expect_failure("crept_m", [] { EXPECT_LT(crept_m(0.1), 50); });
+TEST(VouchedPool, WidensOnceTheSlowestStepsAddUp) {
+  EXPECT_LT(crept_m(0.1), 50);
+  EXPECT_LT(crept_m(0.3, 15), 50);
+}
+
+TEST(VouchedPool, CountsItsCreepFromTheCrowdWhoseLevelItTakes) {
+  VouchedPool pool = vouched();
+  for (int second = 1; second <= 200; ++second) {
+    pool.follow(at(second, second));
+    pool.vouch(at(second, second), 15, {1000, 1000});
+  }
+  EXPECT_GT(pool.levels(at(200, 200), 15).value().level_m, 200);
+  pool.vouch(at(200, 200), 15, {45, 50});
+  EXPECT_LT(pool.levels(at(200, 200), 15).value().level_m, 50);
 }
 
 const Place kOwnBeside{at(0, 70).ecef, 60, 100};
