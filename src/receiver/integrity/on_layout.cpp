@@ -1,6 +1,7 @@
 #include "integrity/on_layout.h"
 
 #include "base/statistics.h"
+#include "integrity/protection_level.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
@@ -20,12 +21,22 @@ double sigma_m(const Observed& device, const SignalPlace& place) {
   return std::hypot(place.sigma_m, device.ranged.layout_sigma_m);
 }
 
-// Whether the places by GPS are drawn together. If a share of the devices has one antenna's signal, the slope
-// of their places over their fitted places falls from 1 by about that share. Pilots can hide that for some
-// seconds, and one device's place by GPS is too noisy to show it.
-bool are_drawn_together(const LayoutFit& fit, const Group& devices) {
-  constexpr double kLeastSlope = 0.9;  // blocked paths stretch a layout
-  constexpr double kSigmas = 3;
+// Of the places by GPS over their fitted places. If a share of the devices has one antenna's signal, it falls
+// from 1 by about that share. Pilots can hide that for some seconds, and one device's place by GPS is too
+// noisy to show it.
+struct Slope {
+  static constexpr double kSigmas = 3;
+  double value = 0;
+  double sigma = kUnbounded;
+
+  bool is_drawn_together() const {
+    constexpr double kLeast = 0.9;  // blocked paths stretch a layout
+    return value < kLeast - kSigmas * sigma;
+  }
+  bool is_spread() const { return value > kSigmas * sigma; }
+};
+
+Slope slope_by_gps(const LayoutFit& fit, const Group& devices) {
   double weights = 0;
   PlacePair sum;
   double products = 0;
@@ -39,11 +50,11 @@ bool are_drawn_together(const LayoutFit& fit, const Group& devices) {
     products += weight * device->by_gps->position_m.dot(fitted_m);
     squares += weight * fitted_m.squaredNorm();
   }
-  if (weights == 0) return false;
+  if (weights == 0) return {};
   // The slope is `products` over `squares`, and its variance is the inverse of `squares`.
   products -= sum.signal_m.dot(sum.layout_m) / weights;
   squares -= sum.layout_m.squaredNorm() / weights;
-  return squares > 1 && products < kLeastSlope * squares - kSigmas * std::sqrt(squares);
+  return squares > 1 ? Slope{products / squares, 1 / std::sqrt(squares)} : Slope{};
 }
 
 }  // namespace
@@ -77,11 +88,13 @@ std::optional<LayoutFit> prove_layout(const Group& sharp) {
   if (near_majority.size() < kLeastCompared) return std::nullopt;
   const LayoutFit fit = fit_layout(pairs_of(near_majority));
   const Group on_layout = those_on(fit, sharp);
-  // Noise can take the shape of a huddle, so two must stand apart.
+  // Side peaks can take the shape of a huddle, so two must stand apart unless GPS shows that shape too.
+  const Slope slope = slope_by_gps(fit, on_layout);
   const bool is_proven =
       on_layout.size() >= kLeastCompared && 2 * on_layout.size() > sharp.size() &&
       log_odds_of_sound(on_layout) >= least_log_odds(on_layout.size(), sharp.size(), kRareRisk) &&
-      has_clique(on_layout, 2, by_ranges<are_laid_apart>) && !are_drawn_together(fit, on_layout);
+      (slope.is_spread() || has_clique(on_layout, 2, by_ranges<are_laid_apart>)) &&
+      !slope.is_drawn_together();
   return is_proven ? std::optional(fit) : std::nullopt;
 }
 
@@ -101,7 +114,7 @@ bool follow_together(const LayoutFit& fit, const Group& vague) {
   }
   const double from_one_place = squares - sum_m.squaredNorm() / weights;
   return static_cast<double>(vague.size() - 1) * std::log(from_one_place / misses) >= kLikelyOdds &&
-         !are_drawn_together(fit, vague);
+         !slope_by_gps(fit, vague).is_drawn_together();
 }
 
 }  // namespace canopy::integrity

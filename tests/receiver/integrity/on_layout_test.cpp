@@ -60,5 +60,26 @@ TEST(WeightedOdds, LetNoSharpFifthSpeakForTheRest) {
   EXPECT_LT((Carriage{.under_antenna = 16, .sound_sigma_m = 1}.share_cleared(weighted_log_odds)), 0.005);
 }
 
+// Sixteen devices on a grid of 36 m. The places by all satellites follow it, as side peaks can make them.
+bool proves_huddle(double slope_by_gps, double gps_sigma_m) {
+  std::vector<Observed> devices(16);
+  Group group;
+  for (int i = 0; Observed & device : devices) {
+    const std::div_t cell = std::div(i++, 4);
+    const Vec2 place_m = 12 * Vec2(cell.quot, cell.rem);
+    device.ranged.layout_m = place_m;
+    device.signal = {place_m, 8};
+    device.by_gps = {slope_by_gps * place_m, gps_sigma_m};
+    group.push_back(&device);
+  }
+  return prove_layout(group).has_value();
+}
+
+TEST(ProveLayout, TakesAHuddleOnlyIfItsPlacesByGpsShowItsShape) {
+  EXPECT_TRUE(proves_huddle(1, 18));
+  EXPECT_FALSE(proves_huddle(0.5, 18));
+  EXPECT_FALSE(proves_huddle(1, 40));
+}
+
 }  // namespace
 }  // namespace canopy::integrity
