@@ -40,6 +40,16 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
   }
   if (!setting.without_peers.empty())
     state("checked_pool", verdict.bound.levels, {.own_signal = Premise::OwnSignal::kSound});
+  // The check sees no error that the own signal shares with the pool, such as a storm's. The sound bounds do.
+  if (setting.without_peers.size() > 1) {
+    const Region& region = setting.without_peers.back();
+    claims
+        .region("confirmed_pool", setting.reference.moved(region.centre_m).ecef,
+                std::max(region.level_m, verdict.fix.sound_bound_h_m),
+                std::max(region.vertical_m, verdict.fix.sound_bound_v_m),
+                {.own_signal = Premise::OwnSignal::kSound})
+        .places = {{.at_s = kMiddleS}};
+  }
   // It takes the place of the count of wrong peers, so it must hold whoever is wrong.
   if (setting.vouched) state("vouched_pool", verdict.bound.levels, {});
   if (!setting.doubt.is_open) claims.limit("own_signal_sound", Quantity::kOwnSignalOffsetM, 0);
