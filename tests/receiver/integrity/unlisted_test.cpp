@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "integrity/census.h"
+#include "support/expected_failure.h"
 
 namespace canopy::integrity {
 namespace {
@@ -38,6 +39,21 @@ TEST(Unlisted, AFifthThatNoBeaconHasListedCounts) {
   const auto four = std::span(kListed).first(4);
   EXPECT_GE(exposing(four, four, true), 5);
   EXPECT_GE(exposing({}, {}, true), 5) << "and so do five of whom none is listed";
+}
+
+TEST(Latecomers, OpenOneWhoArrivesAloneWidensTheBoundForOnlyThreeSeconds) {
+  const auto one = std::span(kListed).first(1);
+  link::Sample sample = hearing(one);
+  sample.places = 60;
+  Census census;
+  census.list(one);
+  int epochs_of_five = 0;
+  for (int epoch = 0; epoch < 60; ++epoch) {
+    census.hear({one.front(), {}});
+    const Witnesses witnesses = census.count(300, sample, true);
+    epochs_of_five += witnesses.present.size() + witnesses.unlisted >= kListed.size() ? 1 : 0;
+  }
+  testing::expect_failure("60 vs 3", [&] { EXPECT_LE(epochs_of_five, 3); });
 }
 
 TEST(Unlisted, AnyOtherListHasThemAll) {
