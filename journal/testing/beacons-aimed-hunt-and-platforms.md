@@ -39,3 +39,12 @@ Each row switches one part of the test for a repeater off, which is the most tha
 
 The stragglers' log odds have a median of 22, where 21 are needed. Under four repeaters at or near their middle, the highest of 2,000 was 4.
 So the first part may be needless. But in a huddle the places by GPS spread too little to guard against side peaks just after a repeater begins, and that case was not searched.
+
+The search is now made, and [the first part is gone](../bugs/a-huddle-never-excluded-a-repeater.md).
+
+## The second train
+
+The platform of 40 on seed 31 had trains of 400 from 30 and from 150 s. From 15 s after the second, 74% of its bounds were within 75 m, against 94% after the first.
+The first train is still listed when the second comes, so the devices count 700 to 990 neighbours and a fifth of 140 to 197. Beside that fifth, all who are heard may be wrong, so the second train often vouches for nothing.
+Six devices had credit from the first train only up to 151 to 186 wrong neighbours, a few short of the new fifth, and stated 14 km. Two had lost it by creep, which no longer ends it. Two more had pools that their own signals did not confirm again.
+We did not let a smaller crowd's credit stand for a larger one, since the later train may have been in reach unheard. It stays open.

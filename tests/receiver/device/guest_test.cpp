@@ -119,7 +119,6 @@ TEST(Guests, FixWithoutMulticast) { expect_fixes_that_are_counted_apart(""); }
 
 const std::string kListed = "link = {multicast = true}\n";
 
-// By beacons, receivers that stand so close together cannot exclude a repeater.
 TEST(Guests, ThatOutnumberTheReceiversAndAllForgeCostThemNeitherFixNorCover) {
   const auto good_share = [](const std::string& link) {
     return run(30, 28,
@@ -127,8 +126,7 @@ TEST(Guests, ThatOutnumberTheReceiversAndAllForgeCostThemNeitherFixNorCover) {
         .share(false, 20, 28, &check::Second::good);
   };
   EXPECT_GT(good_share(kListed), 0.95);
-  const double by_beacons = good_share(kMulticast);
-  testing::expect_failure("by_beacons", [&] { EXPECT_GT(by_beacons, 0.95); });
+  EXPECT_GT(good_share(kMulticast), 0.95);
 }
 
 TEST(Guests, TakeNoTimeFromTheirAssistanceOrFromAFifthThatForgesIt) {
