@@ -20,12 +20,17 @@ struct Request {
 // Standard output, whose reader may stall.
 class Printer {
  public:
+  // Other writers may share the pipe, and write at the same instants, so this looks between the lines too.
+  bool is_caught_up() {
+    if (unread_fixes_ > 0 && !has_unread_text()) unread_fixes_ = 0;
+    return unread_fixes_ == 0;
+  }
+
   void print(const hal::Output& output, const client::Due& due) {
-    if (!has_unread_text()) unread_fixes_ = 0;
     std::string line;
     if (output.status != hal::Status::kFix) {
       client::append_json(line, output);
-    } else if (unread_fixes_ < kMostUnreadFixes) {
+    } else if (is_caught_up() || unread_fixes_ < kMostUnreadFixes) {
       ++unread_fixes_;
       client::append_json(line, output, {}, due.earliest_ns - os::suspended_ns(), due.earliest_ns,
                           due.doubt_ns);
@@ -64,7 +69,7 @@ void watch(const Request& request) {
   while (printed == 0 && os::monotonic_ns() < patience_ends_ns) client.poll(200);
   if (printed == 0)
     fmt::print(stderr, "canopy: waiting for outputs from a canopyd at {}\n", request.endpoint);
-  while (printed < request.epochs) client.poll(1000);
+  while (printed < request.epochs) client.poll(printer.is_caught_up() ? 1000 : 50);
 }
 
 }  // namespace

@@ -115,6 +115,15 @@ bool LineSource::read_on(Stream& stream) const {
     return true;
   }
   if (bytes.size() == known) return false;
+  // A driver that does not append leaves a hole, as long as all that it wrote before its file was trimmed.
+  if (follows_ && bytes[known] == '\0') {
+    if (const off_t data = ::lseek(stream.file.get(), stream.offset, SEEK_DATA); data > stream.offset) {
+      stream.read.clear();
+      stream.taken = 0;
+      stream.offset = data;
+      return true;
+    }
+  }
   stream.read += bytes.substr(known);
   stream.offset += static_cast<std::int64_t>(bytes.size() - known);
   stream.idle_turns = 0;

@@ -1,7 +1,9 @@
 // `canopy watch` between a stand-in for the daemon and a reader that stalls.
+#include <fcntl.h>
 #include <sys/ioctl.h>
 
 #include <sstream>
+#include <thread>
 
 #include "client/json.h"
 #include "support.h"
@@ -33,6 +35,7 @@ std::vector<client::Line> read_fixes(const os::Descriptor& reader, int lines) {
 
 void expect_two_old_fixes(const std::array<int, 2>& ends) {
   const os::Descriptor reader(ends[0]);
+  const os::Descriptor other_writer(::fcntl(ends[1], F_DUPFD_CLOEXEC, 0));
   const testing::Scratch dir;
   const os::Descriptor listener = os::listen_stream(os::Endpoint(dir / "socket"));
   const std::string canopy = CANOPY_BIN_DIR "/canopy";
@@ -59,6 +62,15 @@ void expect_two_old_fixes(const std::array<int, 2>& ends) {
   for (Epoch epoch = kFirst + 6; epoch < kFirst + 10; ++epoch) {
     ASSERT_TRUE(publish(epoch));
     EXPECT_EQ(read_fixes(reader, 1).size(), 1);
+  }
+  // Another writer's line comes just before each of its own, and the reader keeps up.
+  std::string others;
+  client::append_json(others, hal::missed(2, kFirst, hal::Reason::kLate));
+  for (Epoch epoch = kFirst + 10; epoch < kFirst + 14; ++epoch) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(900));
+    ASSERT_EQ(::write(other_writer.get(), others.data(), others.size()), std::ssize(others));
+    ASSERT_TRUE(publish(epoch));
+    EXPECT_EQ(read_fixes(reader, 2).size(), 1);
   }
 }
 
