@@ -79,6 +79,46 @@ std::optional<integrity::SignalPlace> place_in(std::span<const relative_nav::Sky
   return place;
 }
 
+// Where one peer's place and the ranges to it put this device. It is unbounded if they do not reach the peer.
+struct Disc {
+  DeviceId peer = 0;
+  integrity::Region region;
+  bool is_joined = false;  // by this second's ranges
+
+  double outside_m() const { return region.centre_m.head<2>().norm() - region.level_m; }
+};
+
+std::vector<Disc> discs_by_peers(DeviceId self, std::span<const NamedGrid* const> grids,
+                                 const Reference& origin, const relative_nav::Neighbourhood& neighbourhood,
+                                 bool (*has_place)(const Grid&)) {
+  // A locked peer usually looks this near to its signal.
+  constexpr double kSteeredM = 50;
+  // Short ranging joins few peers in each second. One that moves as this device does has seldom made a longer
+  // ride since its last ranges.
+  constexpr double kUnseenRideM = 200;
+  constexpr double kAlikeMS = 4;
+  std::vector<const NamedGrid*> peers;
+  std::vector<DeviceId> ids{self};
+  for (const NamedGrid* named : grids) {
+    if (named->id.device == self || !has_place(named->grid)) continue;
+    peers.push_back(named);
+    ids.push_back(named->id.device);
+  }
+  // A layout holds a train that has left for some seconds, at its old distance.
+  const std::vector<int> parties = neighbourhood.parties(ids);
+  std::vector<Disc> discs;
+  for (std::size_t i = 0; i < peers.size(); ++i) {
+    const Reference& place = peers[i]->grid.reference;
+    Disc& disc = discs.emplace_back(Disc{ids[i + 1], {origin.offset_to(place), integrity::kUnbounded}});
+    const std::optional<relative_nav::Relative> peer = neighbourhood.relative(disc.peer);
+    if (!peer || !peer->layout_m) continue;
+    disc.is_joined = parties[i + 1] == parties.front();
+    if (disc.is_joined || (place.velocity_m_s - origin.velocity_m_s).norm() < kAlikeMS)
+      disc.region.level_m = peer->layout_m->norm() + kSteeredM + (disc.is_joined ? 0 : kUnseenRideM);
+  }
+  return discs;
+}
+
 }  // namespace
 
 // Echoes can move a peak off the middle tap.
@@ -110,30 +150,9 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
 std::vector<RegionByPeer> regions_by_peers(DeviceId self, std::span<const NamedGrid* const> grids,
                                            const Reference& origin,
                                            const relative_nav::Neighbourhood& neighbourhood) {
-  // A locked peer usually looks this near to its signal.
-  constexpr double kSteeredM = 50;
-  // Short ranging joins few peers in each second. One that moves as this device does has seldom made a longer
-  // ride since its last ranges.
-  constexpr double kUnseenRideM = 200;
-  constexpr double kAlikeMS = 4;
-  std::vector<DeviceId> ids{self};
-  std::vector<integrity::Region> regions;
-  std::vector<bool> move_alike;
-  for (const NamedGrid* named : grids) {
-    const std::optional<relative_nav::Relative> peer = neighbourhood.relative(named->id.device);
-    if (named->id.device == self || !peer || !peer->layout_m || !is_locked(named->grid)) continue;
-    ids.push_back(named->id.device);
-    move_alike.push_back((named->grid.reference.velocity_m_s - origin.velocity_m_s).norm() < kAlikeMS);
-    regions.push_back({origin.offset_to(named->grid.reference), peer->layout_m->norm() + kSteeredM});
-  }
-  // A layout holds a train that has left for some seconds, at its old distance.
-  const std::vector<int> parties = neighbourhood.parties(ids);
   std::vector<RegionByPeer> held;
-  for (std::size_t i = 0; i < regions.size(); ++i) {
-    const bool is_joined = parties[i + 1] == parties.front();
-    if (is_joined || move_alike[i])
-      held.push_back(
-          {ids[i + 1], {regions[i].centre_m, regions[i].level_m + (is_joined ? 0 : kUnseenRideM)}});
+  for (const Disc& disc : discs_by_peers(self, grids, origin, neighbourhood, is_locked)) {
+    if (std::isfinite(disc.region.level_m)) held.push_back({disc.peer, disc.region});
   }
   return held;
 }
@@ -143,15 +162,31 @@ std::optional<integrity::Region> place_among(DeviceId self, std::span<const Name
                                              const relative_nav::Neighbourhood& neighbourhood,
                                              std::size_t wrong) {
   constexpr std::size_t kLeastPeers = 3;
-  std::vector<RegionByPeer> held = regions_by_peers(self, grids, origin, neighbourhood);
-  // Faint peers show no lock, and spoofed ones always do.
-  const std::size_t needed = std::max({kLeastPeers, grids.size() / 2 + 1, wrong + 1});
-  if (held.size() < needed) return std::nullopt;
-  const std::size_t rank = held.size() - needed;
-  select_rank(std::span(held), rank, [](const RegionByPeer& each) {
-    return each.region.centre_m.head<2>().norm() - each.region.level_m;
+  // A faint peer shows no lock of its own, but its pool's fix has told it where to look.
+  std::vector<Disc> discs = discs_by_peers(self, grids, origin, neighbourhood, [](const Grid& grid) {
+    return grid.lock_state == LockState::kConfirmed || is_locked(grid);
   });
-  return held[rank].region;
+  // Faint peers may have no place, and spoofed ones always do.
+  const std::size_t needed = std::max({kLeastPeers, grids.size() / 2 + 1, wrong + 1});
+  if (discs.size() < needed) return std::nullopt;
+  const bool is_any_joined = std::ranges::any_of(discs, &Disc::is_joined);
+  std::vector<Disc> ranged;
+  std::ranges::copy_if(discs, std::back_inserter(ranged), [&](const Disc& disc) {
+    return is_any_joined ? disc.is_joined : std::isfinite(disc.region.level_m);
+  });
+  if (ranged.empty()) return std::nullopt;
+  // Where ranges reach only a few peers, the signals give the rest of the way from one of those to the
+  // others. If that one is spoofed, its way is long and their discs are wide.
+  const std::size_t middle = (ranged.size() - 1) / 2;
+  select_rank(std::span(ranged), middle, &Disc::outside_m);
+  const integrity::Region& near = ranged[middle].region;
+  for (Disc& disc : discs) {
+    disc.region.level_m =
+        std::min(disc.region.level_m, near.level_m + (disc.region.centre_m - near.centre_m).norm());
+  }
+  const std::size_t rank = discs.size() - needed;
+  select_rank(std::span(discs), rank, &Disc::outside_m);
+  return discs[rank].region;
 }
 
 bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }

@@ -36,8 +36,8 @@ std::vector<RegionByPeer> regions_by_peers(DeviceId self, std::span<const NamedG
                                            const Reference& origin,
                                            const relative_nav::Neighbourhood& neighbourhood);
 
-// One of those regions. Most of the peers, and more than `wrong`, put the device at least as far from
-// `origin`. None if too few have a lock.
+// One such region, for which peers that have a fix count too. Most of the peers, and more than `wrong`, put
+// the device at least as far from `origin`. None if too few have a place, or ranges reach none of those.
 std::optional<integrity::Region> place_among(DeviceId self, std::span<const NamedGrid* const> grids,
                                              const Reference& origin,
                                              const relative_nav::Neighbourhood& neighbourhood,

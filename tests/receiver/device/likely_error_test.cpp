@@ -101,12 +101,13 @@ TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
 }
 
 // Its peers' slices lie too far from where it then looks, so it has no pool that could contradict it.
-int sure_moved_fixes_after_a_restart(const std::string& keys) {
+int sure_moved_fixes_after_a_restart(const std::string& keys, const std::string& peers_dbhz = "[25, 30]") {
   const world::World world(world::parse_scenario(keys + R"(duration_s = 32
       systems = ["G"]
       ranging.timestamps = false
       venue = [{name = "one", devices = 1, radius_m = 100, cn0_dbhz = [25, 30], churn_per_min = 0},
-               {name = "rest", devices = 12, radius_m = 100, cn0_dbhz = [25, 30], churn_per_min = 0}]
+               {name = "rest", devices = 12, radius_m = 100, churn_per_min = 0, cn0_dbhz = )" +
+                                                 peers_dbhz + R"(}]
       event = [{kind = "kill", venue = "one", at_s = 12, for_s = 3},
                {kind = "liar", venue = "one", at_s = 13, for_s = 30, offset_m = 600}])"));
   std::map<DeviceId, Track> tracks;
@@ -131,10 +132,19 @@ TEST(LikelyError, AllowsForASignalThatWasMovedFarDuringARestart) {
   EXPECT_EQ(sure_moved_fixes_after_a_restart(""), 0);
 }
 
-// Ranges place too few of its peers.
-TEST(LikelyError, OpenAllowsForItWithShortRanging) {
-  const int sure = sure_moved_fixes_after_a_restart("ranging.range_m = 55\n");
-  EXPECT_LE(sure, 4);
+// Ranges place few of its peers.
+TEST(LikelyError, AllowsForItWithShortRanging) {
+  EXPECT_EQ(sure_moved_fixes_after_a_restart("ranging.range_m = 55\n"), 0);
+}
+
+// Few of them show a lock by themselves.
+TEST(LikelyError, AllowsForItAmongFaintPeers) {
+  EXPECT_EQ(sure_moved_fixes_after_a_restart("seed = 2\n", "[13, 17]"), 0);
+}
+
+// They have no fix, so they do not know where they are.
+TEST(LikelyError, OpenAllowsForItAmongPeersWithoutAFix) {
+  const int sure = sure_moved_fixes_after_a_restart("seed = 2\n", "[0, 3]");
   testing::expect_failure("sure", [&] { EXPECT_EQ(sure, 0); });
 }
 
