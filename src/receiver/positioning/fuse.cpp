@@ -125,7 +125,9 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
     // Peers that are left out of the pool have still helped to turn the layout.
-    const std::size_t wrong = if_sound ? std::min(rung.count, most_wrong_if_sound(input, sum)) : rung.count;
+    // A fix that rests on the assistance counts none, but still states its sound bounds.
+    std::size_t wrong = input.trusts_no_signal ? input.monitor.witnesses().wrong_peers.most() : rung.count;
+    if (if_sound || input.trusts_no_signal) wrong = std::min(wrong, most_wrong_if_sound(input, sum));
     ladder.push_back({static_cast<int>(wrong + input.monitor.repeater().strays),
                       input.monitor.witnesses().is_crowd, !if_sound && !input.monitor.trusts_own_signal(),
                       ride_m_s, own.is_dated ? own.reach_m : own.within_m,
