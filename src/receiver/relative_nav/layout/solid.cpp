@@ -20,6 +20,9 @@ constexpr double kDamping = 0.02;  // Levenberg's, as a share of the trace
 // A free height takes up some of its device's blocked paths. That lowers the loss by about 1 for each device,
 // and seldom by more than this.
 constexpr double kChanceGain = 1.5;
+// Fewer devices have so few pairs that a room below a hall can lie flat beside it, and gain no more than
+// that.
+constexpr double kLeastToShowHeights = 15;
 // Among n devices the fit is tried every n^2 / kFitCost epochs, which keeps its cost even.
 constexpr double kFitCost = 400;
 
@@ -123,7 +126,8 @@ std::vector<SolidLayout> fit_solid(const RangeGraph& graph, const Layout& flat,
   SolidLayout places_m = embed_in_space(graph);
   superpose(flat, places_m);
   for (int done = 0; done < kSweeps; ++done) sweep(legs, std::ldexp(kFirstSlackM, -done), places_m);
-  if (!(legs.flat_loss - loss_of(legs, places_m) > kChanceGain * count + kDecisiveLoss)) return {};
+  const double gain = legs.flat_loss - loss_of(legs, places_m);
+  if (!(gain > (count < kLeastToShowHeights ? 0 : kChanceGain * count + kDecisiveLoss))) return {};
 
   for (int done = 0; done < kFinalSweeps; ++done) sweep(legs, 0, places_m);
   std::vector<Rise> rises;

@@ -10,8 +10,8 @@ namespace canopy::relative_nav {
 // and handedness.
 using SolidLayout = BySlot<Vec3>;
 
-// Empty unless three dimensions fit the ranges decisively better than `flat` does. Otherwise it holds that
-// one shape, in each tilt that the barometers leave likely.
+// Empty unless three dimensions fit the ranges better than `flat` does, and decisively so among many devices.
+// Otherwise it holds that one shape, in each tilt that the barometers leave likely.
 std::vector<SolidLayout> fit_solid(const RangeGraph& graph, const Layout& flat,
                                    const BySlot<std::optional<double>>& heights_m);
 
