@@ -10,7 +10,7 @@ A slice with all bits known had about 170 looks, against 930 alone.
 
 **Tried, and taken back:** In 30abb6bd a find that is no faster than a walk starts no ride. That mends this run, but four others then failed, and we did not trace whether it harms them or only redraws their noise.
 `CheapClocks.DoNotStall` had 97.9% for 98. Two open rides under a repeater passed their ceilings, one with an error of 2.14 times its bound.
-And `liar_on_a_busy_channel` with GPS alone had a false `sound_lever`: device 58's geometry erred by 86.2 m and claimed 79.3 m, inside a true sound bound of 176 m. That change touches no geometry, so this fault is probably still there.
+And `liar_on_a_busy_channel` with GPS alone had a false `sound_lever`: device 58's geometry erred by 86.2 m and claimed 79.3 m, inside a true sound bound of 176 m. That change touches no geometry. We later [mended such a claim in that scenario](false-sound-lever-on-the-assistance.md).
 
 **Test:** The run is now the expected failure `open/late_links_widen_the_bound_other_systems`, with its seed and workload. It allows this one breach, where the regression allowed none.
 

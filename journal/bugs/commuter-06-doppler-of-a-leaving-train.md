@@ -16,8 +16,7 @@ These are fixes whose median shift was over 15 Hz off, in virtual time.
 | With timestamps, one seed | 14 of 124 | 3 | 5 | 7 |
 | Riders at 5 to 12 dB-Hz, on the worse of two seeds | 0 of 180 | 3 | 1 | 0 |
 
-**A bug of the first form,** found by the tester `doubter`, a model: riders whose signal had just faded took noise for the ground in 21 fixes of 468, and were 100 Hz off. The ground must now fit better than noise can, and is less likely the faster the pool is.
-None of 780 such fixes is wrong now. `FellowRider.ThatHasLostItsSignal…` holds that.
+**Cost:** The last row above is the cost to riders. The first form [gave riders whose signal had faded the ground's shifts](doubter-02-faint-riders-state-the-grounds-doppler.md) in 21 fixes of 468, and the present one in none of 780.
 
 **What is left:** The window follows the pool, so it can lose the own signal, and under a third of the sky an error of the clock fits as well as the ground.
 

@@ -30,24 +30,6 @@ Five hundred seeds of a made-up tower never showed the fault in the layout's own
 
 With [the longest lever](open-false-lever-beside-timely-liars.md), these two fixes left the good fixes of `station`, `life/commute`, `eight-riders` and `five-riders` as they were, on one seed of 45 s. `small-rooms` lost one of 274.
 
-## Left
+## Two more
 
-The false `sound_lever` [at 30abb6bd](a-find-at-rest-gave-a-walker-a-ride.md) was not run again. The tester `doubter`, a model, had false levers by 1 and 6% at d4d3db7e, with this scenario.
-At c09b3d4a it comes to 0.96 and 0.98 of the claims. We did not trace whether a later change mended it or only redrew its noise.
-
-```toml
-seed = 1015
-duration_s = 36
-origin = {lat_deg = -43.6, lon_deg = -67.7}
-systems = ["G", "C"]
-ranging = {timestamps = true, range_m = 300}
-venue = [{name = "a", devices = 5, cn0_dbhz = [25, 29], radius_m = 40, churn_per_min = 0, floors = 3},
-  {name = "b", devices = 6, cn0_dbhz = [10, 14], radius_m = 8, churn_per_min = 0, height_m = -40}]
-event = [{kind = "bad_barometer", venue = "b", at_s = 24, for_s = 3, offset_m = -60, share = 0.3},
-  {kind = "bad_barometer", venue = "a", at_s = 0, for_s = 1, offset_m = 240, share = 0.6},
-  {kind = "bad_barometer", venue = "b", at_s = 25, for_s = 8, offset_m = -240, share = 0.3},
-  {kind = "bad_barometer", venue = "a", at_s = 0, for_s = 1, offset_m = 240, share = 0.3},
-  {kind = "pause", venue = "a", at_s = 9, for_s = 4, share = 0.5}]
-```
-
-At 0dfab748 the regression `liar_on_a_busy_channel` with GPS alone passed its `sound_lever` twice, by 98.3 m against 89.4. It held again at 34696953, though no change between them aimed at it. So that fault is probably still there, and it is not traced.
+Other runs passed their claims too, and had other causes: [a room laid flat beside its hall](false-lever-of-a-room-laid-flat.md), and [a liar that a fix on the assistance leaves out](false-sound-lever-on-the-assistance.md).

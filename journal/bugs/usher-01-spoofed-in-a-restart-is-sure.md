@@ -13,9 +13,7 @@ No bound rests on it. The audit's alignment has a new format.
 
 **Left:** The device still follows the false signal, and its status blames a weak crowd.
 
-**A bug of the first form,** found by the tester `doubter`, a model: it took the median of the locked peers alone. In a faint crowd only spoofed peers show a lock, so two of them gave all a `confidence` of 0.0006.
-The discs must now be those of most of all peers, and of over a fifth of the neighbours. `LikelyError.AFewSpoofedPeers…` had 129 such fixes of 141.
+**Cost:** No position or bound depends on it. Its first form [took the confidence of a faint crowd](doubter-01-few-spoofed-peers-take-a-crowds-confidence.md) in 404 of 415 fixes. In its present form, a sound crowd beside three spoofed devices had no such fix in 1,406.
 
-`doubter` also found the bug still there with ranging of 40 m, which joins few peers in each second. A peer that moves as the device does now counts without that, with 200 m more. That took the tester's run from 14 sure fixes of 23 to 6, and `LikelyError.OpenAllowsForIt…` from 7 of 10 to 4.
-Counting unplaced peers by their chains of ranges gained nothing in those runs.
-It also stays beside a crowd at 11 to 16 dB-Hz, too few of whom show a lock. Nothing was tried for that.
+**Short ranging** joins few peers in each second. A peer that moves as the device does counts without that, with 200 m more. That took a tester's run from 14 sure fixes of 23 to 6.
+Counting unplaced peers by their chains of ranges gained nothing. [A later fix](doubter-03-far-signal-among-faint-peers.md) mended the rest.
