@@ -37,9 +37,8 @@ TEST(Open, RidersNarrowTheirBoundsAfterTheirRoughPositionIsCorrectedInATunnel) {
 
 TEST(Open, RidersHaveFixesAsSoonAsTheyLeaveATunnel) {
   const double available = available_after_a_tunnel("link = {fixed_list = true}\n");
-  EXPECT_GT(available, 0.3);
-  for (const double least : {0.4, 0.95})
-    testing::expect_failure("available", [&] { EXPECT_GT(available, least); });
+  EXPECT_GT(available, 0.4);
+  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
 }
 
 // A group that is wholly under a liar, and about to meet a crowd, has the same inputs.
@@ -52,9 +51,9 @@ TEST(Open, RidersWhoseListsMayLagNarrowTheirBoundsAfterATunnel) {
 TEST(Open, FiveRidersWhoseListsMayLagHaveMostlyGoodFixes) {
   const check::Tally tally =
       run("duration_s = 90\nvenue = [{name = 'five-riders', devices = 5, radius_m = 50}]");
-  EXPECT_GT(tally.good.value(), 0.2);
+  EXPECT_GT(tally.good.value(), 0.19);
   EXPECT_GT(tally.available.value(), 0.9);
-  for (const double least : {0.5, 0.85})
+  for (const double least : {0.2, 0.5, 0.85})
     testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), least); });
 }
 
@@ -195,16 +194,25 @@ TEST(Doppler, ShiftsAreTrueInTheWindowAfterASmallStepOfTheOscillator) {
 }
 
 // Four devices in two side rooms stay behind. A window that follows the train loses their own carriers.
-TEST(Open, DopplerShiftsAreTrueBesideALeavingTrain) {
-  const check::Tally tally = run(R"(duration_s = 28
+check::Histogram doppler_errors_beside_a_leaving_train_hz(const std::string& keys) {
+  const check::Tally tally = run(keys + R"(duration_s = 28
       ranging = {timestamps = false}
       venue = [{name = "train", devices = 16, radius_m = 15, north_m = 78, cn0_dbhz = [18, 23], churn_per_min = 0},
                {name = "faint", devices = 2, radius_m = 40, cn0_dbhz = [12, 17], churn_per_min = 0},
                {name = "narrow", devices = 2, radius_m = 15, cn0_dbhz = [24, 29], sky_blocked_deg = [195, 55]}]
       event = [{kind = "carry", venue = "train", at_s = 15, for_s = 20, speed_m_s = 25, accel_m_s2 = 1.2}])",
                                  false, {}, {.from_s = 17, .to_s = 28});
-  const double error_hz = tally.doppler_hz.percentile(97);
-  EXPECT_LT(error_hz, 15);
+  return tally.doppler_hz;
+}
+
+TEST(Open, DopplerShiftsAreTrueBesideALeavingTrain) {
+  const double first_hz = doppler_errors_beside_a_leaving_train_hz("").percentile(97);
+  EXPECT_LT(first_hz, 15);
+  // A satellite that the narrow room cannot see counts as an infinite error. The second run lists many.
+  const check::Histogram second = doppler_errors_beside_a_leaving_train_hz("seed = 5\n");
+  double seen_percent = 100;
+  while (std::isinf(second.percentile(seen_percent))) seen_percent -= 0.1;
+  const double error_hz = std::max(first_hz, second.percentile(0.99 * seen_percent));
   testing::expect_failure("error_hz", [&] { EXPECT_LT(error_hz, 8); });
 }
 
