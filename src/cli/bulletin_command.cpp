@@ -214,17 +214,19 @@ void warn_of_missing_keys(const link::MemberList& list, const link::SigningKey& 
       utc(first->from_second));
 }
 
-// The key file may have come before its list, or the list's keys may have ended. Throws InputError if the
-// last bulletin was signed under keys that the list does not know.
-bool is_list_behind_key(const Arguments& arguments, const link::MemberList& list) {
-  const link::PublicKey newest = daemon::read_signers_authorities(arguments.key).back();
-  if (std::ranges::count(list.membership().generations, newest, &link::Generation::issuer) > 0) return false;
+// Whether the key file's newest operator's key has not signed the list. One of the two files may just have
+// come first, or the list may be old or forged. Throws InputError if it does not know the keys of the last
+// bulletin.
+bool is_list_in_doubt(const Arguments& arguments, const link::Membership& list) {
+  const std::vector<daemon::Authority> named = daemon::read_signers_authorities(arguments.key);
+  if (daemon::newest_signer(named, list) == named.back()) return false;
   const std::string cause =
-      "the key file names a new operator's key that the member list lacks. Give this signer the latest list";
+      "the key file's newest operator's key has not signed the member list. Give this signer the latest list "
+      "and key file";
   const std::optional<bulletin::Head> last = head_of(arguments.file);
-  const auto is_known = [&](std::uint32_t number) { return list.membership().knows_generation(number); };
+  const auto is_known = [&](std::uint32_t number) { return list.knows_generation(number); };
   if (last && !std::ranges::all_of(last->generations(), is_known)) throw InputError(cause);
-  fmt::print(stderr, "canopy: {}. Once that key has started, devices refuse this bulletin\n", cause);
+  fmt::print(stderr, "canopy: {}. Devices may refuse this bulletin\n", cause);
   return true;
 }
 
@@ -242,7 +244,7 @@ void sign(const Arguments& arguments) {
     fmt::print(stderr, "canopy: {}\n", end->in_words());
   }
   const Bytes file = bulletin::sign_bulletin(navigation, venues, issued, expires, key);
-  const bool may_be_refused = is_list_behind_key(arguments, list);
+  const bool may_be_refused = is_list_in_doubt(arguments, list.membership());
   const bool may_be_ignored = arguments.at.empty() && keep_one_that_is_ahead(arguments.file, issued);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));
   for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);

@@ -80,30 +80,28 @@ std::filesystem::path AllClearWriter::list_file() const {
 }
 
 std::optional<std::string> AllClearWriter::why_outdated(const link::Membership& list) const {
-  // Anyone can add a key of their own to a list, so only those that the key file names count.
-  const std::vector<link::PublicKey> named = read_signers_authorities(options_.signing_key);
-  std::optional<link::PublicKey> signer;
-  for (const link::Generation& generation : list.generations) {
-    if (!generation.is_lost && std::ranges::count(named, generation.issuer) > 0) signer = generation.issuer;
-  }
-  if (!signer) {
-    if (revision_ == 0) return std::nullopt;
-    return "no operator's key of this signer's has signed the member list. If that list is the operator's, "
-           "this signer needs its new key file";
-  }
-  const link::PublicKey& last = list.generations.back().issuer;
-  const link::PublicKey& issuer = term_in(terms_, last) != 0 ? last : *signer;
-  if (const std::uint32_t term = term_in(terms_, issuer); term != 0 && term < term_in(terms_, issuer_))
+  const std::vector<Authority> named = read_signers_authorities(options_.signing_key);
+  if (named.empty()) return std::nullopt;  // it is no signer's key, which read_key() says
+  const std::optional<Authority> signer = newest_signer(named, list);
+  if (!signer)
+    return "the member list is signed with no operator's key of this signer's. If it is the operator's, this "
+           "signer needs its new key file";
+  if (signer_ ? signer_->replaces(*signer) : term_in(replaced_, signer->key) != 0)
     return "the member list is signed only with an operator's key that has been replaced";
-  if (issuer == issuer_ && list.revision < revision_)
+  if (signer_ && signer_->key == signer->key && list.revision < revision_)
     return fmt::format("the member list is older than revision {}, which is in use", revision_);
   return std::nullopt;
 }
 
 void AllClearWriter::remember(const link::Membership& list) {
+  const std::vector<Authority> named = read_signers_authorities(options_.signing_key);
   revision_ = list.revision;
   issuer_ = list.generations.back().issuer;
-  terms_ = list.terms;
+  signer_ = newest_signer(named, list);
+  const auto is_named = [&](const link::Generation& generation) {
+    return std::ranges::count(named, generation.issuer, &Authority::key) > 0;
+  };
+  replaced_ = std::ranges::any_of(list.generations, is_named) ? std::vector<link::Term>() : list.terms;
 }
 
 void AllClearWriter::read_key(const std::filesystem::path& members) {
@@ -145,7 +143,8 @@ void AllClearWriter::keep_list() {
   std::error_code ignored;
   if (std::filesystem::copy_file(list_file(), draft, std::filesystem::copy_options::overwrite_existing,
                                  ignored) &&
-      is_member_list(draft) && os::rename_durably(draft, kept_list_))
+      is_member_list(draft) && !why_outdated(read_member_list(draft).membership()) &&
+      os::rename_durably(draft, kept_list_))
     kept_ = {issuer_, revision_};
 }
 

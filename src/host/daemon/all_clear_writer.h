@@ -5,6 +5,7 @@
 #include <future>
 
 #include "daemon/keys/key_end.h"
+#include "daemon/keys/key_file.h"
 #include "daemon/options.h"
 #include "surveyed/signer.h"
 
@@ -49,8 +50,9 @@ class AllClearWriter final : public hal::OutputSink {
   std::optional<KeyEnd> key_end_;
   Epoch key_read_in_ = 0;
   std::uint32_t revision_ = 0;
-  link::PublicKey issuer_{};  // of that revision
-  std::vector<link::Term> terms_;
+  link::PublicKey issuer_{};          // of that revision
+  std::optional<Authority> signer_;   // of that revision, by the key file
+  std::vector<link::Term> replaced_;  // the keys that it knows, if the key file has none of its generations'
   std::atomic<bool> is_list_old_ = false;
   std::atomic<std::uint64_t> statements_ = 0;
   std::string reported_;

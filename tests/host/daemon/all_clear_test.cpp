@@ -216,6 +216,27 @@ TEST_F(SurveyedDaemon, TakesNoListOfAReplacedKeyThatRollsToAnother) {
   EXPECT_TRUE(testing::read_text(file(2, ".data") + "/members.signer") == true_list);
 }
 
+// Anyone can make one, in which the network's key is lost.
+TEST_F(SurveyedDaemon, TakesNoListThatNoneOfItsKeysHasSigned) {
+  prepare(1);
+  for (const Words& words : {Words{"keys", "certify", dir_ / "other", "1"},
+                             Words{"keys", "roll", dir_ / "metro", "--operator-key"}})
+    ASSERT_EQ(testing::run_canopy(words).status, 0);
+  ASSERT_EQ(
+      testing::run_canopy({"keys", "reconcile", dir_ / "other", dir_ / "metro/members", "--trust"}).status,
+      0);
+  const std::string true_list = testing::read_text(dir_ / "metro/members");
+  for (int round = 0; round < 2; ++round) {  // without a copy of its own, and then with one
+    dir_.write("metro/members", testing::read_text(dir_ / "other/members"));
+    Running misled(roof(key(2), dir_ / "all-clear"));
+    EXPECT_EQ(misled.ending(), "exit code 0");
+    EXPECT_THAT(misled.printed(), HasSubstr("signed with no operator's key of this signer's"));
+    dir_.write("metro/members", true_list);
+    Running(roof(key(2), dir_ / "all-clear")).ending();
+    EXPECT_TRUE(testing::read_text(file(2, ".data") + "/members.signer") == true_list);
+  }
+}
+
 TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
   prepare(1);
   const auto draft = dir_.write("all-clear.123.part", "x");

@@ -253,12 +253,21 @@ link::MemberList read_signers_list(const fs::path& key, const fs::path& members)
   return read_member_list(signers_list_file(key, members));
 }
 
-std::vector<link::PublicKey> read_signers_authorities(const fs::path& key) {
+std::vector<Authority> read_signers_authorities(const fs::path& key) {
   const KeyFile file = read_key_file(key);
-  std::vector<link::PublicKey> keys;
-  if (const auto* const own = std::get_if<DeviceKeys>(&file))
-    std::ranges::transform(own->authorities, std::back_inserter(keys), &Authority::key);
-  return keys;
+  const auto* const own = std::get_if<DeviceKeys>(&file);
+  return own == nullptr ? std::vector<Authority>() : own->authorities;
+}
+
+std::optional<Authority> newest_signer(std::span<const Authority> authorities, const link::Membership& list) {
+  std::optional<Authority> signer;
+  for (const Authority& authority : authorities) {
+    const auto is_its = [&](const link::Generation& generation) {
+      return generation.issuer == authority.key && !generation.is_lost;
+    };
+    if (std::ranges::any_of(list.generations, is_its)) signer = authority;
+  }
+  return signer;
 }
 
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members) {

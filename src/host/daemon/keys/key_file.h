@@ -74,7 +74,9 @@ std::filesystem::path signers_list_file(const std::filesystem::path& key,
                                         const std::filesystem::path& members);
 link::MemberList read_signers_list(const std::filesystem::path& key, const std::filesystem::path& members);
 // The operator's keys that a signer's key file names, oldest first.
-std::vector<link::PublicKey> read_signers_authorities(const std::filesystem::path& key);
+std::vector<Authority> read_signers_authorities(const std::filesystem::path& key);
+// The newest of them that has signed the list. Anyone can add a signature, a term or a lost generation.
+std::optional<Authority> newest_signer(std::span<const Authority> authorities, const link::Membership& list);
 link::SigningKey read_signing_key(const std::filesystem::path& key, const std::filesystem::path& members);
 
 std::string to_hex(const link::Secret& bytes);

@@ -14,12 +14,6 @@ constexpr const char* kReconcile =
     ". If it is the operator's latest, give `canopy keys reconcile` this device's record";
 constexpr const char* kMigrate = "`canopy keys migrate FOLDER`";
 
-bool has_signed(const link::PublicKey& key, const link::Membership& list) {
-  return std::ranges::any_of(list.generations, [&](const link::Generation& generation) {
-    return generation.issuer == key && !generation.is_lost;
-  });
-}
-
 // Two accounts of one key. A key file of an earlier release has no term, and a new one lacks the earlier keys
 // that the operator has lost.
 Authority fuller(Authority a, Authority b) {
@@ -87,15 +81,13 @@ Forgotten Summary::forgotten_by(const link::Membership& list) const {
 // The newest key on the list that this device has reason to believe. Anyone can add a signature of their own.
 // The last list's signer counts too, unless the key file has gone on to a key that does not come before it.
 std::optional<Authority> ListRecord::signer_of(const Offer& offer) const {
-  std::optional<Authority> signer;
-  for (const Authority& authority : offer.authorities) {
-    if (has_signed(authority.key, offer.membership)) signer = authority;
-  }
+  const std::optional<Authority> signer = newest_signer(offer.authorities, offer.membership);
   if (!last) return signer;
   if (signer && signer->key == last->signer.key) return fuller(last->signer, *signer);
   const bool is_newest = !signer || !signer->replaces(last->signer);
   const bool is_believed = offer.digest == last->digest || last->signer.replaces(offer.authorities.back());
-  return is_newest && is_believed && has_signed(last->signer.key, offer.membership) ? last->signer : signer;
+  return is_newest && is_believed && newest_signer({&last->signer, 1}, offer.membership) ? last->signer
+                                                                                         : signer;
 }
 
 // A key is replaced because it may have leaked, so nothing that it signs counts after that.
