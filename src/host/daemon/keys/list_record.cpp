@@ -93,8 +93,6 @@ std::optional<Authority> ListRecord::signer_of(const Offer& offer) const {
 // A key is replaced because it may have leaked, so nothing that it signs counts after that.
 std::string ListRecord::objection_to(const Authority& signer) const {
   if (!last || signer.key == last->signer.key || signer.replaces(last->signer)) return {};
-  if (signer.shares_network_with(last->signer) && std::ranges::count(last->signer.after, signer.key) == 0)
-    return {};
   if (last->signer.replaces(signer))
     return std::string("an operator's key that has been replaced") + kReconcile;
   if (signer.shares_network_with(last->signer))
@@ -150,7 +148,7 @@ void ListRecord::refuse_late_postponement(const link::Membership& list, std::int
 }
 
 void ListRecord::take(Summary list) {
-  CANOPY_INVARIANT(!last || list.signer.replaces(last->signer) || list.signer.key != last->signer.key ||
+  CANOPY_INVARIANT(!last || list.signer.replaces(last->signer) ||
                    (list.signer.key == last->signer.key && list.revision >= last->revision));
   if (last && list.signer.key != last->signer.key) {
     left_behind = united(left_behind, left_behind_by(*last, outgoing));
