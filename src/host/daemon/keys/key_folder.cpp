@@ -328,8 +328,8 @@ void KeyFolder::require_not_past(std::uint32_t from_second) const {
 
 void KeyFolder::roll(std::optional<std::uint32_t> from_second, bool new_operator_key) {
   const link::Generation last = membership_.generations.back();
-  const std::uint32_t second = std::min(from_second.value_or(now_second_ + kRollLeadS),
-                                        has_pending_roll() ? last.from_second : link::kNever);
+  const std::uint32_t second = from_second.value_or(
+      std::min(now_second_ + kRollLeadS, has_pending_operator_key() ? last.from_second : link::kNever));
   // A run that was killed has ordered this very roll. Another would drop the keys that every device still
   // uses.
   const bool is_repeated = is_roll_last_ && second <= last.from_second &&
