@@ -282,8 +282,6 @@ std::string KeyWatcher::take(const Look& found) {
   if (has_learnt) follow_record();
   if (!found.loaded) return found.error;
   const Loaded& loaded = *found.loaded;
-  if (loaded.list && !keeper_.record().last)
-    return "this device has no record, so its list may be an old one";
   const std::string refusal = keeper_.record().consider(loaded.offer, clock_ ? clock_() : 0);
   is_refused_ = !refusal.empty();
   if (!is_refused_) use(loaded);
