@@ -91,7 +91,6 @@ void Receiver::note_synchronised(std::optional<TimeKeeper::Interval> gps_zero_ns
 
 Deadline Receiver::deadline(const hal::Output& output, LocalNs due) {
   watch_host();
-  keeper_.trust_assistance(time_limit_ns_);
   return keeper_.deadline(output, due);
 }
 

@@ -167,13 +167,6 @@ void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {
 
 // Nothing if no backlog explains the difference, as for a recording that is played into a pipe.
 std::optional<TimeKeeper::Interval> TimeKeeper::by_wall_clock(Epoch epoch, const Interval& shown) const {
-  if (!gps_zero_ns_ && is_dated_by_arrival_ && assisted_ && assisted_limit_ns_ && !is_vouched_) {
-    const double to_epoch_s = static_cast<double>(epoch) - assisted_->gps_s;
-    if (!(std::abs(to_epoch_s) < 60)) return std::nullopt;
-    const std::int64_t due_ns = monotonic_ns_at(assisted_->at) + host_.suspended_ns +
-                                std::llround(to_epoch_s * 1e9) + kWindowToDeadlineNs;
-    return Interval{due_ns - *assisted_limit_ns_, due_ns + *assisted_limit_ns_};
-  }
   if (!gps_zero_ns_ || !is_dated_by_arrival_) return std::nullopt;
   const std::int64_t due_ns = epoch * kNsPerSecond + kWindowToDeadlineNs;
   const Interval due{gps_zero_ns_->least_ns + due_ns, gps_zero_ns_->most_ns + due_ns};

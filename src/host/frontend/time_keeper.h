@@ -109,8 +109,6 @@ class TimeKeeper {
   std::int64_t grown_delay_ns() const { return grown_delay_ns_; }
   // GPS time by the assistance, when the count read `at`.
   void note_assisted(double gps_s, LocalNs at) { assisted_ = {gps_s, at}; }
-  // Without a synchronised clock, the assistance's time stands in for one, within this limit.
-  void trust_assistance(std::int64_t limit_ns) { assisted_limit_ns_ = limit_ns; }
   // When GPS time was zero on CLOCK_BOOTTIME, by a synchronised wall clock. Call it before deadline(). One
   // that is not sure may have been put off by a suspend, so it refuses samples but never ends a refusal.
   void note_synchronised(std::optional<Interval> gps_zero_ns, bool is_sure = true) {
@@ -187,7 +185,6 @@ class TimeKeeper {
   std::int64_t added_delay_ns_ = 0;
   std::int64_t grown_delay_ns_ = 0;
   std::optional<Assisted> assisted_;
-  std::optional<std::int64_t> assisted_limit_ns_;
   std::deque<Second> seconds_;
   std::optional<Held> held_;
   std::int64_t sleep_error_ns_ = 0;  // of the suspends since then, at most

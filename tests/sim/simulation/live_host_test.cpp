@@ -456,17 +456,6 @@ TEST_P(LiveHosts, StateNoLateDeadlineForSamplesThatAreLateFromTheStartUnderASync
   EXPECT_TRUE(host_.recovers());
 }
 
-TEST_P(LiveHosts, GiveNoFixForSamplesThatAreLateFromTheStartUnderARightClock) {
-  host_.lag(1);
-  host_.run(30);
-  EXPECT_EQ(host_.count(hal::Reason::kNone), 0);
-}
-
-TEST_P(LiveHosts, HaveFixesUnderAWallClockThatIsAheadFromTheStart) {
-  host_.step_wall_clock(1);
-  EXPECT_TRUE(host_.recovers());
-}
-
 // The first two rates are chrony's fastest. The end of a slew costs what one step does.
 TEST_P(LiveHosts, KeepTheirFixesWhileTheClockIsSlewed) {
   ASSERT_TRUE(host_.recovers());
