@@ -16,7 +16,8 @@ The testers `upgrade`, `inputs` and `janitor`, all models, left these. "Read" me
 | Damage to an ended key in `operator.key` goes unnoticed | Refused now: `Keys.ADamagedKeyThatHasEndedIsNamed` |
 | `bulletin sign` advises certifying a revoked anchor | It asks for another id |
 | A thief's million ids, once reconciled, leave no room | Open, by reading. `reconcile` prints them, and the list need not be handed out |
-| `record_on_air`, tuning far off L1, a false blame of `if`, a pulse in float samples, SigMF without a first frequency, `ru16`, a whole day in a bulletin, and `ephemeris_expiring` | Not tried. As reported, each is a refusal, a wide bound or a misleading message, and none a wrong fix |
+| SigMF without a first frequency, `ru16`, and `ephemeris_expiring` | [Fixed](bugs/inputs-leads-three-false-complaints.md) |
+| `record_on_air`, tuning far off L1, a false blame of `if`, a pulse in float samples, and a whole day in a bulletin | Not tried. As reported, each is a refusal, a wide bound or a misleading message, and none a wrong fix |
 
 ## The caveats that hold by default
 

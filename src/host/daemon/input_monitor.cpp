@@ -7,6 +7,7 @@
 
 #include "daemon/note.h"
 #include "gnss/left_out.h"
+#include "gnss/orbit.h"
 #include "relative_nav/measurements/report.h"
 
 namespace canopy::daemon {
@@ -27,6 +28,12 @@ void require_sample_delay(const std::optional<double>& delay_s) {
     throw InputError(fmt::format("the front end's driver states a sample_delay_s of {}. It must be 0 to {}",
                                  *delay_s, hal::kMostSampleDelayS));
   }
+}
+
+// A record that is some hours old still tells that.
+bool is_below_horizon(const gnss::Ephemeris& record, gnss::GpsTime time, const gnss::Geodetic& place) {
+  const Vec3 sight = gnss::satellite_state(record, time).position - gnss::to_ecef(place);
+  return (gnss::enu_from_ecef(place) * sight).z() < 0;
 }
 
 bool has_numbers(const hal::Assistance& told) {
@@ -111,7 +118,7 @@ Inputs InputMonitor::inputs() const {
   inputs.time_limit_s = assistance_->time_limit_s;
   const gnss::GpsTime time = signal_time_.value_or(assistance_->time);
   const auto left_s = [&](const auto& navigation) {
-    return navigation ? ephemeris_left_s(*navigation, time) : 0;
+    return navigation ? ephemeris_left_s(*navigation, time, assistance_->position) : 0;
   };
   if (bulletin_) {
     inputs.bulletin_issued = bulletin_->issued;
@@ -122,11 +129,13 @@ Inputs InputMonitor::inputs() const {
   return inputs;
 }
 
-double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time) {
+double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time,
+                        const std::optional<gnss::Geodetic>& place) {
   std::array<double, gnss::kSatelliteIndices> left_s{};
   std::bitset<gnss::kSatelliteIndices> listed;
   for (const gnss::Ephemeris& record : navigation.ephemerides) {
     if (record.prn < 1 || record.prn > gnss::kPrnsPerSystem) continue;
+    if (place && is_below_horizon(record, time, *place)) continue;
     listed.set(record.id().index());
     double& most_s = left_s[record.id().index()];
     most_s = std::max(most_s, record.toe - time + gnss::kEphemerisValidS);

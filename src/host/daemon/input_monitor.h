@@ -64,7 +64,9 @@ class InputMonitor final : public hal::Hardware {
   TimeCheck time_check_;
 };
 
-// Seconds from `time` until half of the satellites that have any record have no valid one.
-double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time);
+// Seconds from `time` until half of the satellites that have any record have no valid one. Those that have
+// set at `place` do not count, since one station's file has only their old records.
+double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time,
+                        const std::optional<gnss::Geodetic>& place = {});
 
 }  // namespace canopy::daemon

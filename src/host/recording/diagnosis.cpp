@@ -82,11 +82,20 @@ std::optional<SampleType> likelier_type(const SampleType& declared, ByteView byt
     return std::min(integer_cost(values, type.bits), type.bits < 8 ? kNoPattern - 1 : kNoPattern);
   };
   double least = cost(declared) - kMargin;
+  // Unsigned values that fill only the low bits lie far off the middle, but are the same signal as signed
+  // ones.
+  const std::vector<float> as_declared = values;
+  const auto is_same_signal = [&] {
+    const float offset = values.front() - as_declared.front();
+    return std::ranges::equal(values, as_declared,
+                              [&](float one, float other) { return one - other == offset; });
+  };
   std::optional<SampleType> best;
   for (const char* name : {"cf32_le", "ci8", "cu8", "ci16_le", "ci16_be", "cu16_le"}) {
     SampleType type = parse_sample_type(name);
     type.complex = declared.complex;
     if (const double bits = cost(type); bits < least) {
+      if (is_same_signal()) return std::nullopt;
       least = bits;
       best = type;
     }

@@ -64,7 +64,7 @@ bool continues(const Json& first, const Json& capture, double rate_hz) {
   const std::optional<gnss::GpsTime> resumed = clock_of(capture);
   const std::optional<gnss::GpsTime> began = resumed ? clock_of(first) : std::nullopt;
   return count_at(capture, "core:header_bytes") == 0 && dropped(capture) == dropped(first) &&
-         (!frequency_hz || frequency_hz == number_at(first, "core:frequency")) &&
+         (!frequency_hz || frequency_hz == number_at(first, "core:frequency").value_or(gnss::kCarrierHz)) &&
          (!began || !resumed ||
           std::abs(*resumed - *began - (start(capture) - start(first)) / rate_hz) < kBreakS);
 }

@@ -5,6 +5,7 @@
 #include "daemon/diagnosis.h"
 #include "daemon/input_monitor.h"
 #include "frontend/feeder.h"
+#include "gnss/orbit.h"
 #include "support/outputs.h"
 #include "support/scratch.h"
 
@@ -346,6 +347,22 @@ TEST(InputMonitor, EphemeridesLastUntilHalfOfTheSatellitesHaveNone) {
   // Those that have expired still count, so the figure does not leap up to that of the rest.
   EXPECT_EQ(ephemeris_left_s(navigation, now + (gnss::kEphemerisValidS - 6500)), 0);
   EXPECT_EQ(ephemeris_left_s(navigation, now + 30'000), 0);
+}
+
+TEST(InputMonitor, TheOldRecordsOfSatellitesThatHaveSetBringNoWarning) {
+  const gnss::GpsTime now{1'400'000'000, 0};
+  gnss::NavigationData navigation;
+  for (int prn = 1; prn <= 3; ++prn) {
+    navigation.ephemerides.push_back({.prn = prn,
+                                      .toe = now - (prn == 1 ? 0 : 9000),
+                                      .toc = now,
+                                      .sqrt_a = 5153,
+                                      .m0 = prn == 1 ? 0.0 : 2.0});
+  }
+  const gnss::Geodetic below_first =
+      gnss::to_geodetic(gnss::satellite_state(navigation.ephemerides[0], now).position / 4.16);
+  EXPECT_EQ(ephemeris_left_s(navigation, now, below_first), gnss::kEphemerisValidS);
+  EXPECT_EQ(ephemeris_left_s(navigation, now), 0);
 }
 
 }  // namespace

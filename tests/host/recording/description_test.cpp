@@ -152,6 +152,14 @@ TEST_F(Describing, StopsAtABreakInTheStream) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("breaks or is retuned at sample 4000")));
 }
 
+TEST_F(Describing, ReadsOnWhereOnlyALaterCaptureStatesL1) {
+  metadata = R"({"global": {"core:datatype": "ci16_le", "core:sample_rate": 4000000}, "captures":
+      [{"core:sample_start": 0}, {"core:sample_start": 4000, "core:frequency": 1575420000}]})";
+  EXPECT_GT(with("^", "").most_bytes, 16000);
+  EXPECT_THAT(warnings, ::testing::IsEmpty());
+  EXPECT_EQ(with("1575420000", "1575000000").most_bytes, 16000);
+}
+
 TEST_F(Describing, StopsAtABreakByAClockThatWasNeverSet) {
   metadata = std::regex_replace(metadata, std::regex("\"20(..-..-..T)"), "\"19$1");
   EXPECT_EQ(with("00\\.251Z", "07Z").most_bytes, 16000);

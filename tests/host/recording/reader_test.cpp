@@ -181,6 +181,16 @@ TEST_F(Reading, NamesTheFormatThatTheBytesLookLike) {
   }
 }
 
+TEST_F(Reading, TwelveUnsignedBitsInSixteenAreNoWrongFormat) {
+  Bytes bytes;
+  for (const std::uint8_t byte : recorded("cu8", 8)) {
+    const int value = 2048 + 3 * (byte - 128);
+    bytes.insert(bytes.end(), {static_cast<std::uint8_t>(value), static_cast<std::uint8_t>(value >> 8)});
+  }
+  EXPECT_EQ(read_as("cu16_le", bytes).size(), 8);
+  EXPECT_THAT(warnings, IsEmpty());
+}
+
 TEST_F(Reading, ALateStartIsNoWrongFormat) {
   for (const char* type : {"cf32", "ci16", "cu8"}) {
     for (const double silent_ms : {0.7, 0.999, 2.0, 2.003}) {
