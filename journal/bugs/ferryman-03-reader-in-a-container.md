@@ -8,6 +8,6 @@
 
 **Fix:** None. The manual now names the case. It is [the stalled reader on another machine](open-stalled-reader-on-another-machine.md), whose tests use just such a namespace.
 
-**Test:** `RemoteReaders.Open…`.
+**Test:** `RemoteReaders.OpenOneThatStalls…`.
 
 **What was weighed, and not built:** `setns` needs privileges that the daemon must not have. `/proc/PID/net/udp` shows another namespace's queues without them. But the daemon would have to search all processes and guess whose address it sends to, since containers' addresses repeat. It sees no such process if it runs in a container itself.

@@ -6,10 +6,8 @@
 
 **Cause:** The interface's index was looked up once. Only the peers' sockets followed its name.
 
-**Fix:** The port uses the same `Interfaces` before each datagram.
+**Fix:** The port uses the same `Interfaces` before each datagram. The shell that speaks for two killed processes is started again for the new interface.
 
 **Test:** `LocalLink.NmeaToALinkLocalAddress…`. The tester's reader has every fix again, and the retraction.
 
 **Cost:** One system call an epoch, for such an address only.
-
-**Left:** The shell that speaks for two killed processes keeps its first socket, so after such a change only `canopyd --retract` reaches that reader.

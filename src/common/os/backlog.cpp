@@ -152,6 +152,7 @@ std::vector<inet_diag_msg> all_ends(const sockaddr_storage& to) {
   Address wanted{};
   __be16 port = 0;
   copy_end(to, port, wanted.data());
+  const Address mapped{0, 0, htonl(0xffff), wanted[0]};
   std::vector<inet_diag_msg> ends;
   for (const int family : {AF_INET, AF_INET6}) {
     if (family == AF_INET && to.ss_family != AF_INET) continue;
@@ -159,7 +160,8 @@ std::vector<inet_diag_msg> all_ends(const sockaddr_storage& to) {
     request.body.id.idiag_sport = port;
     for (const inet_diag_msg& end : ask_kernel(request)) {
       const Address bound = std::to_array(end.id.idiag_src);
-      if (end.id.idiag_dport == 0 && (bound == Address{} || bound == wanted)) ends.push_back(end);
+      const bool is_its = bound == (family == to.ss_family ? wanted : mapped);
+      if (end.id.idiag_dport == 0 && (bound == Address{} || is_its)) ends.push_back(end);
     }
   }
   return ends;

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "daemon/ports/broadcaster.h"
+#include "daemon/ports/last_words.h"
 #include "local_link.h"
 #include "standalone/assistant.h"
 #include "support/refusal.h"
@@ -199,11 +200,17 @@ TEST_P(LocalLink, AnInterfaceIsFollowedThoughItIsMadeAnewBetweenAnyTwoLooks) {
 
 TEST_P(LocalLink, NmeaToALinkLocalAddressOutlastsItsInterface) {
   if (!is_inside()) return;
-  Broadcaster port(os::parse_udp_address("[fe80::77%air0]:10110"));
+  const os::UdpAddress address = os::parse_udp_address("[fe80::77%air0]:10110");
+  Broadcaster port(address);
+  std::optional<LastWords> last_words;
+  last_words.emplace(address, "gone").arm();
   ASSERT_EQ(testing::run_program({"sh", "-c", kRemakeLink}).status, 0);
   ASSERT_EQ(testing::run_program({"sh", "-c", "ip addr add fe80::77/64 dev air0 nodad"}).status, 0);
   const os::Descriptor reader = os::bind_udp(os::parse_udp_address("[::]:10110"));
   EXPECT_TRUE(eventually([&] { return port.send("fix"), !drain(reader).empty(); }));
+  last_words->arm();
+  last_words.reset();
+  EXPECT_TRUE(eventually([&] { return drain(reader).ends_with("gone"); }));
 }
 
 TEST_P(LocalLink, DaemonsFindEachOtherWithoutAListAndPool) {

@@ -171,6 +171,8 @@ TEST(Datagrams, ReachABroadcastAddress) {
 TEST(Datagrams, AReaderThatStallsFindsTwoEpochsAtMostAndThenTheLastWords) {
   for (const auto& [bound, sent_to] : {std::pair{"127.0.0.1", "127.0.0.1"},
                                        {"0.0.0.0", "127.0.0.1"},
+                                       {"127.0.0.1", "[::ffff:127.0.0.1]"},
+                                       {"[::ffff:127.255.255.255]", "127.255.255.255"},
                                        {"127.255.255.255", "127.255.255.255"}}) {
     const os::Descriptor reader = os::bind_udp(os::parse_udp_address(fmt::format("{}:0", bound)));
     std::int64_t now_ns = 0;
@@ -408,6 +410,18 @@ TEST_F(RemoteReaders, OneThatStallsAgainAndAgainFindsNoMoreOldFixesThanAtFirst) 
     EXPECT_LE(send_fixes(stall), 4);
   }
   EXPECT_EQ(port_->counts().dropped, 1);
+}
+
+TEST_F(RemoteReaders, OpenAPromptOneThatLowersItsBufferKeepsItsFixes) {
+  const int bytes = 8192;
+  ::setsockopt(prompt_.get(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
+  std::ptrdiff_t fixes = 0;
+  for (int epoch = 0; epoch < 8; ++epoch) {
+    port_->send_by(os::boottime_ns() + 100 * kNsPerSecond, "F" + std::string(4200, '.'), "missed");
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // past a delayed acknowledgement
+    fixes += std::ranges::count(drain(prompt_), 'F');
+  }
+  testing::expect_failure("fixes", [&] { EXPECT_EQ(fixes, 8); });
 }
 
 TEST_F(RemoteReaders, OpenOneThatStallsIsDroppedWithTwoEpochsAtMost) {

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "os/backlog.h"
@@ -27,6 +28,12 @@ bool send_after(const os::Descriptor& socket, std::string& unsent, std::string_v
   return unsent.size() <= kMostUnsentBytes;
 }
 
+// An IPv4 address in IPv6's form reaches IPv4 sockets, whose queues are found only under the plain one.
+os::UdpAddress unmapped(const os::UdpAddress& address) {
+  const auto bytes = std::bit_cast<in6_addr>(address.ipv6.value_or(std::array<std::uint8_t, 16>{}));
+  return IN6_IS_ADDR_V4MAPPED(&bytes) ? os::UdpAddress{ntohl(bytes.s6_addr32[3]), address.port} : address;
+}
+
 }  // namespace
 
 Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<std::int64_t()> now_ns)
@@ -43,8 +50,9 @@ Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<
 // The socket is not connected, which would tie it to the address that this machine has now.
 Broadcaster::Broadcaster(const os::UdpAddress& reader, std::string last_words,
                          std::function<std::int64_t()> now_ns)
-    : socket_(::socket(reader.ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-      destination_({reader, os::SocketAddress(reader), std::move(last_words)}),
+    : socket_(
+          ::socket(unmapped(reader).ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      destination_({unmapped(reader), os::SocketAddress(unmapped(reader)), std::move(last_words)}),
       now_ns_(std::move(now_ns)) {
   if (!socket_) os::fail("cannot send to " + os::to_text(reader));
   destination_->interfaces.present(reader);

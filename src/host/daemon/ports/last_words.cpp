@@ -11,6 +11,9 @@
 namespace canopy::daemon {
 
 void LastWords::arm() {
+  interfaces_.renew();
+  const os::UdpAddress present = interfaces_.present(reader_);
+  if (std::exchange(reader_, present) != present) disarm();
   if (sender_ != 0 && ::waitpid(sender_, nullptr, WNOHANG) == 0) return;
   sender_ = 0;
   // The pipe comes first, so that the socket is not descriptor 0 in a process that has closed it.
@@ -18,10 +21,11 @@ void LastWords::arm() {
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return;
   const os::Descriptor far_end(ends[0]);
   pipe_ = os::Descriptor(ends[1]);
-  const os::Descriptor socket(::socket(reader_.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const os::SocketAddress to(reader_);
+  const os::Descriptor socket(::socket(to.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const int on = 1;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on);
-  if (::connect(socket.get(), reader_.get(), reader_.size()) != 0) return;
+  if (::connect(socket.get(), to.get(), to.size()) != 0) return;
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);

@@ -7,13 +7,15 @@
 
 #include <sys/types.h>
 
+#include "daemon/ports/interfaces.h"
 #include "os/socket.h"
 
 namespace canopy::daemon {
 
 class LastWords {
  public:
-  LastWords(const os::UdpAddress& reader, std::string text) : reader_(reader), text_(std::move(text)) {}
+  LastWords(const os::UdpAddress& reader, std::string text)
+      : reader_(interfaces_.present(reader)), text_(std::move(text)) {}
   LastWords(const LastWords&) = delete;
   LastWords& operator=(const LastWords&) = delete;
 
@@ -23,7 +25,8 @@ class LastWords {
   void disarm();
 
  private:
-  os::SocketAddress reader_;
+  Interfaces interfaces_;
+  os::UdpAddress reader_;
   std::string text_;
   os::Descriptor pipe_;
   pid_t sender_ = 0;
