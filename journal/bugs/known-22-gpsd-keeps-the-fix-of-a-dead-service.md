@@ -37,3 +37,16 @@ The argument against it was wrong for the usual cases. Both processes die togeth
 **Test:** `Gpsd.ForgetsTheFixOnceTheDaemonAndItsPortAreKilled`, which is the former expected failure. The open test now kills the shell too, as the end of a cgroup does.
 
 **Cost:** One sleeping shell for a daemon that sends NMEA by UDP. Its socket keeps the source address that it had at the start.
+
+## What the kernel and gpsd can do by themselves
+
+These were tried on Linux with gpsd 3.22, for the case in which no process of the service runs.
+
+| Attempt | Result |
+|---|---|
+| A corked datagram that waits in the socket | Never sent once its process is killed |
+| A datagram with `SO_TXTIME` 1.5 s ahead | Loopback delivers it after 1 ms. With a queue that held it, it could not be recalled, and would take back every sound fix |
+| A TCP source, killed | gpsd forgets the fix within 2 s. It came back to a source that was down for 5 s, but not to one that was down for 20 s |
+| A TCP source, frozen | gpsd still has the fix after 6 s |
+
+So TCP trades a stale fix after a kill for none at all after a longer stop, and does nothing for a freeze. Any cure must run outside the service.

@@ -8,6 +8,20 @@
 
 **Fix:** The kernel knows whether a time service keeps the clock, and how well. `SynchronisedClock` reads that, and `TimeKeeper` refuses samples that are later than such a clock allows. After a suspend the clock counts only once the service has corrected it.
 
-**Test:** `Keeping.ASynchronisedClock…`, `SynchronisedClock.…` and `LiveHosts.StateNoLateDeadlineForSamplesThatAreLateFromTheStart…`. `Keeping.Open…` is the case without a service. No real time service was run.
+**Test:** `Keeping.ASynchronisedClock…`, `SynchronisedClock.…` and `LiveHosts.StateNoLateDeadlineForSamplesThatAreLateFromTheStart…`. `Keeping.OpenSamples…` is the case without a service. No real time service was run.
 
-**Cost:** A time server that is ahead by more than `--time-limit-s`, and by under 5 s, costs its clients their fixes. To believe any wall clock would cost every drifting device the same, and was not built.
+**Cost:** A time server that is ahead by more than `--time-limit-s`, and by under 5 s, costs its clients their fixes.
+
+## Believing any wall clock, built and undone
+
+The commit "Believe any wall clock about samples that are late from the start" let the assistance's time stand in for a synchronised clock until the first fix. These are `LiveHost`'s two seeds.
+
+| Case | Before | With it |
+|---|---|---|
+| Samples 1 s late from the start, under a right clock | Late fixes | No fix, and `samples_late` |
+| Prompt samples, under a clock that is 1 s ahead | Fixes | No fix in 40 s, on both seeds |
+| Prompt samples, after a suspend that the machine counted too long | Fixes | No fix in 40 s, on one seed |
+
+The last two are sound devices at the defaults, and nothing would end their refusal. So it was undone. `LiveHosts.HaveFixesUnderAWallClock…` is the twin.
+
+**Not tried:** In a crowd the twins differ, since prompt peers' stamps are ahead of the late samples. That would not show a delay that a whole fleet shares, as from one wrong config.

@@ -38,3 +38,9 @@ Those lines were at first padded, which [hid the next stall](porter-02-second-st
 **Test:** `RemoteReaders.OneThatStallsOnLongLines…` found 12 old fixes without the rule, and finds at most 4.
 
 **Cost:** A reader that only peeks loses its fixes. NMEA and UDP stay open, and so do the first few lines of any stall.
+
+## Why no more is possible
+
+A reader of datagrams sends nothing, and one of short lines sends the same bytes whether it reads or not. The daemon must then send both readers the same, and the stalled one's kernel keeps it.
+A stricter rule for long lines is ruled out too: a prompt reader that [lowers its buffer](ferryman-01-prompt-reader-taken-for-stalled.md) already loses its fixes to the present one.
+A reader [in a container](ferryman-03-reader-in-a-container.md) is the same case.

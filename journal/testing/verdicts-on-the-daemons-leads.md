@@ -35,7 +35,7 @@ These three testers, all models, left leads that they had no time for. A model j
 | No status names two daemons with one id | Real, and not mended. The neighbour's wide bound is true |
 | Ids from 4,294,967,168 get no alias | Real, and not mended: `alias_of` takes them for cells |
 | A member that says "no multicast" is served whatever its rank | Real, and limited to half of the budget and the places. Peers beyond the draw count as wrong, so it costs width and not truth |
-| A member that states `partners = 1` takes much of a thin link | Real, and not mended: `extra_ranging_load` believes it |
+| A member that states `partners = 1` takes much of a thin link | Real, and not mended: `extra_ranging_load` believes it, though [no longer for neighbours that are off](../bugs/sentry-05-long-list-peers-flicker-after-a-restart.md) |
 | Old beacons of two ids in turn widen a bound for over a minute | Real, and not mended: the minute is counted for each id |
 | Replays against a wide repeater's five | [Mended](../bugs/crowd-10-replays-strike-witnesses-off.md): lateness excludes none of the five |
 | Fresh beacons that are forwarded from a crowded station | Real, and not mended. A crowd whose messages are all lost has the same inputs. It widens bounds, and narrows none |
@@ -61,4 +61,25 @@ Only the shedding of the window's first 0.26 s works against that. No remedy was
 | 360, beside 480 | 3 | 63, 62, 74% | 90, 73, **0%** | 1.9, 6.4, 2.9% | 0.8, 1.1, **63%** |
 | 480, beside 360 | 3 | 1, 1, 3% | 2, 2, **0%** | 30, 33, 25% | 27, 31, **69%** |
 
-The two bold runs shared a seed and a minute, and had no fix at all. That seed then gave 84 to 97% three times at 360, so the sky was not the cause. The collapse is not traced, and these runs cannot say whether the fix has a part in it.
+The two bold runs shared a seed and a minute, and had no fix at all. That seed then gave 84 to 97% three times at 360, so the sky was not the cause.
+
+### With and without that fix, on one commit
+
+Four runs at a time shared an AMD EPYC of 32 cores, with eight cores each, and 320 to 480 devices in venues of 40. The figures are of the runs with 360, from second 30 to 50.
+
+| Series | The fix | Good | Missed | Rounds in which all four runs lost every fix |
+|---|---|---|---|---|
+| First: the builds by turns, on the same seeds | Without | 0, 17, 7, 46% | 35, 12, 15, 3% | 0 of 4 |
+| | With | 0, 0, 0, 36% | 72, 67, 65, 7% | 3 of 4 |
+| Second: one build with a switch, and a probe of the disk | Without | 19, 2, 8% | 14, 29, 17% | 0 of 3 |
+| | With | 0, 1, 4% | 51, 26, 29% | 0 of 3 |
+
+In the second series the host withheld 55 and 11 s of CPU from the first two rounds with the fix. The disk's median sync took 1 to 13 ms throughout, and a run in memory did no better.
+
+**The state without any fix is not one of CPU.** It took all four runs of a round, on separate cores, even that of 320 devices, which otherwise had 5 to 81% good. It began 10 to 30 s in. Its lines were `late`, `log_failing` and `no_grid`, which the ordinary overload hardly has.
+That points to the disk, the only thing that the runs share besides memory, but the first series did not measure it.
+
+**The fix is not cleared.** That state has been seen in four rounds with it and in none without. Reading shows no way in which it adds writes or syncs. In the first series its runs always came second, so a disk that is throttled every other minute would look the same.
+The fix stays, since without it a daemon that is held up gives no fix at all. Next: repeat the first series in a random order with the probe, until the state shows.
+
+The ordinary overload is unchanged: at this load most of the first 20 s are silent, and then most bounds are wide.

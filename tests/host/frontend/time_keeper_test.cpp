@@ -289,6 +289,26 @@ TEST_F(Keeping, OpenSamplesThatAreLateFromTheStartGiveNoLateDeadlineWithoutATime
   testing::expect_failure("stated_ns", [&] { EXPECT_LE(stated_ns, 1250 * kMs); });
 }
 
+// The true delay is zero at first, and then 0.3 s.
+TEST_F(Keeping, OpenADelayThatGrowsWithinTheLongestLimitCostsNoFix) {
+  keeper_.set_dated_by_arrival(true);
+  keeper_.set_delay(500 * kMs, 0);
+  doubt_ns_ = 500 * kMs;
+  ASSERT_EQ(fix(0, 750 * kMs).why_missed, hal::Reason::kNone);
+  keeper_.watch({11000 * kMs});
+  const hal::Reason why = fix(10, 11050 * kMs).why_missed;
+  testing::expect_failure("why", [&] { EXPECT_EQ(why, hal::Reason::kNone); });
+}
+
+// The samples are prompt, and the wall clock has gained a second in its sleep.
+TEST_F(Keeping, OpenAStartAfterASuspendThatWasCountedTooLongHasFixes) {
+  keeper_.set_dated_by_arrival(true);
+  keeper_.note_synchronised({{-1200 * kMs, -800 * kMs}}, false);
+  keeper_.watch({1200 * kMs});
+  const hal::Reason why = fix(0, 1250 * kMs).why_missed;
+  testing::expect_failure("why", [&] { EXPECT_EQ(why, hal::Reason::kNone); });
+}
+
 TEST_F(Keeping, ASynchronisedClockEndsTheRefusalAfterASignalThatWasAhead) {
   keeper_.set_dated_by_arrival(true);
   fix(3, 1250 * kMs);

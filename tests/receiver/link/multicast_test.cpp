@@ -248,6 +248,16 @@ TEST_F(LinkMulticast, ListedPeersThatOnlyUnicastReachesAreUsedBesideThoseThatMul
   EXPECT_EQ(fewest(), 11);
 }
 
+TEST_F(ThinMulticast, OpenListedPeersThatOnlyUnicastReachesAreUsedOnAFullLink) {
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(34);
+  for (Node* node : std::span(nodes).last(3)) node->access_point = 1;
+  cluster.run(30.2);
+  const std::set<DeviceId>& senders = nodes[0]->grids[cluster.second() - 1];
+  const auto beyond = std::ranges::count_if(senders, [](DeviceId id) { return id > 31; });
+  canopy::testing::expect_failure("beyond", [&] { EXPECT_GT(beyond, 0); });
+}
+
 TEST_F(LinkMulticast, PeersThatMoveBeyondMulticastAreUsedByUnicast) {
   cluster.loss = 0;
   const std::vector<Node*> nodes = cluster.add(12);

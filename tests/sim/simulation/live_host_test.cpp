@@ -456,6 +456,12 @@ TEST_P(LiveHosts, StateNoLateDeadlineForSamplesThatAreLateFromTheStartUnderASync
   EXPECT_TRUE(host_.recovers());
 }
 
+// The twin of samples that are a second late from the start.
+TEST_P(LiveHosts, HaveFixesUnderAWallClockThatIsAheadFromTheStart) {
+  host_.step_wall_clock(1);
+  EXPECT_TRUE(host_.recovers());
+}
+
 // The first two rates are chrony's fastest. The end of a slew costs what one step does.
 TEST_P(LiveHosts, KeepTheirFixesWhileTheClockIsSlewed) {
   ASSERT_TRUE(host_.recovers());
