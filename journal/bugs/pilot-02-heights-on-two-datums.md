@@ -17,4 +17,4 @@ A barometer without a reference takes the error of the others of its kind. If no
 **Not taken:** Sending the corrected height needs no new section. But it parts a device with a reference from a neighbour without one, and from every daemon of ef1c6463, which now agree.
 Those daemons refuse a longer report, so the datum could not go inside it.
 
-**Since then:** Every height has a datum, and [one without is not used](latecomer-02-heights-of-an-unknown-datum.md).
+**Since then:** [Every height has a datum](latecomer-02-heights-of-an-unknown-datum.md), which costs a byte where it is plain. A daemon of ef1c6463 states none, and is taken to write the reader's form of the line.

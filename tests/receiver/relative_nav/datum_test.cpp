@@ -68,20 +68,14 @@ TEST(Datum, ReferencesTieEveryFormOfTheLine) {
   expect_true_differences({kPressure, kHeight, kReferencedHeight, kReferencedPressure});
 }
 
-// Its height may be a pressure's or not, whichever this device's is.
-TEST(Datum, APeerThatStatesNoneCountsAsHavingNoBarometer) {
-  for (const Driver& own : {kHeight, kReferencedHeight, kPressure, kReferencedPressure}) {
-    for (Driver peer : {kHeight, kPressure}) {
-      peer.is_old = true;
-      EXPECT_EQ(stacked({own, peer}).front().relative(2).value().offset_m.z(), 0);
-    }
-  }
+TEST(Datum, APeerThatStatesNoneIsTakenToWriteTheSameForm) {
+  expect_true_differences({kReferencedPressure, {kWeatherM, true, true, true}});
 }
 
-TEST(Datum, OpenAPeerThatStatesNoneMayWriteTheSameForm) {
-  testing::expect_failure("offset_m", [] {
-    expect_true_differences({kReferencedPressure, {kWeatherM, true, true, true}});
-  });
+TEST(Datum, OpenSuchAPeerMayWriteAnotherForm) {
+  const double above_m =
+      stacked({kReferencedHeight, {kWeatherM, true, true, true}}).front().relative(2).value().offset_m.z();
+  testing::expect_failure("above_m", [&] { EXPECT_NEAR(above_m, 5, 0.3); });
 }
 
 TEST(Datum, AGuestsPressureIsComparedWithPlainHeightsOnlyByItsReference) {

@@ -29,7 +29,7 @@ struct Report {
   std::optional<double> height_m;
   std::vector<Ranging> rangings;
   bool foreign_timestamps = false;  // the sender's timestamps are not on its oscillator, whoever asks
-  // Of the height, which is of no use without it. It is packed by itself.
+  // Of the height. It is packed by itself, and an old daemon states none.
   std::optional<Datum> datum = Datum();
 };
 

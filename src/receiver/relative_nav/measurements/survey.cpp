@@ -112,12 +112,13 @@ void Survey::shift_heights() {
   }
   // Without a barometer, any datum serves that keeps the peers' heights.
   const bool takes_peers = !nodes_[kSelf].datum && !stated.empty();
-  const DatumShifts shifts(
+  const Datum own =
       takes_peers ? Datum{2 * std::ranges::count(stated, true, &Datum::is_pressure) > std::ssize(stated)}
-                  : own_datum(),
-      stated);
+                  : own_datum();
+  const DatumShifts shifts(own, stated);
   for (Node& node : nodes_) {
-    const std::optional<double> shift_m = node.datum ? shifts.shift_m(*node.datum) : std::nullopt;
+    // A daemon that states none is an old one, and most likely writes this device's form.
+    const std::optional<double> shift_m = shifts.shift_m(node.datum.value_or(own));
     node.height_m = node.reading_m && shift_m ? std::optional(*node.reading_m + *shift_m) : std::nullopt;
   }
 }
