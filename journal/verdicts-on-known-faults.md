@@ -12,7 +12,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K3 | A restart in a partition forgets the sound neighbours | Mended | `FormerCrowds` is still not stored, but under ten peers narrow no bound, and more need the own signal's confirmation. Aimed runs with restarts had no wrong fix. K53 has the false claims that remain | [Beacons](position/what-beacons-can-bound.md#an-aimed-search) |
 | K4 | Twins were offered as excuses for covered wrong fixes | Open | The scenarios of five rows keep their bounds. The sixth is K51, and its row says that it breaks the contract | [Beacons](position/what-beacons-can-bound.md#which-cures-were-taken) |
 | K5 | The roll call's counts had a risk of 1e-3 | Open | They now share 1e-9. A crowd that has only just come is still uncounted, and nothing was tried for that | [Roll call](bugs/auditor-09-roll-call-undercounts.md) |
-| K6 | The repeater's test is a margin, and not derived from the risk | Open | Its fourth step was not changed. An aimed search broke its first step with several rides, which is mended | [Several rides](bugs/several-rides-under-a-repeater.md) |
+| K6 | The repeater's test is a margin, and not derived from the risk | Open | Its fourth step was tried at odds of 21 in place of 6. On one seed each, that took a station of 40 from 99 to 97% good fixes and one of 14 from 63 to 39%. It was not kept, since no run shows a wrong fix from it. An aimed search broke its first step with several rides, which is mended | [Several rides](bugs/several-rides-under-a-repeater.md) |
 | K7 | Without GPS, a repeater makes claims false | Mended | A place that may echo its aim clears nobody. Faint grids are still taken at their word, though no run shows harm | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
 | K8 | A small listed group, spoofed from its start, meets a crowd | Open | It still shows, outside the envelope. Its twin shows that no fix closes the kind. It has a row and an expected failure | [Pair](bugs/known-pair-200-pair-meets-a-crowd.md) |
 | K9 | The geometry's bound rests on incomplete searches | Open | Three more false levers were found, and are mended. The searches are still not exhaustive, and one false `sound_lever` at 30abb6bd was not run again | [Below a tower](bugs/false-levers-below-a-tower.md) |
@@ -47,7 +47,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 |---|---|---|---|---|
 | K29 | Bursts pass budgets of up to 30 kbit/s | Open | Not tried. The row still names only 10 and 20 kbit/s | [Thin budget](bugs/locksmith-03-thin-budget-passed-after-a-cut.md) |
 | K30 | Peers cost fixes | Open | [The rider's loss](bugs/a-weak-rider-takes-its-platforms-velocity.md) no longer shows under 40 skies. The two seeds were not tried | [Nine seeds](bugs/seeds-worse-than-alone.md) |
-| K31 | Churn and arrivals ruin bounds | Open | Sixty that become 180 have no good fix in their worst 5 s, and an attempt gave 23%. Eight that a crowd leaves are an expected failure. The churn was not tried | [Crowds](system/crowds-asked-and-measured.md) |
+| K31 | Churn and arrivals ruin bounds | Open | Sixty that become 180 have no good fix in their worst 5 s, and an attempt gave 23%. Eight that a crowd leaves are an expected failure. With churn, twenty stragglers [now have 50%](bugs/a-huddle-never-excluded-a-repeater.md) | [Crowds](system/crowds-asked-and-measured.md) |
 | K32 | `corridor` and `concrete` lost good fixes | Open | The storm's allowance cost `concrete` more, and it has a row. `corridor` was only measured again, at 40% | [Storm](bugs/open-storm-without-a-roof.md) |
 | K33 | The large searches were old | Open | Five million fixes near ef1c6463 had no violation. The fixes since then have had only small searches | [Hunt](testing/hunt-of-five-million-fixes.md) |
 | K34 | Four small faults | Mended | `deadline_early`, the audit's ports and the bench's budget are mended. The reason `late` after a suspend is no bug: its sentence begins with a pause | [Equipment](testing/breaking-the-equipment.md) |
@@ -77,7 +77,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | | Subject | Verdict | What was tried | Entry |
 |---|---|---|---|---|
 | K50 | A storm looks calm | Mended | As K12. It costs `concrete` and GPS alone most of their good fixes | [Storm](bugs/open-storm-without-a-roof.md) |
-| K51 | A large spoofed group meets a crowd | Open | A following assistance keeps the bound, and so does a move that no vehicle could make. For the rest, see K1 | [Leap](bugs/leap-hidden-by-a-vague-first-find.md) |
+| K51 | A large spoofed group meets a crowd | Open | A following assistance keeps the bound, and so does a move that no train could make. For the rest, see K1 | [Shared jump](bugs/a-crowd-vouched-for-its-own-jump.md) |
 | K52 | A solo device is spoofed in a crowd | Mended | It states 10 km after a possible jump, with or without sensors, unless `--peers` excludes a crowd | [Solo](bugs/scribe-01-solo-run-under-a-liar-in-a-crowd.md) |
 | K53 | Only spoofed neighbours are heard | Mended | The bounds hold, and a sound device no longer claims a count. One that is spoofed with them is K51 | [Count](bugs/count-of-wrong-peers-claimed-by-beacons.md) |
 | K54 | A crowd of liars stays inside the anchors' region | Mended | The own signal must confirm the pool's place and height, without the satellites that may be wrong. That check is at about three deviations | [Reflections](bugs/skeptic-01-reflections-confirm-a-lying-pool.md) |

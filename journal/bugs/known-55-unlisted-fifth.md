@@ -6,7 +6,7 @@
 
 **Cause:** `Latecomers` allowed for unheard neighbours only after another had arrived. One can arrive alone, and even all five lose 4 s of datagrams with a chance of 4e-5.
 
-**Fix:** By beacons, the test for a wide repeater always allows for five more (4552f8a1). `Latecomers` is gone.
+**Fix:** By beacons, the test for a wide repeater always allows for five more (4552f8a1). `Latecomers` is gone. Its expected failure, `Latecomers.OpenOneWhoArrivesAlone…`, now runs on the census.
 
 **Test:** `unheard/unlisted_fifth_breaks_a_bound` and `Unlisted.*`. `UnheardTwins.*` compares the inputs with a sound huddle's.
 

@@ -17,3 +17,4 @@
 **What is left:** The envelope allows a vehicle 3 s after a restart. If the signal is found over 4 s after that, a ride explains the move.
 Where a tunnel causes that, `twins/ten_under_a_liar_by_beacons` has the same inputs, which `OpenTwin` compares. It is also the twin by beacons.
 Where a slow search does, the samples differ from any rider's, but the device has not kept them.
+Both are [now mended](a-crowd-vouched-for-its-own-jump.md), and that twin has a longer tunnel and another name.

@@ -27,3 +27,20 @@ With a drift of 0.3 m a second, that sum had a median of 0.3 m and a maximum of 
 | A move after the crowd has gone is not compared | A unit test only | Three such findings in a row end the credit |
 | The height is not compared | A unit test only | It is |
 | Peers creep away from a faint sound device | At 6 dB-Hz and 10 m a second: 78 m off with a bound of 66 m | [`Departures`](a-confirmation-outlived-its-evidence.md) |
+
+## The slowest creep
+
+c0dafdcc mends what was left. No drift is forgiven, and the whole creep is added to the crowd's level in place of ending the credit. A later crowd resets the creep only if its own level is taken. Before, any crowd did, however vague.
+The tests are `VouchedPool.WidensOnce…` and `VouchedPool.CountsItsCreep…`.
+
+A sound platform of 14 creeps too, by 18 m on average and by up to 60 m in ten minutes. These are its bounds within 75 m after one train, on seed 31:
+
+| Rule | Minutes 2 to 4 | Minutes 6 to 11 | A creep of 3.5 m a second |
+|---|---|---|---|
+| Forgive 0.1 m a second, and end at 30 m | 80% | 71% | Holds |
+| Forgive nothing, and end at 30 m | 80% | 47% | Not run |
+| Add the creep beyond 30 m | 80% | 70% | 14 wrong fixes |
+| Add the creep beyond 15 m | Not run | Not run | Wrong fixes |
+| Add all of it, as now | 78% | 54% | Holds |
+
+The crowd's narrowest level can be 25 m, which leaves no room for an allowance. A station that no train has left needs no credit, and loses nothing.

@@ -35,4 +35,4 @@ Four cores served 38 hand-started daemons, and 64 under `canopy run`.
 ## A hunt at 35b4f9cc
 
 `canopy hunt --first-seed 9310001 --steps 6` ran 100 seeds: 450 scenarios, of which 264 had a daemon's inputs. Their 874,960 covered fixes had no violation and no false claim, and the worst error was 0.92 of its bound.
-Seed 9310084 broke "never worse than alone", with 10 km against 700 m, and is not traced. Fixes that stated a `confidence` of over 0.9 were within 15 m in 83% of the cases, and in storms hardly ever.
+Seed 9310084 broke "never worse than alone", with 10 km against 700 m. That is the known abrupt start of a ride: a device with GPS alone leaves at 96 m/s, loses its signal, and can no longer exclude a jump. Fixes that stated a `confidence` of over 0.9 were within 15 m in 83% of the cases, and in storms hardly ever.

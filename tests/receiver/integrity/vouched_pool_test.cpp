@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -70,6 +72,15 @@ TEST(VouchedPool, LastsThroughStepsThatComeBack) {
 TEST(VouchedPool, WidensOnceTheSlowestStepsAddUp) {
   EXPECT_LT(crept_m(0.1), 50);
   EXPECT_LT(crept_m(0.3, 15), 50);
+}
+
+// The pool stands still, and its velocity is 0.1 m/s off.
+TEST(VouchedPool, OpenKeepsAGoodLevelForTenMinutes) {
+  VouchedPool pool = vouched(0.1);
+  for (int second = 1; second < 600; ++second) pool.follow(at(second, 0, 0.1));
+  const double level_m = pool.levels(at(600, 0, 0.1), 15).value().level_m;
+  EXPECT_LT(level_m, 105);
+  testing::expect_failure("level_m", [&] { EXPECT_LE(level_m, 75); });
 }
 
 TEST(VouchedPool, CountsItsCreepFromTheCrowdWhoseLevelItTakes) {
