@@ -6,11 +6,9 @@
 
 **Cause:** The guard knew a constant by its looks: short, whole, or shared by peers. Any other number passed.
 
-**Fix:** Only in part. Once a radio has scattered by under 25 cm, an exact repeat is left out if it is its peer's only distance, or over 5 m under the others. The first still passes, and so do all from a radio that has not scattered.
+**Fix:** None was kept. Each cure harmed sound radios inside the envelope, and this input is outside it.
 
-**Test:** `FailureValue.NorAreTheRepeatsOfALongOne…` and `…NorIsItForAPeerThatAlwaysFails`, which fail without the fix. `FailureValue.OpenNor…` show what is left. The scripts of `pilot-03` and `latecomer-01` passed on the first form of the fix.
-
-**Cost:** A true distance is lost if it is a new peer's second and equals the first. Simulated distances never repeat, so no good fix is lost there.
+**Test:** The expected failure `FailureValue.OpenNorIsALongOneWithAFraction`.
 
 **What failed:** Three cures of the first result were built. These are good fixes under four skies from 8801, on correlator signal, with ranging by distances alone.
 
@@ -23,3 +21,5 @@
 The middle two landed as e6540761, and were undone, because **they broke a bound inside the envelope.** A range that falls suddenly may be all that shows a ride, and older ranges then hold the rider at its old place. In `ShortRanging.ARepeatersAntennaDoesNotHideAShortRide` one of twelve seeds erred by 1.35 times its bound.
 My guess that a range which is left out only widens a bound was wrong. The last cure leaves out the same ranges. Holding each first distance also left 66% of a sparse crowd pooled after 5 s, against over 95%.
 That ranges lost at random could do the same is a lead, which was not followed.
+
+The fourth cure, 46cb6ee3, left out only exact repeats, from a radio that had scattered. [It starved precise radios](vetter-01-decimetre-radio-loses-its-true-ranges.md), and was undone too.

@@ -16,4 +16,4 @@ The distances of a survey in `canopy pool` are true constants, and pass. The old
 **Cost:** Two radios within 2 m lose their first range, and each range that comes over 64 results after their last. A pair whose distance never changes by a digit, and looks like a constant, has no ranges.
 Stolen anchors that all read 0.1 m are `too_few`, where they were `inconsistent`. `Anchoring.Open…` keeps that input.
 
-**Left:** One result with a fraction and over 2 m looks like any measurement, and so does its repeat for one peer, since a steady radio gives that too. [A later fix](failure-constant-with-a-fraction.md) mends most of that.
+**Left:** One result with a fraction and over 2 m looks like any measurement, and so does its repeat for one peer, since a steady radio gives that too. `FailureValue.Open…` shows it, and [four cures failed](failure-constant-with-a-fraction.md).

@@ -38,41 +38,9 @@ TEST(FailureValue, NorIsItForOnePeerOrBesideANearOne) {
   EXPECT_EQ(reported({2.3, 31.2, 2.1, 1, 2.2, 1}, 2), 4);
 }
 
-TEST(FailureValue, NorAreTheRepeatsOfALongOneWithAFraction) {
-  EXPECT_EQ(reported({131.2, 131.1, 65.535, 65.535, 131.3, 65.535}, 1), 4);
-}
-
 TEST(FailureValue, OpenNorIsALongOneWithAFraction) {
   const std::size_t ranges = reported({131.2, 65.535, 130.7, 65.535}, 1);
   testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 2); });
-}
-
-TEST(FailureValue, NorIsItForAPeerThatAlwaysFails) {
-  FailureValue guard;
-  for (int round = 0; round < 20; ++round) {
-    const hal::RangingResult sound{.peer = 2, .distance_m = 31.2 + 0.01 * round};
-    const hal::RangingResult failed{.peer = 3, .distance_m = 65.535};
-    guard.note(sound);
-    EXPECT_FALSE(guard.is_in(sound));
-    guard.note(failed);
-    EXPECT_TRUE(round == 0 || guard.is_in(failed)) << round;
-  }
-}
-
-TEST(FailureValue, OpenNorIsItBeforeTheRadioHasScattered) {
-  const std::size_t ranges = reported({31.2, 65.535, 31.1, 65.535, 31.3, 65.535}, 2);
-  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 3); });
-}
-
-TEST(FailureValue, ANewPeerOrAPathThatClearsCostsNoRange) {
-  EXPECT_EQ(reported({31.21, 31.25, 31.25, 18.43, 18.47, 18.47}, 1), 6);
-  FailureValue guard;
-  guard.note({.peer = 2, .distance_m = 31.21});
-  guard.note({.peer = 2, .distance_m = 31.25});
-  guard.note({.peer = 3, .distance_m = 18.43});
-  const hal::RangingResult second{.peer = 3, .distance_m = 18.47};
-  guard.note(second);
-  EXPECT_FALSE(guard.is_in(second));
 }
 
 TEST(FailureValue, ANearPeerCostsOneRange) {
@@ -101,6 +69,10 @@ TEST(FailureValue, ARadioMayCountTicksOfAnyLength) {
       EXPECT_TRUE(round < 2 || !guard.is_in(result)) << peer;
     }
   }
+}
+
+TEST(FailureValue, APreciseRadioMayRepeatItself) {
+  EXPECT_EQ(reported({31.2, 18.4, 31.3, 18.4, 31.2, 18.4}, 2), 6);
 }
 
 TEST(FailureValue, ARadioMayRoundToWholeMetres) {

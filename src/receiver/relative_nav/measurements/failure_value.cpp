@@ -17,8 +17,6 @@ constexpr double kNearM = 1.5;
 constexpr double kShortM = 2;
 // Two ranges of one pair that follow each other mostly differ by less.
 constexpr double kScatterM = 3;
-// More than a tick of the coarsest radios.
-constexpr double kFallM = 5;
 // No radio that rounds to this or more makes a whole or a repeated distance remarkable.
 constexpr double kCoarseStepM = 0.25;
 
@@ -27,14 +25,12 @@ bool is_multiple(double distance_m, double step_m) {
   return std::abs(std::remainder(distance_m, step_m)) < 1e-6;
 }
 
-bool is_error_code(double distance_m) { return distance_m <= kShortM && is_multiple(distance_m, 1); }
-
 }  // namespace
 
 bool FailureValue::is_in(const hal::RangingResult& result) const {
   if (!result.distance_m) return false;
   const double distance_m = *result.distance_m;
-  return distance_m == value_m_ || is_low_repeat(result.peer, distance_m) ||
+  return distance_m == value_m_ ||
          (looks_constant(result.peer, distance_m) && !is_borne_out(result.peer, distance_m));
 }
 
@@ -46,25 +42,6 @@ bool FailureValue::looks_constant(DeviceId peer, double distance_m) const {
          std::ranges::any_of(distances_m_, is_fine) && !shows_coarse_steps();
 }
 
-// A distance that comes again to the last bit, far under the peer's others, or as its only one from a radio
-// that scatters. The first passes, since a sudden fall may be all that shows a ride.
-bool FailureValue::is_low_repeat(DeviceId peer, double distance_m) const {
-  if (std::ranges::count(distances_m_, std::pair(peer, distance_m)) < 2) return false;
-  double least_m = INFINITY;
-  for (const auto& [other, kept_m] : distances_m_) {
-    if (other == peer && kept_m != distance_m && !is_error_code(kept_m)) least_m = std::min(least_m, kept_m);
-  }
-  return (!std::isfinite(least_m) || distance_m < least_m - kFallM) && has_scattered();
-}
-
-bool FailureValue::has_scattered() const {
-  return std::ranges::any_of(distances_m_, [&](const auto& a) {
-    return std::ranges::any_of(distances_m_, [&](const auto& b) {
-      return a.first == b.first && a.second != b.second && std::abs(a.second - b.second) < kCoarseStepM;
-    });
-  });
-}
-
 // A radio may count ticks of any length, from any offset. It then repeats more values than a driver has error
 // codes, and never gives one peer two that are close.
 bool FailureValue::shows_coarse_steps() const {
@@ -72,16 +49,19 @@ bool FailureValue::shows_coarse_steps() const {
   std::set<double> repeated_m;
   for (auto a = distances_m_.begin(); a != distances_m_.end(); ++a) {
     for (auto b = distances_m_.begin(); b != a; ++b) {
-      if (*a == *b && a->second > kShortM) repeated_m.insert(a->second);
+      if (a->first != b->first || !(std::abs(a->second - b->second) < kCoarseStepM)) continue;
+      if (a->second != b->second) return false;
+      if (a->second > kShortM) repeated_m.insert(a->second);
     }
   }
-  return repeated_m.size() >= kLeastRepeated && !has_scattered();
+  return repeated_m.size() >= kLeastRepeated;
 }
 
 // One error code does not bear out another.
 bool FailureValue::is_borne_out(DeviceId peer, double distance_m) const {
   const auto last = std::find_if(distances_m_.rbegin(), distances_m_.rend(), [&](const auto& kept) {
-    return kept.first == peer && kept.second != distance_m && !is_error_code(kept.second);
+    return kept.first == peer && kept.second != distance_m &&
+           !(kept.second <= kShortM && is_multiple(kept.second, 1));
   });
   return last != distances_m_.rend() && std::abs(last->second - distance_m) <= kScatterM;
 }

@@ -12,13 +12,11 @@ class FailureValue {
  public:
   // True if this result shows which the constant is. Earlier ones with its distance have then failed too.
   bool note(const hal::RangingResult& result);
-  // Whether the distance is that constant, or may be and its peer's other distances do not bear it out.
+  // Whether the distance is that constant, or may be and its peer's last distance does not bear it out.
   bool is_in(const hal::RangingResult& result) const;
 
  private:
   bool looks_constant(DeviceId peer, double distance_m) const;
-  bool is_low_repeat(DeviceId peer, double distance_m) const;
-  bool has_scattered() const;
   bool shows_coarse_steps() const;
   bool is_borne_out(DeviceId peer, double distance_m) const;
 
