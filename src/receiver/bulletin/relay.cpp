@@ -123,7 +123,7 @@ void Relay::pass_on_news(LocalNs now) {
   const auto pushes = std::min<std::size_t>(std::lround(kPushes * port_.pace()), port_.partners().size());
   // The budget may not last for all.
   std::vector<std::shared_ptr<const Item>> items(shelf_.items().begin(), shelf_.items().end());
-  std::ranges::stable_partition(items, [](const auto& item) { return is_warning(*item); });
+  std::stable_partition(items.begin(), items.end(), [](const auto& item) { return is_warning(*item); });
   for (const std::shared_ptr<const Item>& item : items) {
     const Parts parts = assembly_.parts_of(item->head.label());
     if (item->label.kind != Kind::kAllClear || parts == 0 || std::ranges::count(known_, item->label) > 0)

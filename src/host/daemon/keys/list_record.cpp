@@ -81,7 +81,7 @@ Forgotten Summary::forgotten_by(const link::Membership& list) const {
 // The newest key on the list that this device has reason to believe. Anyone can add a signature of their own.
 // The last list's signer counts too, unless the key file has gone on to a key that does not come before it.
 std::optional<Authority> ListRecord::signer_of(const Offer& offer) const {
-  const std::optional<Authority> signer = newest_signer(offer.authorities, offer.membership);
+  std::optional<Authority> signer = newest_signer(offer.authorities, offer.membership);
   if (!last) return signer;
   if (signer && signer->key == last->signer.key) return fuller(last->signer, *signer);
   const bool is_newest = !signer || !signer->replaces(last->signer);
