@@ -139,7 +139,7 @@ TEST(LikelyError, AllowsForItWithShortRanging) {
 
 // Few of them show a lock by themselves.
 TEST(LikelyError, AllowsForItAmongFaintPeers) {
-  EXPECT_EQ(sure_moved_fixes_after_a_restart("seed = 2\n", "[13, 17]"), 0);
+  EXPECT_EQ(sure_moved_fixes_after_a_restart("seed = 2\n", "[11, 14]"), 0);
 }
 
 // They have no fix, so they do not know where they are.
