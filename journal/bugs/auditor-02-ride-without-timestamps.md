@@ -43,7 +43,7 @@ The mall ranges to only 40 m. Its median bounds rose from 48 and 38 m to 100 and
 
 The commit "Let the newest ranges limit a ride at their own time, and make more of them count" has the changes and the test below. It was taken back because four tests failed with it:
 `depth_below_a_tower` on its other seed, with a false `sound_lever`; `Faults.ASlowDisk` with GPS alone; an open `ten_under_a_liar` scenario, with 42 breaches for 36; and `RandomFaults.OpenALack…`.
-We did not trace whether it harms them or only redraws their noise. It changes no lever's own bound, so that false claim is probably still there.
+We did not trace whether it harms them or only redraws their noise. It changes no lever's own bound, and such false claims were [mended later](false-levers-below-a-tower.md).
 
 A trace of every fusion showed that the ranges' reach until the fix set nearly every wide bound. In the mall it was 70 m, where the newest range was 0.25 s old. There were three causes.
 
@@ -63,5 +63,9 @@ The first change alone took good fixes from 85 to 98% in `life/stragglers` on se
 
 **Test:** `DistancesAlone.ACrowdWithShortRangingHasMostlyGoodFixes` asks for 90%. Without the changes, 78% of its bounds are within 75 m.
 Forty-eight audited runs had no violation or false claim. Sixteen were this bug's scenario on a usual link, with other rides. In 32 on new seeds, a part of a crowd hopped at up to 100 m/s, half of them in a fade. The worst `pool_ride` was 0.96 of its claim.
+
+**Tried again** on f9e11ab4, after the false levers below a tower had been mended. The commit still applies, and `git revert f1c440f3` brings it back.
+Over four skies from 1101, `life/mall` had an any-age rate of 62% where it has 10%, a median bound of 65 m for 88, and no breach. Of the open scenarios and twins, 39 ran and all held.
+It stays out, since the regressions, the other tests and an audited hunt were not run with it, and it narrows a bound. That is the first thing to do for crowds without timestamps.
 
 **Not built:** Two vouching peers may each stand at the antenna of a repeater of their own, which the envelope covers. More vouchers than can be wrong would gain about 5 m, by the trace.

@@ -9,7 +9,8 @@ But it still states sound bounds, and those must hold while the peers that it na
 
 **Fix:** That fix's geometry allows for the neighbours that it does not name, as the sound geometry of any other fix does. The run's worst claim went from 1.13 to 0.72, and two near misses from 0.82 and 0.79 to 0.50 and 0.60.
 
-**Test:** `SoundBounds.AllowForALiarThatAFixOnTheAssistanceLeavesOut`. It takes 30 s, since 32 runs of 12 and 16 devices came to no more than a fifth of the claim.
+**Test:** `SoundBounds.AllowForALiarThatAFixOnTheAssistanceLeavesOut`. Without the fix, device 58 is 103 m off there and claims 92 m. It takes 25 s, since 48 runs of 12 to 18 devices came to no more than a fifth of the claim.
+A change that redraws the noise can hide the fault from it, as one did.
 
 **Cost:** The sound bounds of such fixes are wider. Their `bound_h_m` is 10 km either way. Four runs of this scenario kept all their fixes.
 
