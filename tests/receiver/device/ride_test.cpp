@@ -44,16 +44,23 @@ event = [{kind = "carry", venue = "hall", at_s = 13.55, for_s = 2.14, speed_m_s 
 }
 
 // Lost exchanges once passed for partners that had gone, and took the own sky position out of the ties.
-TEST(LossyLink, LeavesAStandingCrowdItsGoodFixes) {
-  const world::World world(world::parse_scenario(R"(
+double good_on_a_lossy_link(const std::string& keys) {
+  const world::World world(world::parse_scenario(keys + R"(
 duration_s = 36
 link = {kbit_s = 120, delay_ms = [200, 450], loss = 0.15}
 venue = [{devices = 26, radius_m = 35, churn_per_min = 0}])"));
   const check::Verdict verdict =
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
-  EXPECT_GT(verdict.tally.good.value(), 0.75);
-  testing::expect_failure("tally.good", [&] { EXPECT_GT(verdict.tally.good.value(), 0.88); });
+  return verdict.tally.good.value();
+}
+
+// Seeds give from 73 to 96%.
+TEST(LossyLink, LeavesAStandingCrowdItsGoodFixes) {
+  const double good = good_on_a_lossy_link("");
+  EXPECT_GT(good, 0.75);
+  const double worse = std::min(good, good_on_a_lossy_link("seed = 2"));
+  testing::expect_failure("worse", [&] { EXPECT_GT(worse, 0.88); });
 }
 
 // All four companions may be the wrong fifth of the crowd that has gone, but not while they are all sound.
