@@ -23,6 +23,8 @@ constexpr double kAnswersAfterS = 0.15;
 // Two subframes, and then long enough for a cold start.
 constexpr int kMostDoubtedEpochs = 14;
 constexpr int kBanEpochs = 40;
+// Longer than a fade after which the own lock goes on.
+constexpr int kDeafEpochs = 4;
 
 // What the own signal has lately shown, if that is good enough for a fix.
 std::optional<TimeRange> own_range(const TimeSolver& time) {
@@ -152,8 +154,22 @@ std::optional<StampOffset::Placement> StampOffset::place(const TimeSolver& time,
   return allowed;
 }
 
+// A device that has had the time by its own signal, and has lost it, can get it only from its peers. It is
+// then as one that never had a signal, whose requests place the deadline. A signal that returns shows the
+// offset again.
+void StampOffset::forgive_if_deaf(const TimeSolver& time) {
+  if (!is_shown_ && !has_slipped_) {
+    deaf_epochs_.reset();
+  } else if (time.is_known()) {
+    deaf_epochs_ = 0;
+  } else if (deaf_epochs_ && ++*deaf_epochs_ >= kDeafEpochs) {
+    is_shown_ = has_slipped_ = false;
+  }
+}
+
 bool StampOffset::close(const TimeSolver& time, const Assisted& assisted, bool follows_peers) {
   if (banned_epochs_ > 0 && !time.is_known()) --banned_epochs_;
+  forgive_if_deaf(time);
   const bool is_placed = place_by_evidence(time, assisted).has_value();
   // A device that has begun to answer does not stop to wait.
   if (time.range()) waited_epochs_ = is_placed ? kWaitEpochs : std::min(waited_epochs_ + 1, kWaitEpochs);

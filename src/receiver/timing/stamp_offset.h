@@ -68,13 +68,15 @@ class StampOffset {
   // By the requests or the own signal.
   std::optional<Placement> place_by_evidence(const TimeSolver& time, const Assisted& assisted) const;
   bool allows_time(const TimeRange& range, const Assisted& assisted) const;
+  void forgive_if_deaf(const TimeSolver& time);
 
   relative_nav::StampBracket own_;
   TimeRange peers_;  // as in the votes of those who gave the time
   SliceTime slices_;
   bool is_shown_ = false;
   bool has_slipped_ = false;
-  int waited_epochs_ = 0;  // for the own signal, with the time from peers
+  std::optional<int> deaf_epochs_;  // without the time, since the own signal last gave it beside an offset
+  int waited_epochs_ = 0;           // for the own signal, with the time from peers
   int doubted_epochs_ = 0;
   int banned_epochs_ = 0;
 };

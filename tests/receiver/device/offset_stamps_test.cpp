@@ -100,6 +100,20 @@ TEST(OffsetStamps, OpenAWeakDeviceWithoutADelayGetsItsBoundBackAfterAFewLostSamp
                           [&] { EXPECT_GE(std::distance(narrow.lower_bound(35), narrow.end()), 8); });
 }
 
+// The count of the samples ends off the radio's, which the own signal shows while it lasts.
+TEST(OffsetStamps, ADeviceThatLostSamplesLivesOnItsPeersOnceItsSignalHasGone) {
+  for (const LocalNs lost_us : {3000, 250}) {
+    const std::set<Epoch> fixes = fixes_of_first(
+        "duration_s = 45" + venues(28) +
+            fmt::format(
+                "event = [{{kind = 'clock_jump', venue = 'a', at_s = 12.95, for_s = 1, jump_us = -{}}},"
+                "{{kind = 'fade', db = 99, venue = 'a', at_s = 30, for_s = 15}}]",
+                lost_us),
+        {.sample_delay_s = 0.05, .stamps_ahead_from_s = 12.96, .stamps_ahead_ns = 1000 * lost_us});
+    EXPECT_EQ(std::distance(fixes.lower_bound(38), fixes.lower_bound(44)), 6) << lost_us;
+  }
+}
+
 TEST(OffsetStamps, AFewLostSamplesCostLittleMoreThanAloneWithDistancesOnly) {
   EXPECT_GE(fixes_after_a_loss("ranging = {timestamps = false}"), fixes_after_a_loss("", true) - 3);
 }
