@@ -7,6 +7,10 @@
 #include <map>
 #include <random>
 
+#include "relative_nav/measurements/report.h"
+#include "relative_nav/neighbourhood.h"
+#include "support/expected_failure.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -174,6 +178,29 @@ TEST(StampClock, AClockThatLedIsTheOscillatorsOnceItIsSetBack) {
     EXPECT_FALSE(dates_of(radio, 12).is_foreign);
     expect_right_dates(radio);
   }
+}
+
+// Ten seconds after the host has slept for 0.4 s, in which the radio's count has gone on by `counted_s`.
+RangingState state_after_a_suspend(double counted_s) {
+  Neighbourhood neighbourhood(1);
+  for (LocalNs now = kTurnNs; now < 15 * kNsPerSecond; now += kTurnNs) {
+    const LocalNs asked = now - 10 * kNsPerMs;
+    const LocalNs sent = asked + (now > 5 * kNsPerSecond ? ns_of(counted_s) : 0);
+    hal::Readings readings;
+    readings.slept_s = now == 5 * kNsPerSecond + kTurnNs ? 0.4 : 0;
+    readings.neighbours = {{2}};
+    readings.ranging.push_back({2, sent, asked + 50, asked + 1050, sent + 1100, {}, asked});
+    neighbourhood.add_report(2, pack({now, Vec2::Zero(), {}, {}}), now);
+    neighbourhood.add_readings(readings, now);
+    if (now % kNsPerSecond == 0) neighbourhood.solve(now, now, {});
+  }
+  return neighbourhood.ranging_state();
+}
+
+TEST(StampClock, OpenACountThatRunsOnThroughASuspendStillGivesClocks) {
+  ASSERT_EQ(state_after_a_suspend(0), RangingState::kTimestamps);
+  const RangingState state = state_after_a_suspend(0.4);
+  testing::expect_failure("state", [&] { EXPECT_EQ(state, RangingState::kTimestamps); });
 }
 
 TEST(StampClock, TimestampsWithoutATokenNeedTheDriversWordAndAPossibleTime) {
