@@ -17,7 +17,7 @@
 The last three were found by reading. A limit of 20 m/s on climbs would have cost less, but would have narrowed the envelope.
 
 **Tests.** `Bound.ARideMayGoUpwards`, `HeightBound.CoversALiftSinceTheLastRanges` and `OwnSignalTest.TheWitnessedPlaceHoldsALift…` each fail without their part. The monitor's part has no test.
-The tester's script now gives no broken bound. Its worst error is 0.16 of a bound with the stalled driver, 0.29 with the stuck barometer and 0.35 with the dead one.
+The tester's script now gives no broken bound. Its worst error is 0.16 of a bound with the stalled driver, 0.29 with the stuck barometer and 0.35 with the dead one. Its two controls stay under 0.15.
 
 **Cost.** No good fix, which needs no narrow vertical bound: the script has 869 before and after. In a minute each of `station`, `station-20`, `station-60`, `deep`, `abyss` and `open-sky`,
 the median and the 95th percentile of `bound_v_m` move by at most 1 m. In `deep` with an all-clear, the median goes from 85 to 87 m, and that of `sound_bound_v_m` from 73 to 78 m.

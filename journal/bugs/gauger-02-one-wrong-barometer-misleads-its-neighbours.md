@@ -23,6 +23,8 @@ The table has the fixes whose height is over 15 m off, in three seeds of 30 s ea
 The sound devices on the deck at 80 m had 26 such bounds at the wrong height, and now have none.
 
 **Test.** `RelativeHeights.OneStuckBarometerGivesWayToSeveralBesideIt` fails without the fix.
+On the tester's hand-started lift, the four guests beside a stuck barometer were all 70 m low. Now 49 of 1,331 fixes have a wrong height, about as many as that barometer's own device gives up there.
+The fix has [a price](scout-03-a-sound-barometer-passes-for-a-stray.md) where the lone device is the sound one.
 
 **Left.** One sound device beside one stuck barometer is a tie, and the sound one still moves (`RelativeHeights.OpenOneStuck…`). So do sound devices beside two stuck ones.
 The satellites could break that tie, but no levelling reads them.

@@ -11,6 +11,7 @@ That is right while the signal lasts. Without it, only the timestamps can give t
 A signal that returns shows the offset again.
 
 **Test.** `OffsetStamps.ADeviceThatLostSamplesLivesOnItsPeersOnceItsSignalHasGone`, for losses of 3 and 0.25 ms. Without the fix, neither gives a fix in the tunnel.
+The tester's script passes in two seeds. In one of them two devices had set their timestamps aside, and had fixes again 4 and 7 s into the tunnel.
 
 **Cost.** In virtual time, with a tunnel of 20 s, the seconds without a fix from its start:
 

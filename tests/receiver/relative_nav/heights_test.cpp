@@ -295,9 +295,12 @@ TEST(RelativeHeights, ALiftIsBelieved) {
 
 // Devices 1 to `on_deck` are 80 m above a lobby of ten, and range to all. The last of them reads the lobby's
 // height. Returns the heights that `observer` takes for all, by id.
-std::vector<double> heights_beside_a_stuck_barometer(DeviceId on_deck, DeviceId observer) {
+std::vector<double> heights_beside_a_stuck_barometer(DeviceId on_deck, DeviceId observer,
+                                                     const Vec3& deck_m = {0, 0, 80}) {
   const DeviceId devices = on_deck + 10;
-  const auto true_m = [&](DeviceId id) { return Vec3(2.0 * id, 0, id <= on_deck ? 100 : 20); };
+  const auto true_m = [&](DeviceId id) {
+    return Vec3(Vec3(2.0 * id, 0, 20) + (id <= on_deck ? 1 : 0) * deck_m);
+  };
   Survey survey(observer);
   RelativeHeights heights;
   for (LocalNs now = kNsPerSecond; now <= 5 * kNsPerSecond; now += kNsPerSecond) {
@@ -336,6 +339,12 @@ TEST(RelativeHeights, OneStuckBarometerGivesWayToSeveralBesideIt) {
 TEST(RelativeHeights, OpenOneStuckBarometerGivesWayToOneBesideIt) {
   const double height_m = heights_beside_a_stuck_barometer(2, 1)[1];
   testing::expect_failure("height_m", [&] { EXPECT_NEAR(height_m, 100, 1); });
+}
+
+// The three are on the lobby's level, far to its side. The last one reads right, and the other two do not.
+TEST(RelativeHeights, OpenOneSoundBarometerHoldsOutBesideTwoThatErrAlike) {
+  const double height_m = heights_beside_a_stuck_barometer(3, 3, {0, 110, 0})[3];
+  testing::expect_failure("height_m", [&] { EXPECT_NEAR(height_m, 20, 1); });
 }
 
 TEST(RelativeHeights, ATowersAreLeftAlone) {
