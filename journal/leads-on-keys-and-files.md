@@ -40,4 +40,23 @@ The testers `upgrade`, `inputs` and `janitor`, all models, left these. "Read" me
 ## A device that has lost both copies of its record
 
 Its files are then, byte for byte, those of a sound device from before the revocation, so only a neighbour can tell it. Waiting for a neighbour's word at each start helps only where one with the
-list is in reach, and that one's notice already comes within seconds. Beside the revoked device alone, it would be asking the thief. A third copy would be lost with the other two. It stays open.
+list is in reach, and that one's notice already comes within seconds. Beside the revoked device alone, it would be asking the thief. A third copy would be lost with the other two.
+
+Where only the two copies are gone, the spare list in the data folder still has the revocations, and the device now reads them there (`Keys.TheSpareListKeeps…`).
+For the rest, 40741212 believes no list without a record, which is the only rule that the files allow. No new device then has keys, as the twin's test showed, so a new network never pools. fb359768 undid it, and the bug stays open.
+
+## Other cures that were built and undone
+
+| Bug | Cure | What it did |
+|---|---|---|
+| A new operator's key from an old backup, under a clock that has gone back | 74309502 believes the key file that came last, unless the key in use names its key as an earlier one | The expected failure passes. But a given-up folder's key file takes a device over, in two tests, and a random history returns to a key that the device had left. That is a stolen key back in, so 112f59fc undid it |
+| A second roll under a slow clock | 38e2c5cc never puts off a pending roll | It would spare a new device whose clock is right. One whose clock is slow uses the old keys until it passes the first time, under any list, so nothing mends that. The operator loses the documented postponement, on which three tests rest, and every device that it cannot reach in time loses its peers. efc21f68 undid it |
+| Junk prolongs old keys for a roll's ten minutes (K24) | Unreadable datagrams are ignored | A device with a late list loses its peers at the roll, in both forms of `LinkKeys.ADeviceWithALateList…`. Its datagrams are unreadable too, so they are the junk's twin. It was one condition, and was not committed |
+| A device that was behind has no keys until the roll, which stops 6 of 24 other sets of `Revocation.IsFinal…` | It keeps the generation that it had | All six sets pass, but `EndedKeys.DoNotStandIn…` fails: that generation has ended, and revoked devices have its keys. It was one condition, and was not committed |
+
+In all six of those histories, the generation in force is one whose operator's key is lost. A device that never got its key file has no secret under it, and nobody can derive one any more, so no rule can give it the fleet's keys.
+The test's own assertion, that such a device has some keys, can then be met only with ended ones.
+
+## The rest of K25
+
+A stolen signer's key signs the same bytes as its owner, so no device can tell the two apart before the revocation reaches it. Forward secrecy would be a new handshake between every pair, which no page promises, and was not tried.

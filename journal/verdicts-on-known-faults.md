@@ -35,8 +35,8 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K21 | A crash forgets a new bulletin | Mended | It is used only once written, unless the disk stalls for over 10 s. Its heads have room on a full disk | [Bulletin](bugs/crash-forgets-a-new-bulletin.md) |
 | K22 | A torn page loses published grids | Mended | Two mirrors keep the last page, for pages of up to 4 KiB | [Torn page](bugs/log-torn-page-loses-published-grids.md) |
 | K23 | The operator's clock decides whether a roll has begun | Open | A device keeps ended keys ended by a fix or by its own clock, and [a revocation needs no clock](bugs/caveat-w22-revoked-device-reads-multicasts.md). A new device, or one whose clock is slow too, still uses them | [Slow clock](bugs/known-23-a-slow-clock-brings-ended-keys-back.md) |
-| K24 | Junk prolongs old keys, and an abandoned folder can outrank the true one | Open | Terms are now dates, which mends the second under a right clock. Junk still prolongs old keys, though a revoked device no longer reads the messages | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
-| K25 | Stolen signers' keys, no forward secrecy, revoked readers and open ports | Open | A revoked device now sees only ids. The other three were not tried, and only the manual states them | [Revoked reader](bugs/caveat-w22-revoked-device-reads-multicasts.md) |
+| K24 | Junk prolongs old keys, and an abandoned folder can outrank the true one | Open | Terms are now dates, which mends the second under a right clock. Junk still prolongs old keys, though a revoked device no longer reads the messages. Ignoring junk cut off devices with a late list | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
+| K25 | Stolen signers' keys, no forward secrecy, revoked readers and open ports | Open | A revoked device now sees only ids. A stolen signer's key [has an exact twin](leads-on-keys-and-files.md#the-rest-of-k25). Forward secrecy and open ports were not tried | [Revoked reader](bugs/caveat-w22-revoked-device-reads-multicasts.md) |
 | K26 | An oscillator over 620 ppm off silences a device | Mended | It answers each epoch with a reason, though with no fix | [Mistuned daemon](bugs/auditor-11-mistuned-daemon-falls-silent.md) |
 | K27 | Two untraced failures of real daemons | Open | `device/10` fails alike with a thirteenth of a core. The faint device was not tried | [Reproducers](testing/reproducers-after-the-redesigns.md#again-with-every-control) |
 | K28 | Overload collapses | Open | 360 daemons on 8 cores now give 24 to 52% good fixes. [One loop is left](testing/verdicts-on-the-daemons-leads.md#overload), and the old violations are untraced | [Crowds](system/crowds-asked-and-measured.md) |
@@ -83,8 +83,8 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K54 | A crowd of liars stays inside the anchors' region | Mended | The own signal must confirm the pool's place and height, without the satellites that may be wrong. That check is at about three deviations | [Reflections](bugs/skeptic-01-reflections-confirm-a-lying-pool.md) |
 | K55 | A repeater's fifth goes unheard | Mended | By beacons, five more are always allowed for. Lone devices and tight groups state 10 km | [Fifth](bugs/known-55-unlisted-fifth.md) |
 | K56 | Brief witnesses pass a thin link unheard | Mended | Under 250 kbit/s they are never excluded | [Beacons](position/what-beacons-can-bound.md#the-older-wrong-answers) |
-| K57 | A lost key record forgets a revocation | Open | Nothing was built. A test shows that a sound device has the same bytes, so a cure would leave every new device without peers | [Keys](leads-on-keys-and-files.md#a-device-that-has-lost-both-copies-of-its-record) |
-| K58 | A key from an old backup is refused | Open | Dated terms mend it, unless the clock has gone back too | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
+| K57 | A lost key record forgets a revocation | Open | The spare list now serves as a third copy. For a whole lost disk, the cure left every new device without peers, and was undone | [Keys](leads-on-keys-and-files.md#a-device-that-has-lost-both-copies-of-its-record) |
+| K58 | A key from an old backup is refused | Open | Dated terms mend it, unless the clock has gone back too. The cure for that let a given-up key in, and was undone | [Two folders](bugs/keys-04-two-copies-of-a-folder-make-keys.md) |
 | K59 | A stalled remote reader gets old fixes | Open | The offered window limits long JSON lines to a few. NMEA is as before | [Stalled reader](bugs/open-stalled-reader-on-another-machine.md) |
 | K60 | gpsd keeps a dead service's fix | Open | A third process takes it back, unless the whole cgroup goes. No live systemd was tried | [gpsd](bugs/known-22-gpsd-keeps-the-fix-of-a-dead-service.md) |
 | K61 | A lone device in concrete is too confident | Open | The peaks' width tells the venues apart only in part, and no estimator was built on it | [Concrete](bugs/journal-32-alone-in-concrete.md) |

@@ -15,3 +15,5 @@ Devices now take more lists of unreconciled backups. The record therefore keeps 
 **Cost:** Terms are long numbers. It still takes `reconcile` if the clock has also gone back to before the lost key was made (`Keys.OpenANewOperatorsKey…`).
 
 **What failed:** Without the generations left behind, 4 of 20 sets of 16 random histories brought ended keys back, each after a second restore. Another history found a key that outranked the devices' by its term, while their key file named it as an earlier one. `reconcile` replaces such a key. One of 120 histories across the upgrade from b367a66 found generation 0 taken for left behind, since that release's record has only a pending roll (`KeyUpgrade.AnOldRecordWithAPendingRollHasNot…`).
+
+Believing the key file that came last was [built and undone](../leads-on-keys-and-files.md#other-cures-that-were-built-and-undone).

@@ -30,3 +30,6 @@ So no rule can name the floor for an exact barometer, and never for this one. As
 | 99.999% | 0 | 88% | 0 | 98% |
 
 Even the last names the wrong floor for a barometer that is exactly a storey off.
+
+**Why no other input ends it:** The satellites' height has a lasting error of 4 m or more, so a storey of 5 m is at most 1.25 deviations. Asking it to agree within half a storey would, by that model, refuse 53% of sound barometers and pass 24% of those that are a storey off.
+Ranges show a storey only between devices that are within a few metres of each other, and a lone device has none. Only naming no floor is never wrong.

@@ -15,4 +15,4 @@ which gives the device the same lists. A new device has no record of the first t
 
 **Cost:** A rightful postponement that reaches a device over ten minutes late leaves it with unicast alone until the new time, and a guest without a list with no hosts.
 
-**What failed:** Two cures at the operator's were rejected on paper. Never putting a roll off ends a documented use, and an earlier time by default can leave minutes to hand out a list.
+**What failed:** Never putting a roll off was [built and undone](../leads-on-keys-and-files.md#other-cures-that-were-built-and-undone). An earlier time by default can leave minutes to hand out a list, and was rejected on paper.

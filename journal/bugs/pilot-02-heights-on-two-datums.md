@@ -12,7 +12,7 @@ A barometer without a reference takes the error of the others of its kind. If no
 
 **Tests:** `Datum.*` and `Wire.ADatumGoesOnlyWithItsReport`.
 
-**Cost:** Two to four bytes in each message of a device that has a reference, writes pressures or hears a peer that does. The reference's noise now enters the differences in height.
+**Cost:** Two to four bytes in each message of a device that has a reference, writes pressures or hears a peer that does. The reference's noise now enters the differences in height. With sound barometers and references, a height's error at 95% is 1.8 m, where [ef1c6463 had 1.7 m](pilot-04-a-correction-outlives-its-reason.md).
 
 **Not taken:** Sending the corrected height needs no new section. But it parts a device with a reference from a neighbour without one, and from every daemon of ef1c6463, which now agree.
 Those daemons refuse a longer report, so the datum could not go inside it.

@@ -20,11 +20,16 @@ Reading the code showed four more ways in: a bad reading that fades away, one th
 
 **Cost:** A device whose barometer has stepped and stays wrong keeps its height, but names no floor. A barometer that is 12 to 30 m off is levelled only while a peer is near enough to show it.
 
+These are virtual runs of eight devices on three floors with a reference, on three seeds, from second 30 to 50. They compare ef1c6463 with 3d280abc, so they hold every change to heights and floors between the two:
+
+| Barometers | Right floor | Wrong floor | Height's error at 95% |
+|---|---|---|---|
+| Sound | 100 and 96% | 0.2 and 0% | 1.7 and 1.8 m |
+| Two read 17 m high once | 95 and 97% | 4.6 and 0% | 2.2 and 1.8 m |
+| Two stay 20 m high | 82 and 73% | 17.5 and 0% | 19.3 m in both |
+| Two stay 45 m high | 100 and 73% | 0.2 and 0% | 1.9 and 3.0 m |
+| Six read 45 m high for 10 s, and two devices are paused | 100 and 93% | 0.4 and 0% | 1.8 m in both |
+
 **Not taken:** Levelling afresh in each epoch needs no memory at all. But it takes three recent ranges, so a wrong barometer would come and go with the ranging schedule.
 
-## The end of an error, taken for its start
-
-The tester `clerk`, a model, found this in the fix. Six barometers of eight read 45 m high for 10 s, and two devices were paused as that began. They took the rise for a lift and the return for a fault, and named no floor again.
-The corrected heights agreed with each other, and the satellites had to show the reading within half of the step, less two deviations, which a faint pool never does.
-
-A step's correction now also ends when a range is too short for it and suits the readings, and when the satellites favour the reading by 20 to 1. `RelativeHeights.TheEndOfAnErrorThatBeganInAPauseIsNoFault` tests it.
+The cases of [a pause in a lift](warden-03-paused-in-a-lift-keeps-the-old-floor.md), [a fast lift](warden-07-fast-lift-misplaces-a-guest.md) and [a pressure wave in a pause](clerk-04-pressure-wave-in-a-pause.md) have entries of their own.

@@ -1,6 +1,6 @@
 # A roof with two systems signs all-clears that no device uses
 
-**Open.**
+**Open in part.**
 
 **Found by:** the tester `steward`, a model, in chaos runs with 300 venues.
 
@@ -19,8 +19,14 @@ In virtual time, on 13 skies of one day, a device used no statement under 4 skie
 So the devices are right, and the chaos script did not follow the guide, which asks for three systems. That run therefore did not show all-clears in use under faults.
 The bug is that a roof without `--galileo-codes` is in this state, and nothing tells its operator that its statements are useless.
 
-**Fix:** None. The guide names the option and the effect.
+**Fix:** The roof now judges its all-clears as a device does. If they are too vague, its log says so and names the option, and its status has `not_signing`. The statements are no sharper.
 
-**Test:** `SurveyedDaemon.OpenWithTwoSystems…`, an expected failure whose control has three systems.
+**Tests:** `SurveyedDaemon.SaysThatItsAllClearsAreTooVague…`. `SurveyedDaemon.OpenWithTwoSystems…` stays an expected failure, whose control has three systems.
 
-**Not tried:** A problem in the roof's status, by `MeasuredIonosphere::vagueness`. A mean over epochs, which might sharpen the statement.
+**Cost:** None to devices. The statements are still written.
+
+**What failed:** Letting devices use every all-clear was built, and run under eight skies. Under six the statements were usable anyway. Under the other two, a lone device's last bound went from 91 to 73 m, and from 87 to 98 m.
+So a vague statement can be worse than none, and that was not kept.
+
+**Only modelled:** With a tenth of the noise's variance, as in a mean of ten epochs, those two skies would leave 0.71 and 0.64 of the limit open, for 1.19 and 1.05. No noise at all gives 0.60 and 0.57.
+That needs the error of reading GPS's wide peak to be independent between epochs, which was not measured. Every bound under an all-clear would rest on it, so it was not built.

@@ -110,6 +110,31 @@ TEST(Guests, OpenHundredsForEachHostKeepItOnTheThinnestLink) {
   });
 }
 
+// How many fixes two guests have within 75 m, in 20 s among that many receivers.
+int narrow_fixes_of_guests(int receivers, const std::string& more) {
+  const world::World world(
+      world::parse_scenario("duration_s = 20\nvenue = [{guests = 2, radius_m = 40, cn0_dbhz = [26, 30], "
+                            "churn_per_min = 0, devices = " +
+                            std::to_string(receivers) + "}]\n" + more));
+  int narrow = 0;
+  sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator}, [&](DeviceId id, const check::Seconds& seconds) {
+        for (const auto& [epoch, second] : seconds)
+          narrow += world.member(id).guest && second.fix && second.bound_h_m < 75 ? 1 : 0;
+      });
+  return narrow;
+}
+
+TEST(Guests, OpenAreServedThoughPeersOrSessionsFillTheirHosts) {
+  EXPECT_GE(narrow_fixes_of_guests(14, ""), 10);
+  const int on_full_links = narrow_fixes_of_guests(20, "link.kbit_s = 60");
+  const int with_few_sessions = narrow_fixes_of_guests(14, "ranging.partners = 8");
+  testing::expect_failure("10", [&] {
+    EXPECT_GE(on_full_links, 10);
+    EXPECT_GE(with_few_sessions, 10);
+  });
+}
+
 TEST(FloorRule, AFloorThatNoBulletinInForceHasIsABreach) {
   for (const auto& [named, signed_floors, is_breach] :
        {std::tuple("0", 2, false), {"", 0, false}, {"1", 0, true}, {"x", 2, true}, {"2", 2, true}}) {

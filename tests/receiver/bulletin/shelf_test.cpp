@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "support/bulletins.h"
+#include "support/expected_failure.h"
 #include "support/refusal.h"
 
 namespace canopy::bulletin {
@@ -46,6 +47,14 @@ TEST_F(Shelves, AnOlderItemThatOutlivesANewerOneDoesNotComeBack) {
   EXPECT_EQ(offer(sign_item(Kind::kVenues, 200, 210, {}, metro_.signer())), kTaken);
   EXPECT_EQ(offer(metro_.venues(100)), kOlder);
   EXPECT_EQ(venue_in(300), "none");
+}
+
+TEST_F(Shelves, OpenAWarningOutlastsARestart) {
+  offer(all_clear(20, 200));  // its first byte is zero, as a warning's is
+  const Bytes kept = shelf_.lasting_items();
+  restart();
+  if (!kept.empty()) shelf_.offer_file(kept);
+  testing::expect_failure("all_clears", [&] { EXPECT_EQ(shelf_.held().all_clears.size(), 1); });
 }
 
 TEST_F(Shelves, RemembersTheNewestOverARestartThatLosesTheItem) {
