@@ -106,7 +106,7 @@ void SharedJump::append_to(Bytes& state) const {
 
 ByteView SharedJump::restore(ByteView state) {
   if (std::optional<ByteReader> in = take_last(state, kBytes, kTag)) {
-    way_.emplace();
+    way_ = Way{};
     for (double& axis_m : way_->back_m) axis_m = in->get<double>();
     way_->excused_m = in->get<double>();
     way_->ride_m = in->get<double>();
