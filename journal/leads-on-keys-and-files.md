@@ -43,7 +43,7 @@ Its files are then, byte for byte, those of a sound device from before the revoc
 list is in reach, and that one's notice already comes within seconds. Beside the revoked device alone, it would be asking the thief. A third copy would be lost with the other two.
 
 Where only the two copies are gone, the spare list in the data folder still has the revocations, and the device now reads them there (`Keys.TheSpareListKeeps…`).
-For the rest, 40741212 believes no list without a record, which is the only rule that the files allow. No new device then has keys, as the twin's test showed, so a new network never pools. fb359768 undid it, and the bug stays open.
+For the rest, 40741212 believes no list without a record, which is the only rule that the files allow. No new device then has keys, so twelve new daemons had no good fix in 288 device-seconds, against 221. fb359768 undid it, and the bug stays open.
 
 ## Other cures that were built and undone
 

@@ -13,3 +13,5 @@
 **Cost:** After the operator has really lost its key, a roof refuses the new list until it has its new key file, as a device does. It reports `members_old`, and goes on under its old list, even past that list's end.
 
 **What failed:** The first version asked for a signature only once the roof had a list to compare with, so a first start could still be misled.
+The tester `scout`, a model, found that the second refused the list in force once a recovery's key file had come, since that file cannot name the lost key. A restarted roof then exited.
+A list with the generations of the roof's own copy now stays good (`SurveyedDaemon.KeepsItsListIf…`).

@@ -83,6 +83,8 @@ std::optional<std::string> AllClearWriter::why_outdated(const link::Membership& 
   const std::vector<Authority> named = read_signers_authorities(options_.signing_key);
   if (named.empty()) return std::nullopt;  // it is no signer's key, which read_key() says
   const std::optional<Authority> signer = newest_signer(named, list);
+  // A new key file cannot name a key that the operator has lost, and may come before its list.
+  if (!signer && list.generations == generations_ && list.revision >= revision_) return std::nullopt;
   if (!signer)
     return "the member list is signed with no operator's key of this signer's. If it is the operator's, this "
            "signer needs its new key file";
@@ -97,6 +99,7 @@ void AllClearWriter::remember(const link::Membership& list) {
   const std::vector<Authority> named = read_signers_authorities(options_.signing_key);
   revision_ = list.revision;
   issuer_ = list.generations.back().issuer;
+  generations_ = list.generations;
   signer_ = newest_signer(named, list);
   const auto is_named = [&](const link::Generation& generation) {
     return std::ranges::count(named, generation.issuer, &Authority::key) > 0;

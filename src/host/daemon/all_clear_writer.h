@@ -50,7 +50,8 @@ class AllClearWriter final : public hal::OutputSink {
   std::optional<KeyEnd> key_end_;
   Epoch key_read_in_ = 0;
   std::uint32_t revision_ = 0;
-  link::PublicKey issuer_{};          // of that revision
+  link::PublicKey issuer_{};  // of that revision
+  std::vector<link::Generation> generations_;
   std::optional<Authority> signer_;   // of that revision, by the key file
   std::vector<link::Term> replaced_;  // the keys that it knows, if the key file has none of its generations'
   std::atomic<bool> is_list_old_ = false;

@@ -237,6 +237,21 @@ TEST_F(SurveyedDaemon, TakesNoListThatNoneOfItsKeysHasSigned) {
   }
 }
 
+TEST_F(SurveyedDaemon, KeepsItsListIfTheKeyFileOfARecoveryComesFirst) {
+  prepare(1);
+  const auto folder = dir_ / "metro";
+  std::filesystem::copy(folder, dir_ / "backup", std::filesystem::copy_options::recursive);
+  constexpr std::uint32_t kLongAgo = 1'300'000'000;
+  KeyFolder(folder, KeyFolder::Open::kExisting, kLongAgo).roll(kLongAgo, true);
+  ASSERT_EQ(testing::run_canopy({"keys", "certify", folder, "3"}).status, 0);
+  Running(roof(key(2), dir_ / "all-clear")).ending();
+  ASSERT_EQ(testing::run_canopy({"keys", "reconcile", dir_ / "backup", folder / "members", "--trust"}).status,
+            0);
+  dir_.write(key(2), testing::read_text(dir_ / "backup/devices/2.key"));
+  Running restarted(roof(key(2), dir_ / "all-clear"));
+  EXPECT_EQ(restarted.ending(), "exit code 0") << restarted.printed();
+}
+
 TEST_F(SurveyedDaemon, RemovesTheDraftThatAKillLeft) {
   prepare(1);
   const auto draft = dir_.write("all-clear.123.part", "x");
