@@ -57,6 +57,20 @@ std::complex<double> edge_evidence(const BlockSeries& track, double level, doubl
   return std::complex<double>(power[0] - power[2], power[3] - power[1]) * level / (3 * square(1 + level));
 }
 
+// The levels take seconds to follow a signal that has gone, and would give its noise the weight of that
+// signal.
+bool has_lost_signal(const Grid& grid) {
+  constexpr double kLeastSigmas = 8;
+  constexpr double kLeastShare = 0.25;
+  double expected = 0;
+  double seen = 0;
+  for (const Slice& slice : grid.slices) {
+    expected += slice.looks * square(slice.level);
+    seen += slice.looks * slice.level * slice.taps[hal::kPromptTap];
+  }
+  return expected > square(kLeastSigmas) && seen < kLeastShare * expected;
+}
+
 // Scores each time error, a quarter apart, by how well the known changes fit there.
 void score_changes(const Changes& changes, Epoch epoch, std::int64_t subframes_off, TimeScores& scores) {
   if (changes.empty()) return;
@@ -117,7 +131,7 @@ void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid, boo
     const double own_hz = level >= kLeastTurnedLevel ? common_offset_hz({&track, 1}).value_or(offset_hz)
                           : is_tuned                 ? 0
                                                      : offset_hz;
-    edge_ += edge_evidence(track, level, own_hz);
+    if (!has_lost_signal(grid)) edge_ += edge_evidence(track, level, own_hz);
     information += change_information(level);
   }
   if (!reads_bits) return;
