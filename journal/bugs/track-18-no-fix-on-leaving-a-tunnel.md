@@ -1,19 +1,24 @@
-# Riders have no fix in their first second out of a tunnel (open)
+# Riders had no fix in their first second out of a tunnel
 
-**Found by:** [a model that read the history](history-e-loosened-tests.md). Traced by the developer `track`, a model.
+**Found by:** [a model that read the history](history-e-loosened-tests.md).
 
-**How it shows:** Eight riders at 24 to 28 dB-Hz leave a tunnel of 10 s at 60 m/s. They say `finding_time` for a second, some for two, and have bounds under 250 m from the third. A change may cost 3 s, but the test asks for the first.
+**How it showed:** Eight riders at 24 to 28 dB-Hz leave a tunnel of 10 s at 60 m/s. They said `finding_time` for a second, and under some seeds for three. The test's availability was 78% at ef1c6463, and later 34%.
 
-**Cause:** The pilots vanish in the tunnel, which puts the time in doubt, since a step of the oscillator or lost samples look the same. Only the pilots can end that doubt within a second.
-The first window after the tunnel has a GPS solution, but no device's pilots show in it, also without the ride and with a steady oscillator. They need the carrier to a few hertz, which that solution gives only to the next window.
-An oscillator whose rate ramps mostly costs a second window.
+**Cause:** The pilots vanish in the tunnel, which puts the time in doubt, and the edge of the GPS bits may then move the clock. That edge weighs each satellite by its level, and levels take seconds to follow a signal that has gone.
+So noise counted as a strong signal, and moved the riders' clocks by about 10 ms. No pilot showed in the first window. The edge was then half a bit away, and where it took the wrong half, two more seconds were lost.
+The fall to 34% was that choice, and no change's doing: other changes to the noise took it to 69% and back.
 
-**Fix:** None. A fix in the first second would need that window's pilots to be correlated again at the solved carrier, before the deadline, which is no small change.
+**Fix:** A window with under a quarter of the power that its levels expect adds nothing to the edge. The time stays in doubt, and the first window's pilots end that.
 
-**Test:** `Open.RidersHaveFixesAsSoonAsTheyLeaveATunnel`, an expected failure.
+| 24 seeds, the first four seconds | Without a fix | Bounds within 250 m |
+|---|---|---|
+| Before | 176 of 768 | 74% |
+| After | 0 | 98% |
 
-**What failed,** on paper: Keeping the time through the tunnel. A step that the assistance cannot show would then go unseen until after the fix, and could name a wrong epoch or miss the deadline.
-We later [built that](../signal/time-through-a-tunnel.md), and it did name wrong epochs.
+**Test:** `Tunnel.RidersHaveFixesAsSoonAsTheyLeaveIt`, which was the expected failure.
 
-**Measured again.** The test's availability fell from 78% at ef1c6463 to 34%: five of its eight riders now say `finding_time` for three seconds. Seeds 2 to 4 went from 75, 97 and 75% to 75% each.
-So the test's sky is the worst of the four. Which change cost it those seconds was not traced.
+**Cost:** After a sudden fade of over 6 dB, a device whose time is in doubt reads no edge until its levels have followed. We did not measure that wait.
+
+**Wrong guess:** That the pilots needed a better carrier than the first window has, so that only correlating it again could help. We had seen that they did not show, and had not looked at the clock.
+
+**What failed:** [Keeping the time through the tunnel](../signal/time-through-a-tunnel.md) named wrong epochs.

@@ -35,10 +35,9 @@ TEST(Open, RidersNarrowTheirBoundsAfterTheirRoughPositionIsCorrectedInATunnel) {
   testing::expect_failure("tally.good", [&] { EXPECT_GT(tally.good.value(), 0.5); });
 }
 
-TEST(Open, RidersHaveFixesAsSoonAsTheyLeaveATunnel) {
-  const double available = available_after_a_tunnel("link = {fixed_list = true}\n");
-  EXPECT_GT(available, 0.4);
-  testing::expect_failure("available", [&] { EXPECT_GT(available, 0.95); });
+// Noise in the tunnel once moved their clocks off the pilots.
+TEST(Tunnel, RidersHaveFixesAsSoonAsTheyLeaveIt) {
+  EXPECT_GT(available_after_a_tunnel("link = {fixed_list = true}\n"), 0.95);
 }
 
 // A group that is wholly under a liar, and about to meet a crowd, has the same inputs.
