@@ -34,8 +34,8 @@ int checked_samples_per_frame(const os::Descriptor& file, const std::string& pat
 }
 
 // A driver may state any number, or none.
-std::int64_t limit_ns(double limit_s) {
-  return std::llround(std::fmax(std::fmin(limit_s * 1e9, kMostBacklogNs), 0));
+std::int64_t limit_ns(double limit_s, std::int64_t most_ns = kMostBacklogNs) {
+  return std::llround(std::fmax(std::fmin(limit_s * 1e9, static_cast<double>(most_ns)), 0));
 }
 
 }  // namespace
@@ -119,7 +119,7 @@ hal::Readings Receiver::poll() {
     keeper_.note_assisted(static_cast<double>(fresh.time.seconds) + fresh.time.fraction, fresh.at);
     keeper_.set_dated_by_arrival(fresh.sample_delay_s != 0.0 || fresh.time_covers_present);
     most_delay_ns_ = limit_ns(fresh.sample_delay_s.value_or(0));
-    time_limit_ns_ = limit_ns(fresh.time_limit_s);
+    time_limit_ns_ = limit_ns(fresh.time_limit_s, 3600 * kNsPerSecond);
     allow_for_grown_delay(*readings.assistance);
   }
   slew_filter_.apply(readings.assistance, now(), slewed_());

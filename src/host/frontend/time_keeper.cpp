@@ -139,15 +139,16 @@ std::int64_t TimeKeeper::gained_ns() const {
   return gained_ns;
 }
 
-// A longer backlog than any driver should hold counts only if the assistance's time speaks for it.
+// A longer backlog than any driver should hold counts unless the assistance's time is nearer to the samples'.
+// After a fix, the old interval would show it.
 bool TimeKeeper::may_be_backlog(Epoch epoch, const Interval& due, const Interval& shown) const {
   const std::int64_t backlog_ns = shown.least_ns - due.most_ns;
   if (backlog_ns <= kMostBacklogNs) return true;
-  if (!assisted_) return false;
+  if (!assisted_ || is_vouched_) return false;
   const std::int64_t at_ns = monotonic_ns_at(assisted_->at) + host_.suspended_ns;
   const double error_s = static_cast<double>(at_ns + kWindowToDeadlineNs - due.most_ns) * 1e-9 +
                          (static_cast<double>(epoch) - assisted_->gps_s);
-  return 2 * std::abs(error_s) < static_cast<double>(backlog_ns) * 1e-9;
+  return 2 * error_s < static_cast<double>(backlog_ns) * 1e-9;
 }
 
 void TimeKeeper::take_recalled(Epoch epoch, const Interval& shown) {

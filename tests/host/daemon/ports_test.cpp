@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "client/json.h"
+#include "daemon/ports/last_words.h"
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
@@ -156,6 +157,32 @@ TEST(Datagrams, StartWithNoRouteAndOutlastAChangeOfAddress) {
       port.send_by(os::boottime_ns() + 100 * kNsPerSecond, own, "late");
       EXPECT_TRUE(eventually([&] { return drain(reader) == own; }));
     }
+  }).join();
+  if (!isolated) GTEST_SKIP() << "this user may not make a network namespace";
+}
+
+TEST(Datagrams, TheLastWordsOutlastAChangeOfAddress) {
+  bool isolated = false;
+  std::thread([&] {
+    isolated = ::unshare(CLONE_NEWNET) == 0;
+    if (!isolated) return;
+    const os::Descriptor reader = os::bind_udp(os::parse_udp_address("0.0.0.0:10110"));
+    std::optional<LastWords> last_words(std::in_place, os::parse_udp_address("192.0.2.255:10110"), "gone");
+    for (const char* own : {"192.0.2.10", "192.0.2.11"}) {
+      set_second_address(own);
+      last_words->arm();
+    }
+    last_words.reset();
+    sockaddr_in source{};
+    socklen_t size = sizeof source;
+    std::array<char, 8> text{};
+    ASSERT_TRUE(eventually(
+        [&] {
+          return ::recvfrom(reader.get(), text.data(), text.size(), 0, reinterpret_cast<sockaddr*>(&source),
+                            &size) > 0;
+        },
+        10));
+    EXPECT_EQ(ntohl(source.sin_addr.s_addr) & 255, 11);
   }).join();
   if (!isolated) GTEST_SKIP() << "this user may not make a network namespace";
 }

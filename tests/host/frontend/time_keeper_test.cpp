@@ -181,9 +181,11 @@ TEST_F(Keeping, ALongBacklogIsLateAfterARestartOrFromTheStartIfTheAssistanceSpea
   keeper_.set_dated_by_arrival(true);
   fix(0, 1250 * kMs);
   const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
-  // The assistance agrees with the host's clock, with the samples, or with neither.
-  for (const auto& [assisted_s, why] :
-       {std::pair{10.4, hal::Reason::kSamplesLate}, {2.0, hal::Reason::kNone}, {-1e8, hal::Reason::kNone}}) {
+  // The assistance agrees with the host's clock, is ahead of it, agrees with the samples, or is far behind.
+  for (const auto& [assisted_s, why] : {std::pair{10.4, hal::Reason::kSamplesLate},
+                                        {15.0, hal::Reason::kSamplesLate},
+                                        {2.0, hal::Reason::kNone},
+                                        {-1e8, hal::Reason::kNone}}) {
     for (const bool has_record : {true, false}) {
       keeper_ = TimeKeeper({10 * kS});
       has_record ? keeper_.recall(held) : keeper_.note_synchronised({{-200 * kMs, 200 * kMs}});
@@ -194,6 +196,15 @@ TEST_F(Keeping, ALongBacklogIsLateAfterARestartOrFromTheStartIfTheAssistanceSpea
       EXPECT_EQ(fix(20, 19250 * kMs).why_missed, why) << assisted_s << ' ' << has_record;
     }
   }
+}
+
+TEST_F(Keeping, ATimeServerThatLeapsFarAheadAfterAFixCostsNone) {
+  keeper_.set_dated_by_arrival(true);
+  fix(0, 1250 * kMs);
+  keeper_.note_synchronised({{-18200 * kMs, -17800 * kMs}});
+  keeper_.note_assisted(28, 10 * kS);
+  keeper_.watch({11200 * kMs});
+  EXPECT_EQ(fix(10, 11250 * kMs).why_missed, hal::Reason::kNone);
 }
 
 // The samples fall behind as fast as the clock is held back, so on that clock they seem as prompt as ever.

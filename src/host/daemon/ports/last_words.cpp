@@ -12,20 +12,23 @@ namespace canopy::daemon {
 
 void LastWords::arm() {
   interfaces_.renew();
-  const os::UdpAddress present = interfaces_.present(reader_);
-  if (std::exchange(reader_, present) != present) disarm();
+  const os::SocketAddress to(interfaces_.present(reader_));
+  const os::Descriptor connected(::socket(to.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  ::setsockopt(connected.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on);
+  if (::connect(connected.get(), to.get(), to.size()) != 0) return;
+  // The sender's socket is tied to the address and the interface that it was connected from.
+  os::UdpAddress source = os::bound_address(connected);
+  source.port = 0;
+  if (std::exchange(source_, source) != source) disarm();
   if (sender_ != 0 && ::waitpid(sender_, nullptr, WNOHANG) == 0) return;
   sender_ = 0;
-  // The pipe comes first, so that the socket is not descriptor 0 in a process that has closed it.
+  // In a process that has closed its standard descriptors, the socket may be one of them.
+  const os::Descriptor socket(::fcntl(connected.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return;
   const os::Descriptor far_end(ends[0]);
   pipe_ = os::Descriptor(ends[1]);
-  const os::SocketAddress to(reader_);
-  const os::Descriptor socket(::socket(to.get()->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const int on = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on);
-  if (::connect(socket.get(), to.get(), to.size()) != 0) return;
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);

@@ -27,6 +27,7 @@ class LastWords {
  private:
   Interfaces interfaces_;
   os::UdpAddress reader_;
+  os::UdpAddress source_;
   std::string text_;
   os::Descriptor pipe_;
   pid_t sender_ = 0;
