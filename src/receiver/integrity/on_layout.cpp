@@ -57,17 +57,35 @@ Slope slope_by_gps(const LayoutFit& fit, const Group& devices) {
   return squares > 1 ? Slope{products / squares, 1 / std::sqrt(squares)} : Slope{};
 }
 
+// A place is far vaguer than the median one from this ratio on. Leaving out a like one costs more freedom
+// than it gains.
+constexpr double kFarVaguer = 2;
+
+double sigma_of(const Observed* device) { return sigma_m(*device, *device->signal); }
+
+double median_sigma_m(const Group& devices) {
+  std::vector<double> sigmas_m(devices.size());
+  std::ranges::transform(devices, sigmas_m.begin(), sigma_of);
+  return ranked(sigmas_m, sigmas_m.size() / 2);
+}
+
+// Whether these of `count` devices follow the layout at a rare threat's risk. One far vaguer place can drown
+// what the rest show, so they get a second try, at a small part of that risk.
+bool have_odds(const Group& on_layout, std::size_t count) {
+  if (log_odds_of_sound(on_layout) >= least_log_odds(on_layout.size(), count, kRareRisk)) return true;
+  const double most_m = kFarVaguer * median_sigma_m(on_layout);
+  const Group sharper =
+      those_of(on_layout, [&](const Observed& device) { return sigma_of(&device) <= most_m; });
+  return sharper.size() >= kLeastCompared && 2 * sharper.size() > count &&
+         log_odds_of_sound(sharper) >= least_log_odds(sharper.size(), count, kRareRisk / 10);
+}
+
 }  // namespace
 
 double log_odds_of_sound(const Group& devices) { return fit_layout(pairs_of(devices)).log_odds; }
 
 double weighted_log_odds(const Group& devices) {
-  // A lighter place adds less freedom to the odds, which costs more than it gains among like places.
-  constexpr double kFarVaguer = 2;
-  const auto sigma_of = [](const Observed* device) { return sigma_m(*device, *device->signal); };
-  std::vector<double> sigmas_m(devices.size());
-  std::ranges::transform(devices, sigmas_m.begin(), sigma_of);
-  const double median_m = ranked(sigmas_m, sigmas_m.size() / 2);
+  const double median_m = median_sigma_m(devices);
   std::vector<PlacePair> pairs = pairs_of(devices);
   for (std::size_t i = 0; i < pairs.size(); ++i) {
     const double ratio = sigma_of(devices[i]) / median_m;
@@ -90,11 +108,10 @@ std::optional<LayoutFit> prove_layout(const Group& sharp) {
   const Group on_layout = those_on(fit, sharp);
   // Side peaks can take the shape of a huddle, so two must stand apart unless GPS shows that shape too.
   const Slope slope = slope_by_gps(fit, on_layout);
-  const bool is_proven =
-      on_layout.size() >= kLeastCompared && 2 * on_layout.size() > sharp.size() &&
-      log_odds_of_sound(on_layout) >= least_log_odds(on_layout.size(), sharp.size(), kRareRisk) &&
-      (slope.is_spread() || has_clique(on_layout, 2, by_ranges<are_laid_apart>)) &&
-      !slope.is_drawn_together();
+  const bool is_proven = on_layout.size() >= kLeastCompared && 2 * on_layout.size() > sharp.size() &&
+                         have_odds(on_layout, sharp.size()) &&
+                         (slope.is_spread() || has_clique(on_layout, 2, by_ranges<are_laid_apart>)) &&
+                         !slope.is_drawn_together();
   return is_proven ? std::optional(fit) : std::nullopt;
 }
 

@@ -75,6 +75,21 @@ bool proves_huddle(double slope_by_gps, double gps_sigma_m) {
   return prove_layout(group).has_value();
 }
 
+TEST(ProveLayout, IsNotDrownedByOneVaguePlace) {
+  for (const double spread : {1, 0}) {
+    std::vector<Observed> devices(12);
+    Group group;
+    for (int i = 0; Observed & device : devices) {
+      const double angle = 2 * kPi * i++ / 12;
+      device.ranged.layout_m = 40 * Vec2(std::cos(angle), std::sin(angle));
+      device.signal = {spread * *device.ranged.layout_m, 6};
+      group.push_back(&device);
+    }
+    devices.front().signal = {devices.front().signal->position_m + Vec2(70, 0), 30};
+    EXPECT_EQ(prove_layout(group).has_value(), spread == 1);
+  }
+}
+
 TEST(ProveLayout, TakesAHuddleOnlyIfItsPlacesByGpsShowItsShape) {
   EXPECT_TRUE(proves_huddle(1, 18));
   EXPECT_FALSE(proves_huddle(0.5, 18));
