@@ -67,7 +67,7 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K43 | Skips look like passes | Mended | The summary lists them. The sanitizers still run five regressions | [Checker](bugs/known-check-passes-a-crash-or-an-empty-run.md) |
 | K44 | Limits were written down after failures | Open | Those of K7, K10 and the storm are mended, and those of K5, K6, K9, K16 and K29 are not wholly. The README no longer says "all" | [Caveats](manual-caveats.md) |
 | K45 | The table of false claims was empty | Mended | It has rows for the repeater's test and the lever | [Known issues](../docs/known-issues.md#a-false-claim-inside-a-true-bound) |
-| K46 | Tests in real time fail under load | Open | Not tried. Earlier fixes made them cheaper, and no rate of failures has been measured since | [Sanitizers](bugs/ci-01-deadlines-under-the-sanitizers.md) |
+| K46 | Tests in real time fail under load | Open | The four passed 6 runs each on eight cores that builds and other tests shared. That shows no rate under one in six | [Sanitizers](bugs/ci-01-deadlines-under-the-sanitizers.md) |
 | K47 | Seeded tests flip with their noise | Open | The faint witnesses now have 20 fixes or more on twelve seeds. The late links became expected failures. The rest was not tried | [Faint witnesses](bugs/search-07-faint-witnesses-after-a-ride.md) |
 | K48 | The safeguards' stage fails for unrelated reasons | Open | It allows 900 s, and prints why a first run fails. Its edits still need exact text | [Removals](bugs/ci-03-a-removal-that-showed-by-chance.md) |
 | K49 | That stage passes by chance | Mended | A removal must break its own promise, and a hang does not count. Five more cover epoch reuse, keys and equipment | [Removals](bugs/ci-03-a-removal-that-showed-by-chance.md) |

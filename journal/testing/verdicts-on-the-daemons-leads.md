@@ -73,13 +73,18 @@ Four runs at a time shared an AMD EPYC of 32 cores, with eight cores each, and 3
 | | With | 0, 0, 0, 36% | 72, 67, 65, 7% | 3 of 4 |
 | Second: one build with a switch, and a probe of the disk | Without | 19, 2, 8% | 14, 29, 17% | 0 of 3 |
 | | With | 0, 1, 4% | 51, 26, 29% | 0 of 3 |
+| Third: the same, in a mixed order on the same seeds | Without | 16, 0, 20, 3, 3% | 14, 31, 7, 19, 22% | 0 of 5 |
+| | With | 0, 21, 35, 28, 35% | 37, 13, 7, 9, 7% | 0 of 5 |
 
-In the second series the host withheld 55 and 11 s of CPU from the first two rounds with the fix. The disk's median sync took 1 to 13 ms throughout, and a run in memory did no better.
+In the second series the host withheld 55 and 11 s of CPU from the first two rounds with the fix, and in the third 14 s from the first. The disk's median sync took 1 to 13 ms throughout, and a run in memory did no better.
 
 **The state without any fix is not one of CPU.** It took all four runs of a round, on separate cores, even that of 320 devices, which otherwise had 5 to 81% good. It began 10 to 30 s in. Its lines were `late`, `log_failing` and `no_grid`, which the ordinary overload hardly has.
-That points to the disk, the only thing that the runs share besides memory, but the first series did not measure it.
+That points to something that they share, such as the disk or the clock, which the first series did not measure.
+In virtual time, syncs of 0.3 to 4 s among 16 slow devices gave the same outputs with and without the fix: `log_failing`, no `late`, and fixes again at once. So slow syncs alone are not that state.
 
-**The fix is not cleared.** That state has been seen in four rounds with it and in none without. Reading shows no way in which it adds writes or syncs. In the first series its runs always came second, so a disk that is throttled every other minute would look the same.
-The fix stays, since without it a daemon that is held up gives no fix at all. Next: repeat the first series in a random order with the probe, until the state shows.
+**The fix does not make the ordinary overload worse.** In the four pairs of the third series from which little CPU was withheld, it gave 21 to 35% good for 0 to 20%.
+
+**It is neither shown to cause that state nor cleared of it.** The state took 3 of 12 rounds with the fix and none of 12 without. But all three were on one machine, where the runs with the fix always came second, so a fault that came every other minute would look the same. Eight rounds with the fix on two other machines did not show it.
+The fix stays, since without it a daemon that is held up gives no fix at all.
 
 The ordinary overload is unchanged: at this load most of the first 20 s are silent, and then most bounds are wide.

@@ -198,6 +198,21 @@ TEST_F(Keeping, ALongBacklogIsLateAfterARestartOrFromTheStartIfTheAssistanceSpea
   }
 }
 
+// The backlog is 8 s, and the wall clock 5 s slow. Its twin is the record of a signal that was 8 s ahead.
+TEST_F(Keeping, OpenALongBacklogIsLateAfterARestartUnderASlowWallClock) {
+  keeper_.set_dated_by_arrival(true);
+  fix(0, 1250 * kMs);
+  const TimeKeeper::Held held = keeper_.held().value_or(TimeKeeper::Held{});
+  keeper_ = TimeKeeper({10 * kS});
+  keeper_.recall(held);
+  keeper_.set_dated_by_arrival(true);
+  keeper_.follow({10 * kS, 0, 0}, 10 * kS);
+  keeper_.note_assisted(5, 0);
+  keeper_.watch({29200 * kMs});
+  const hal::Reason why = fix(20, 19250 * kMs).why_missed;
+  testing::expect_failure("why", [&] { EXPECT_EQ(why, hal::Reason::kSamplesLate); });
+}
+
 TEST_F(Keeping, ATimeServerThatLeapsFarAheadAfterAFixCostsNone) {
   keeper_.set_dated_by_arrival(true);
   fix(0, 1250 * kMs);

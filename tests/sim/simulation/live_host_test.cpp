@@ -82,6 +82,7 @@ class LiveHost : hal::Network, hal::OutputSink {
   }
   // Call it before the first run. The stated limit is then nearly used up.
   void set_delay(double seconds) { settings_.sample_delay_s += seconds - std::exchange(delay_s_, seconds); }
+  void state_more_delay(double seconds) { settings_.sample_delay_s += seconds; }
   // A loss that passes for jitter, the doubt of a subframe, and the host's drift over half a minute.
   void forgive_jitter() { deadline_s_ = kDeadlineS + 0.02 + 0.013 + 0.015; }
   // Beyond what the daemon was told.
@@ -426,6 +427,20 @@ TEST(LiveHostWithGpsAlone, OpenKeepsItsTimeThroughSmallLosses) {
   const int finding_time = host.count(hal::Reason::kFindingTime) - before;
   EXPECT_TRUE(host.recovers());
   testing::expect_failure("finding_time", [&] { EXPECT_LE(finding_time, kLosses) << host.story(); });
+}
+
+TEST(LiveHostWithHiccups, OpenKeepsItsFixesWhileTheDelayRisesAndDrainsWithinItsLimit) {
+  LiveHost host(1);
+  host.set_delay(0.005);
+  host.state_more_delay(0.06);
+  ASSERT_TRUE(host.recovers());
+  const int before = host.count(hal::Reason::kNone);
+  for (int hiccup = 0; hiccup < 8; ++hiccup) {
+    host.lag(0.05, 0.005);
+    host.run(10);
+  }
+  const int fixes = host.count(hal::Reason::kNone) - before;
+  testing::expect_failure("fixes", [&] { EXPECT_GE(fixes, 60) << host.story(); });
 }
 
 TEST(LiveHostBehindADriver, KeepsItsFixesThroughJitterWithinTheStatedDelay) {
