@@ -15,13 +15,13 @@ A fault is **open** if any part of it is left. "Not tried" means that no attempt
 | K6 | The repeater's test is a margin, and not derived from the risk | Open | Its fourth step was tried at odds of 21 in place of 6. On one seed each, that took a station of 40 from 99 to 97% good fixes and one of 14 from 63 to 39%. It was not kept, since no run shows a wrong fix from it. An aimed search broke its first step with several rides, which is mended | [Several rides](bugs/several-rides-under-a-repeater.md) |
 | K7 | Without GPS, a repeater makes claims false | Mended | A place that may echo its aim clears nobody. Faint grids are still taken at their word, though no run shows harm | [Repeater without GPS](bugs/auditor-14-repeater-without-gps.md) |
 | K8 | A small listed group, spoofed from its start, meets a crowd | Open | It still shows, outside the envelope. Its twin shows that no fix closes the kind. It has a row and an expected failure | [Pair](bugs/known-pair-200-pair-meets-a-crowd.md) |
-| K9 | The geometry's bound rests on incomplete searches | Open | Three more false levers were found, and are mended. The searches are still not exhaustive, and one false `sound_lever` at 30abb6bd was not run again | [Below a tower](bugs/false-levers-below-a-tower.md) |
+| K9 | The geometry's bound rests on incomplete searches | Open | Five more false levers were found, and are mended, the last in the scenario that failed at 30abb6bd. The searches are still not exhaustive | [Below a tower](bugs/false-levers-below-a-tower.md) |
 | K10 | A faint rider states its pool's velocity | Mended | The own carriers must now favour that velocity by 20 to 1. That is evidence and no proof, and the case that vanished was never traced | [Leaving train](bugs/rider-01-a-leaving-trains-velocity.md) |
-| K11 | `confidence` is too high outside concrete too | Open | It now falls for a device that may have left its pool, or whose peers put it elsewhere. A sweep's overclaim was a storm. Faults that no residual shows have a row. The two hunts were not traced | [Sweep](bugs/sweep-peers-undo-a-step-of-the-rate.md#confidence-under-several-skies) |
+| K11 | `confidence` is too high outside concrete too | Open | It now falls for a device that may have left its pool, or whose peers put it elsewhere. A sweep's overclaim was a storm. Faults that no residual shows have a row. The two hunts were not traced. A small one among rooms with different skies said 42% and met 18%, in 122 fixes | [Sweep](bugs/sweep-peers-undo-a-step-of-the-rate.md#confidence-under-several-skies) |
 | K12 | A storm breaks bounds until a roof's statement comes | Mended | Every bound without an all-clear allows for the steepest storm | [No statement](bugs/auditor-07-storm-without-a-statement.md) |
 | K13 | A roof with a wrong height signs false all-clears | Mended | The statement no longer depends on that height | [Wrong height](bugs/all-clear-from-a-wrong-height.md) |
-| K14 | Steps of an oscillator shorten ranges | Open | Mended once a peer's rate is measured. Its first exchanges still assume 200 ppm, and a step in an anchor's first rounds was not tried | [Slow oscillator](bugs/anchors-slow-oscillator.md#the-same-for-peers) |
-| K15 | A vague second jump, sloping barometers, and a pool on sidelobes | Open | The slope and the sidelobes broke nothing on three seeds each. The second jump, which is outside the envelope, was not tried | [Suspicions](bugs/suspected-bounds-that-held.md) |
+| K14 | Steps of an oscillator shorten ranges | Open | Mended once a peer's rate is measured. Its first exchanges still assume 200 ppm, and 12 runs with three steps of 0.5 µs in a device's first eight seconds among anchors came to 0.42 of their bounds. They did not aim a step at an exchange | [Slow oscillator](bugs/anchors-slow-oscillator.md#the-same-for-peers) |
+| K15 | A vague second jump, sloping barometers, and a pool on sidelobes | Open | The slope and the sidelobes broke nothing on three seeds each. A second jump of 60 to 150 m of a very faint device in a crowd came to 0.77 of its bound in six runs. Outside the envelope the first move already breaks the bound, as in K8 | [Suspicions](bugs/suspected-bounds-that-held.md) |
 | K16 | Late samples pass as timely | Open | Mended where a time service keeps the clock, though a tester reports no such guard on a machine that has slept. Without one it is an expected failure. The 3 to 6 ms of a new slew were not tried | [Late samples](bugs/open-samples-late-from-the-start.md) |
 | K17 | A ranging count that leaps dates ranges too fresh | Mended | A stamp counts only up to 100 ms after its request | [Leaping count](bugs/known-17-leaping-count.md) |
 | K18 | A member can have an anchor's id | Mended | The id is reserved, and devices drop such an anchor | [Anchor's id](bugs/member-with-an-anchors-id.md) |

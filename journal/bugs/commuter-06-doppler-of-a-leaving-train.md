@@ -22,4 +22,15 @@ These are fixes whose median shift was over 15 Hz off, in virtual time.
 
 **What failed:** A search over 112 other velocities. With eight satellites or a lost signal, a far velocity nearly always fitted best, and gave shifts up to 130 Hz off.
 
-**Tests:** `FellowRider.StatesItsOwnDopplerShifts…`. `Open.DopplerShiftsAreTrueBeside…` had 19 Hz at the 97th percentile, and now has 12, against 8.
+**Measured again** on eight seeds, two of them with timestamps. These are fixes whose median shift was over 15 Hz off, and 20 for the riders, who are those of doubter-02.
+
+| | Those who stay | Faint riders |
+|---|---|---|
+| As it is | 11 of 409, all under a third of the sky | 0 of 312 |
+| The ground, unless the own carriers favour the pool | 3 | 261 |
+| The same, only where ranges do not tie the device to its pool | 4 | 0, and 0 of 109 by distances alone |
+| No fix that states no velocity | Costs 268 of the 409 fixes | |
+
+The third row is a gain at no cost that we saw, and is the next thing to build. A fix must have Doppler shifts, so it cannot leave them out as it does its velocity.
+
+**Tests:** `FellowRider.StatesItsOwnDopplerShifts…`. `Open.DopplerShiftsAreTrueBeside…` had 19 Hz at the 97th percentile, against 8. That run now passes by chance, so the test has a second seed, with 12 Hz at the 99th.

@@ -22,6 +22,8 @@ These are the fixes at the false place with a `confidence` over 0.5, of about 24
 | 25 to 30 | 40, 30, 25 | 6, 16, 12 | 0, 0, 0 |
 | 8 to 13, which seldom have a fix | 300 | 23 | 23 |
 
+On real daemons, the tester's two runs went from 21 and 15 sure fixes of 24 to none of 23. Its control and the script of doubter-01 pass.
+
 It also mends three devices that a liar or a repeater has had from their start, in a faint crowd: 83 sure fixes in four runs became none.
 
 **Cost:** None that we found. Twelve runs had a faint train that leaves, two riders who leave a faint crowd, or a spoofed shop. Each had as many fixes within 15 m that state under 0.05 as before. No position or bound depends on it.

@@ -16,4 +16,7 @@ The envelope covers a fix only if the five stand apart at both ends of its windo
 
 **Rejected on paper:** Dropping the ranges from this test leaves no huddle a narrow bound. Allowing 200 m/s for each range's age leaves none to a huddle of over about twelve.
 
+**Measured, and not kept:** With every device in a party of its own, no range can fit again by chance. `life/station` kept its 95% over two skies, but `eight-riders` fell from 71 to 3% good fixes, and stated 10 km.
+No run has shown a wrong fix from what that would mend.
+
 **Left:** It is a margin and no proof. Two rides that both leave most new ranges fitting would still pass: `Parties.Open…` shows one such ride.

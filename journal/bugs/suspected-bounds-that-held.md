@@ -9,4 +9,4 @@
 | Without timestamps, a device pools peers that have just lost samples | Three or five of seven lost 60 to 140 ms, in twelve runs. The worst error at a confidence over 0.8 was 20 m | 0.22 |
 | A pool that is wholly on Doppler sidelobes looks at rest | Six devices at 42 to 47 dB-Hz reached 14, 27 or 45 m/s in a tunnel of 2 s, on three seeds. No fix had a median Doppler error over 8 Hz | 0.07 |
 
-These were not tried, and stay suspected: a step inside an anchor's first two rounds, and a second vague jump of a moved signal. [A count that leaps](known-17-leaping-count.md) was real, and is mended.
+[Eighteen runs](../verdicts-on-known-faults.md) broke nothing with these, which stay suspected: a step inside an anchor's first two rounds, and a second vague jump of a moved signal. [A count that leaps](known-17-leaping-count.md) was real, and is mended.
