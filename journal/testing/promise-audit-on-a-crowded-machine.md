@@ -32,3 +32,11 @@ So these runs do not show that the promises hold on the idle cores that the audi
 | `confidence_falls` | A device went from 19 peers and its own grid to 10 peers without it, and its confidence rose from 0.996 to 0.999. The check counts the own grid, and the peers alone did not halve |
 | `anchors_hold_a_small_group` | A median of 118 m against 75. `field-anchors` had 64 and 72 m |
 | `recovers`, `crowd_finds_itself`, `all_clear_is_used`, `missed_while_down` | In those runs a third or more of all lines were `missed`. Not traced further |
+
+## Again, on cores of its own
+
+All thirteen scenarios ran one after another on five cores, at 518eafaf with the seed 91101. They gave 89,830 fixes, of which none broke a bound or had a false claim. The worst error was 0.89 of its bound.
+Five cores are too few for the 223 devices of `machine`, where 37% of the lines were `missed`.
+
+Six scenarios passed. `instants` showed [a fault of the product](../bugs/audit-lines-before-their-epochs-after-a-leap.md), which is the `deadline` above. The other six failed on [four faults of the audit](../bugs/audit-four-faults-of-its-own.md) and on [its bench's keys](../bugs/audit-blind-after-a-revocation.md).
+`no_claim_is_false`, `revoked_is_unheard`, `confidence_falls`, `recovers` and the checks of the equipment all held.
