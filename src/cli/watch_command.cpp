@@ -39,8 +39,8 @@ class Printer {
       late.unlisted_leap_seconds = output.unlisted_leap_seconds;
       client::append_json(line, late);
     }
-    if (std::fputs(line.c_str(), stdout) < 0 || std::fflush(stdout) != 0)
-      os::fail("cannot write the outputs");
+    // In one write, so that no other writer's text gets into it while the pipe has room.
+    if (std::fputs(line.c_str(), stdout) < 0) os::fail("cannot write the outputs");
   }
 
  private:
@@ -59,6 +59,7 @@ class Printer {
 };
 
 void watch(const Request& request) {
+  std::ignore = std::setvbuf(stdout, nullptr, _IONBF, 0);
   Printer printer;
   std::uint64_t printed = 0;
   client::Client client;

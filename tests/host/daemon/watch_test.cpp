@@ -74,6 +74,33 @@ void expect_two_old_fixes(const std::array<int, 2>& ends) {
   }
 }
 
+// Each read of this socket gives one write.
+TEST(Watch, WritesALongLineAtOnce) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), 0);
+  const os::Descriptor reader(ends[0]);
+  const testing::Scratch dir;
+  const os::Descriptor listener = os::listen_stream(os::Endpoint(dir / "socket"));
+  const realtime::Child watcher({CANOPY_BIN_DIR "/canopy", "watch", dir / "socket"}, {},
+                                os::Descriptor(ends[1]));
+  os::Descriptor port;
+  ASSERT_TRUE(eventually([&] { return static_cast<bool>(port = os::accept_stream(listener)); }));
+  hal::Output fix = testing::some_fix(kFirst);
+  for (DeviceId peer = 1000; peer < 1300; ++peer) fix.fix.grids.push_back({peer, kFirst, 'a'});
+  const std::int64_t due_ns = os::boottime_ns() + 600 * kNsPerSecond;
+  std::string line;
+  client::append_json(line, fix, {}, due_ns - os::suspended_ns(), due_ns, 7);
+  ASSERT_EQ(::send(port.get(), line.data(), line.size(), MSG_NOSIGNAL), std::ssize(line));
+  std::string text;
+  while (!text.starts_with('{')) {
+    ASSERT_TRUE(eventually([&] { return unread_bytes(reader) > 0; }));
+    text.resize(1 << 16);
+    text.resize(::read(reader.get(), text.data(), text.size()));
+  }
+  EXPECT_GT(text.size(), 4096U);
+  EXPECT_TRUE(text.ends_with("}\n"));
+}
+
 TEST(Watch, AStalledPipeHoldsTwoFixesWithTheirDeadlines) {
   std::array<int, 2> ends{};
   ASSERT_EQ(::pipe2(ends.data(), O_CLOEXEC), 0);
