@@ -14,7 +14,7 @@
 
 ## Believing any wall clock, built and undone
 
-The commit "Believe any wall clock about samples that are late from the start" let the assistance's time stand in for a synchronised clock until the first fix. These are `LiveHost`'s two seeds.
+Commit ec62292a let the assistance's time stand in for a synchronised clock until the first fix. These are `LiveHost`'s two seeds.
 
 | Case | Before | With it |
 |---|---|---|
