@@ -11,8 +11,6 @@ namespace {
 constexpr double kMostSigmaMS = 1;
 // A walker's echoes and sensors keep two estimates of its velocity closer than this.
 constexpr double kApartMS = 3;
-// No walker is as fast.
-constexpr double kLeastRideMS = 2.5;
 // A door or a tunnel can ramp the pressure at any rate, so a faster climb needs carriers that agree.
 constexpr double kMostSensedMS = 3;
 // A walker who turns back, or a train in three seconds, changes its velocity by less than this.
@@ -133,12 +131,7 @@ Velocity velocity_of(const Setting& setting, const Sums& sums, const Sum& sum) {
     velocity.doppler_m_s.head<2>() -= sum.solution.velocity_m_s;
     if (!velocity.knows_climb) velocity.doppler_m_s.z() = 0;
   }
-  std::optional<Vec2> own_m_s = apart_from_pool_m_s(setting, sums, sum);
-  // Neither the ranges nor the own carriers say that this device rides with its pool.
-  if (!own_m_s && sums.pool && &sum == &*sums.pool && !is_tied_to_pool(setting) &&
-      setting.fellow_rider_log_odds < 0 && velocity.enu_m_s.head<2>().norm() > kLeastRideMS)
-    own_m_s = Vec2::Zero();
-  if (own_m_s) {
+  if (const std::optional<Vec2> own_m_s = apart_from_pool_m_s(setting, sums, sum)) {
     velocity.doppler_m_s.head<2>() = *own_m_s;
     velocity.is_outrun = true;
   }
