@@ -31,6 +31,6 @@ These are fixes whose median shift was over 15 Hz off, in virtual time.
 | The same, only where ranges do not tie the device to its pool | 4 | 0, and 0 of 109 by distances alone |
 | No fix that states no velocity | Costs 268 of the 409 fixes | |
 
-The third row is a gain at no cost that we saw, and is the next thing to build. A fix must have Doppler shifts, so it cannot leave them out as it does its velocity.
+The third row is a gain at no cost that we saw, and is the next thing to build. It is 17b505c2, which a968b8e2 undoes, since it came after the last check of the promises had begun, and has no test. A fix must have Doppler shifts, so it cannot leave them out as it does its velocity.
 
 **Tests:** `FellowRider.StatesItsOwnDopplerShifts…`. `Open.DopplerShiftsAreTrueBeside…` had 19 Hz at the 97th percentile, against 8. That run now passes by chance, so the test has a second seed, with 12 Hz at the 99th.

@@ -230,5 +230,22 @@ TEST(Open, EightByBeaconsNarrowTheirBoundsAfterTheirCrowdHasLeft) {
   testing::expect_failure("by_beacons", [&] { EXPECT_GT(by_beacons, 0.9); });
 }
 
+TEST(Open, SixStrongDevicesInATallTowerHaveNarrowBounds) {
+  const world::World world(world::parse_scenario(R"(duration_s = 45
+    venue = [{devices = 6, radius_m = 35, floors = 58, cn0_dbhz = [29, 34], churn_per_min = 0}])"));
+  int fixes = 0;
+  int wide = 0;
+  sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator},
+                            [&](DeviceId, const check::Seconds& seconds) {
+                              for (const auto& [epoch, second] : seconds) {
+                                if (!second.fix || epoch < world.first_epoch() + 25) continue;
+                                ++fixes;
+                                if (second.bound_h_m > 5000) ++wide;
+                              }
+                            });
+  EXPECT_GT(fixes, 100);
+  testing::expect_failure("wide", [&] { EXPECT_LE(wide, fixes / 10); });
+}
+
 }  // namespace
 }  // namespace canopy::device
