@@ -19,6 +19,16 @@ No tester took the fixes of confidence, of the levers, of the clock in a tunnel,
 At 518eafaf, 37 of the 38 reproducers of `rider`, `auditor`, `crowd`, `ledger` and `apps` passed. Their controls were not run.
 `crowd/08` [cannot judge](../bugs/crowd-08-one-old-beacon.md), since a lone device now states 10 km before the old beacon comes.
 
+## A last hunt
+
+`canopy hunt --first-seed 9410000 --steps 3` ran for seven minutes on 5b05f0f7. It had no violation or false claim in 127,657 fixes. Seed 9410035 passed a link's budget of 35.9 kbit/s by 1%, in a run whose budgets change, and was not traced.
+Seed 9410057 had not ended three minutes after the limit, on busy cores, and was stopped.
+
+## Cost
+
+Over eight skies, the fixes since 518eafaf took `eight-riders` from 65 to 55% good fixes, and `five-riders` from 36 to 30%. The likeliest cause is e012e252, whose author measured two to four points on other runs.
+They raised `life/stragglers` from 11 to 44%, and `life/station` from 90 to 93%. The daemon's CPU is 18% over that of ef1c6463, where an earlier pair of runs, on another machine, gave 7%. Neither change was split by commit.
+
 ## Tests that had not been seen to fail
 
 Each of these failed once its fix was taken out: the two of `warden-02`, and those of `clerk-01`, `clerk-05`, `latecomer-01` and `some_answer`.
