@@ -21,8 +21,7 @@ At 518eafaf, 37 of the 38 reproducers of `rider`, `auditor`, `crowd`, `ledger` a
 
 ## A last hunt
 
-`canopy hunt --first-seed 9410000 --steps 3` ran for seven minutes on 5b05f0f7. It had no violation or false claim in 127,657 fixes. Seed 9410035 passed a link's budget of 35.9 kbit/s by 1%, in a run whose budgets change, and was not traced.
-Seed 9410057 had not ended three minutes after the limit, on busy cores, and was stopped.
+`canopy hunt --first-seed 9410000 --steps 3` ran for seven minutes on 5b05f0f7. It had no violation or false claim in 194,137 covered fixes. Two of 13,680 fixes outside the envelope broke a bound. Seed 9410035 passed a link's budget of 35.9 kbit/s by 1%, in a run whose budgets change, and was not traced.
 
 ## Cost
 
