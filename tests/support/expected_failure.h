@@ -6,15 +6,19 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <iostream>
 #include <optional>
 #include <string>
 
 namespace canopy::testing {
 
 // Runs the assertions of the promise, and must come last in its test. While one of them fails, the test
-// counts as an expected failure, which CTest lists as skipped. Once all hold, the test fails, so that it is
-// unmarked. `reason` is text that the message of each failed assertion must contain. Any other failure is
-// a new bug, or a test that no longer reaches the old one, and fails the test.
+// counts as an expected failure, which CTest lists as skipped. `reason` is text that the message of each
+// failed assertion must contain. Any other failure is a new bug, or a test that no longer reaches the old
+// one, and fails the test.
+//
+// An improvement never fails a test. Once all the assertions hold, this prints a line that starts with
+// "MENDED", which ./test repeats in its summary. They guard the gain only when made ordinary assertions.
 inline void expect_failure(const std::string& reason, const std::function<void()>& assert_promise) {
   ::testing::TestPartResultArray results;
   {
@@ -30,7 +34,9 @@ inline void expect_failure(const std::string& reason, const std::function<void()
   }
   if (::testing::Test::HasFailure()) return;
   if (first) GTEST_SKIP() << "Expected failure: " << *first;
-  ADD_FAILURE() << "This promise now holds. Make this an ordinary test, and take it out of the known issues.";
+  const ::testing::TestInfo& test = *::testing::UnitTest::GetInstance()->current_test_info();
+  std::cout << "MENDED " << test.test_suite_name() << '.' << test.name() << ": the expected failure of `"
+            << reason << "` now holds. Make it an ordinary assertion, and update the known issues.\n";
 }
 
 }  // namespace canopy::testing

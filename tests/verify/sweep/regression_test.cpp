@@ -18,6 +18,9 @@
 // - "# breaks: bounds, claim lever": what an open scenario breaks. Anything else fails the test. With
 //   "compare with: solo", the default is never_worse_than_alone.
 // - "# most breaches: 3": the ceiling on an open scenario's broken promises and false claims. It is required.
+// - "# most breaches on eight seeds: 20": in place of that, where one seed's count moves with the noise. It
+// is
+//   the ceiling on the sum over the file's seed and the next seven. Each run keeps every other limit.
 // - "# most breaches by sound bounds: 0": the ceiling on what is still worse than alone if each fix with a
 //   bound of 10 km is judged by its sound bounds.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
@@ -30,6 +33,7 @@
 #include "check/promises.h"
 #include "check/verdict.h"
 #include "support/expected_failure.h"
+#include "support/seeds.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 #include "world/envelope.h"
@@ -342,12 +346,9 @@ TEST(BeaconsListOnlyLiars, ALockThatIsLeftForThemStillCountsAgainstThem) {
 using Open = ::testing::TestWithParam<fs::path>;
 GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Open);
 
-TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
-  const fs::path& file = GetParam();
-  const check::Tally tally = run_file(file, world::load_scenario(file));
-  const std::optional<std::string> most_breaches = recorded(file, "most breaches");
-  ASSERT_TRUE(most_breaches) << "the file must record its ceiling, as \"# most breaches: N\"";
-  EXPECT_LE(tally.breaches(), std::stoull(*most_breaches));
+// Runs an open scenario, and holds it to its limits on fixes, on errors and on the kinds of breach.
+std::uint64_t known_breaches(const fs::path& file, const world::Scenario& scenario) {
+  const check::Tally tally = run_file(file, scenario);
   if (recorded(file, "breaks") != check::promise::kAnswers) {
     EXPECT_GE(tally.fixes - tally.uncovered_fixes, least_fixes(file, kRuns.front()));
   }
@@ -357,8 +358,24 @@ TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
       recorded(file, "breaks").value_or(is_compared ? std::string(check::promise::kNeverWorse) : "");
   for (const auto& [promise, found] : tally.broken)
     EXPECT_THAT(items_of(known), ::testing::Contains(promise)) << "\"# breaks:\" lists the known ones";
-  const std::uint64_t owed = std::stoull(recorded(file, "once at most").value_or("0"));
-  testing::expect_failure("tally.breaches()", [&] { EXPECT_LE(tally.breaches(), owed); });
+  return tally.breaches();
+}
+
+TEST_P(Open, GrowsNoWorse) {
+  const fs::path& file = GetParam();
+  const std::optional<std::string> on_all_seeds = recorded(file, "most breaches on eight seeds");
+  const std::optional<std::string> most = on_all_seeds ? on_all_seeds : recorded(file, "most breaches");
+  ASSERT_TRUE(most) << "the file must record its ceiling, as \"# most breaches: N\"";
+  const std::uint64_t seeds = on_all_seeds ? testing::kSeeds : 1;
+  world::Scenario scenario = world::load_scenario(file);
+  std::uint64_t breaches = 0;
+  for (std::uint64_t run = 0; run < seeds; ++run, ++scenario.seed) {
+    SCOPED_TRACE(fmt::format("seed {}", scenario.seed));
+    breaches += known_breaches(file, scenario);
+  }
+  EXPECT_LE(breaches, std::stoull(*most));
+  const std::uint64_t owed = seeds * std::stoull(recorded(file, "once at most").value_or("0"));
+  testing::expect_failure("breaches", [&] { EXPECT_LE(breaches, owed); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Open, ::testing::ValuesIn(open_files()),

@@ -1,0 +1,1 @@
+canopy_test(support fmt::fmt)
