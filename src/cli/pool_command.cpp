@@ -1,12 +1,11 @@
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "check/folder.h"
 #include "check/verdict.h"
 #include "cli/commands.h"
 #include "pool/pool.h"
 #include "run/progress.h"
+#include "sweep/workers.h"
 
 namespace canopy::cli {
 namespace {
@@ -14,8 +13,7 @@ namespace {
 struct Request {
   std::filesystem::path trial;
   std::filesystem::path out;
-  pool::Options options{.threads = static_cast<int>(std::max(1U, std::thread::hardware_concurrency())),
-                        .commit = built_commit()};
+  pool::Options options{.threads = sweep::usable_cores(), .commit = built_commit()};
 };
 
 void warn(const std::string& text) { fmt::print(stderr, "canopy: {}\n", text); }

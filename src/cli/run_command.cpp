@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "check/folder.h"
 #include "check/promises.h"
 #include "check/verdict.h"
@@ -9,6 +7,7 @@
 #include "realtime/session.h"
 #include "simulation/memory.h"
 #include "simulation/simulate.h"
+#include "sweep/workers.h"
 
 namespace canopy::cli {
 namespace {
@@ -27,7 +26,7 @@ struct Arguments {
   bool noncoherent = false;
   bool virtual_time = false;
   bool quiet = false;
-  int jobs = static_cast<int>(std::max(1U, std::thread::hardware_concurrency()));
+  int jobs = sweep::usable_cores();
 };
 
 world::Scenario scenario_of(const Arguments& arguments) {

@@ -143,6 +143,7 @@ Descriptor bind_udp(const UdpAddress& address, PortUse use) {
       ::bind(socket.get(), local.get(), local.size()) != 0) {
     fail("cannot receive datagrams on " + to_text(address));
   }
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   return socket;
 }
 

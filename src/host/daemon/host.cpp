@@ -23,6 +23,7 @@
 #include "hal/no_signal.h"
 #include "link/identity/sealer.h"
 #include "os/bell.h"
+#include "os/scheduling.h"
 #include "standalone/front_end.h"
 #include "store/folder_disk.h"
 #include "store/threaded_log.h"
@@ -33,6 +34,8 @@ namespace {
 // The longest sleep, so that a jump of the oscillator or a closed front end is noticed.
 constexpr std::int64_t kMaxSleepNs = 250 * kNsPerMs;
 constexpr std::int64_t kReviewPeriodNs = 2 * kNsPerSecond;
+// Answers that share a core evenly are all late together. With a slice that outlasts one, they run in turn.
+constexpr std::chrono::milliseconds kSlice{30};
 // A solo device opens nothing to the network.
 constexpr const char* kUnusedPort = "127.0.0.1:0";
 
@@ -178,6 +181,7 @@ Host::Host(const Options& options)
 }
 
 void Host::run() {
+  os::ask_for_slice(kSlice);
   while (!is_over()) {
     const LocalNs next = device_.step();
     if (inputs_.take_has_requested() && standalone_) standalone_->send_requests();

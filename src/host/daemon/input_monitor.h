@@ -8,6 +8,7 @@
 #include "daemon/status.h"
 #include "daemon/time_check.h"
 #include "frontend/receiver.h"
+#include "os/scheduling.h"
 #include "standalone/systems.h"
 
 namespace canopy::daemon {
@@ -22,8 +23,9 @@ class InputMonitor final : public hal::Hardware {
   }
 
   LocalNs now() override { return front_end_.now(); }
-  // Throws InputError if neither the driver nor the user has limited the delay of the samples.
   std::optional<std::int64_t> host_now_ns() override { return os::monotonic_ns(); }
+  std::optional<std::int64_t> computed_ns() override { return os::thread_cpu_ns(); }
+  // Throws InputError if neither the driver nor the user has limited the delay of the samples.
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override {
     front_end_.request_ranging(peer, token);

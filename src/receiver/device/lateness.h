@@ -12,19 +12,22 @@ class Lateness {
   // forgets a spell of lateness that has come only once.
   explicit Lateness(bool is_guest) : memory_(is_guest ? kShortMemory : kMemory) {}
 
-  // Once an epoch.
-  void add(double late_s) {
-    before_spell_s_ = std::max(before_spell_s_ * kMemory, spell_s_.back());
+  // Once an epoch. Lateness that `may_last`, as a slow processor's does, is remembered for half a minute. A
+  // wait for a core ends with the other work, and a margin that outlasts it costs grids for nothing.
+  void add(double late_s, bool may_last = true) {
+    const double memory = may_last ? kMemory : kWaitMemory;
+    before_spell_s_ = std::max(before_spell_s_ * memory, spell_s_.back());
     std::shift_right(spell_s_.begin(), spell_s_.end(), 1);
     spell_s_.front() = late_s;
-    repeated_s_ = std::max(repeated_s_ * kMemory, std::min(late_s, before_spell_s_));
-    worst_s_ = std::max({worst_s_ * memory_, late_s, repeated_s_});
+    repeated_s_ = std::max(repeated_s_ * memory, std::min(late_s, before_spell_s_));
+    worst_s_ = std::max({worst_s_ * std::min(memory_, memory), late_s, repeated_s_});
   }
   void forget() { *this = Lateness(memory_ == kShortMemory); }
   double worst_s() const { return worst_s_; }
 
  private:
   static constexpr double kMemory = 0.97;  // for each epoch
+  static constexpr double kWaitMemory = 0.88;
   static constexpr double kShortMemory = 0.6;
 
   double memory_;

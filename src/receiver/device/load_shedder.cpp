@@ -1,8 +1,10 @@
-// journal/system/bounded-epoch.md has what each remedy saves and costs.
+// journal/system/bounded-epoch.md and waiting-for-a-core.md have what each remedy saves and costs.
 #include "device/load_shedder.h"
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <numbers>
 #include <utility>
 
 namespace canopy::device {
@@ -21,8 +23,7 @@ constexpr LocalNs kLateStartNs = 40 * kNsPerMs;  // of an answer
 constexpr LocalNs kEasyBusyNs = 380 * kNsPerMs;   // a whole window would fit
 constexpr LocalNs kTightBusyNs = 550 * kNsPerMs;  // more peers would fit
 constexpr LocalNs kMostBusyNs = 700 * kNsPerMs;
-// A wait this long outside the answer shows that the machine is busy all through the second, so that other
-// devices' signal is in the answers' way. Where only the answers crowd, it is about half as long.
+// With this much work outside the answer, the last of the signal is in the answer's way.
 constexpr LocalNs kCrowdedNs = 70 * kNsPerMs;
 // A longer step outlasts the samples that the correlator holds.
 constexpr LocalNs kLongestStepNs = 300 * kNsPerMs;
@@ -31,6 +32,17 @@ constexpr LocalNs kLongestStepNs = 300 * kNsPerMs;
 constexpr int kEasyEpochs = 2;
 // The timetable takes about this long to give up its early answers.
 constexpr int kHurriedEpochs = 30;
+
+// Only an answer steers the reference and shows the monitor its witnesses, so even a late one is then made.
+constexpr int kMostRestedEpochs = 2;
+// The devices that are last in a core's queue need this long to say, before the deadline, that they rest.
+constexpr LocalNs kRestLeadNs = 8 * kNsPerMs;
+constexpr int kWorkMemoryEpochs = 4;
+constexpr LocalNs kFreeCoreAnswerNs = 50 * kNsPerMs;
+constexpr double kRestRise = 0.15;
+constexpr double kRestFall = 0.03;
+constexpr double kIdleRestFall = 0.2;
+constexpr double kEarlySlots = 0.25;
 
 // With fewer, the bound is mostly too wide to be of use, and the answer is hardly quicker.
 constexpr std::array<std::optional<std::size_t>, 3> kMostPeers{std::nullopt, 48, 32};
@@ -42,6 +54,9 @@ constexpr double kSearchChanceFall = 1.0 / 3;
 constexpr double kSearchChanceRise = 1.4;
 
 }  // namespace
+
+LoadShedder::LoadShedder(std::uint64_t entropy)
+    : random_(entropy), turn_(std::ldexp(static_cast<double>(std::mt19937_64(~entropy)()), -64)) {}
 
 void LoadShedder::Remedy::set(int to_level) {
   level = std::clamp(to_level, 0, most_level);
@@ -62,52 +77,119 @@ void LoadShedder::Remedy::follow(bool is_behind, bool is_easy) {
 
 // A process that was paused also wakes late. So a wait counts only in a device that is known to be short of
 // CPU, or that begins its second answer in a row late.
-void LoadShedder::note_wait(LocalNs late_ns) { busy_ns_ += is_hurried() ? std::max<LocalNs>(late_ns, 0) : 0; }
+void LoadShedder::note_wait(LocalNs late_ns) {
+  late_ns = std::max<LocalNs>(late_ns, 0);
+  wanted_ns_ += late_ns;
+  load_.busy_ns += is_short() ? late_ns : 0;
+}
 
 void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late) {
   waiting_epochs_ = waited_ns > kLateStartNs ? waiting_epochs_ + 1 : 0;
-  answer_ns_ = worked_ns + (waiting_epochs_ > 1 || is_hurried() ? waited_ns : 0);
-  is_late_ = is_late && answer_ns_ > kSlowAnswerNs;
+  load_.answer_ns = worked_ns + (waiting_epochs_ > 1 || is_short() ? waited_ns : 0);
+  is_late_ = is_late;
+  usual_work_ns_ += (std::min(worked_ns, kTimelyAnswerNs) - usual_work_ns_) / kWorkMemoryEpochs;
+  rested_epochs_ = 0;
+}
+
+bool LoadShedder::should_rest(LocalNs left_ns) const {
+  return mostly_waits_ && (is_short() || slot_ > 0) && rested_epochs_ < kMostRestedEpochs &&
+         left_ns < usual_work_ns_ + kRestLeadNs;
+}
+
+// A rest counts as an answer that took no work, so that a few slow answers do not keep the device resting.
+void LoadShedder::note_rest(LocalNs waited_ns) {
+  const int rested = rested_epochs_;
+  const LocalNs usual_ns = usual_work_ns_;
+  note_answer(waited_ns, 0, !plans_rest_);
+  if (plans_rest_) usual_work_ns_ = usual_ns;
+  rested_epochs_ = rested + 1;
 }
 
 void LoadShedder::note_step(LocalNs length_ns) {
-  busy_ns_ += length_ns;
-  longest_step_ns_ = std::max(longest_step_ns_, length_ns);
+  wanted_ns_ += length_ns;
+  load_.busy_ns += length_ns;
+  load_.longest_step_ns = std::max(load_.longest_step_ns, length_ns);
 }
 
-void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
-  const bool is_late = std::exchange(is_late_, false);
-  const bool is_busy = busy_ns_ > kMostBusyNs || longest_step_ns_ > kLongestStepNs;
-  // Searches are the dearest work, and may be all that it takes to keep up.
-  const bool is_swamped = is_busy && !has_searched;
-  const bool has_room = busy_ns_ < kEasyBusyNs;
+LoadShedder::Load LoadShedder::Load::scaled(double share) const {
+  const auto part = [share](LocalNs whole_ns) { return std::llround(share * static_cast<double>(whole_ns)); };
+  return {part(busy_ns), part(longest_step_ns), part(answer_ns)};
+}
 
+bool LoadShedder::Load::is_busy() const { return busy_ns > kMostBusyNs || longest_step_ns > kLongestStepNs; }
+
+void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
+  const Load all = std::exchange(load_, {});
+  const auto wanted_ns = static_cast<double>(std::max<LocalNs>(std::exchange(wanted_ns_, 0), 1));
+  const std::optional<LocalNs> computed_ns = std::exchange(computed_ns_, std::nullopt);
+  const double own_share = computed_ns ? std::min(static_cast<double>(*computed_ns) / wanted_ns, 1.0) : 1;
+  mostly_waits_ = own_share < 0.5;
+  const Load own = all.scaled(own_share);
+  const bool has_missed = std::exchange(is_late_, false);
+  const bool is_late = has_missed && all.answer_ns > kSlowAnswerNs;
+
+  shed_for_own_load(own, is_late && own.answer_ns > kSlowAnswerNs, has_searched, hears_a_sample);
+  bounds_.follow(
+      all.answer_ns > kSlowAnswerNs || (all.is_busy() && !has_searched),
+      all.answer_ns < kQuickAnswerNs && all.busy_ns < kEasyBusyNs && signal_.level + peers_.level == 0);
+  shedding_.fine_bounds = bounds_.level > 0;
+  choose_searches(all.is_busy() || is_late);
+  choose_turn(has_missed, all.answer_ns);
+
+  // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
+  const bool is_slow =
+      (own.is_busy() || (shedding_.fine_bounds && own.answer_ns >= kQuickAnswerNs) || shedding_.signal) &&
+      (!has_searched || is_processor_slow_);
+  follow_haste(is_slow, all.is_busy() || shedding_.fine_bounds);
+}
+
+void LoadShedder::shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample) {
+  // Searches are the dearest work, and may be all that it takes to keep up.
+  const bool is_swamped = own.is_busy() && !has_searched;
+  const bool has_room = own.busy_ns < kEasyBusyNs;
   peers_.follow(is_late || (is_swamped && shedding_.signal),
-                answer_ns_ < kTimelyAnswerNs && busy_ns_ < kTightBusyNs);
-  // A device that only waits for a core would lose its limit on rides for nothing.
+                own.answer_ns < kTimelyAnswerNs && own.busy_ns < kTightBusyNs);
   own_part_.follow(is_late && is_processor_slow_ && !has_searched, has_room);
-  const bool is_crowded = answer_ns_ > kTimelyAnswerNs && busy_ns_ - answer_ns_ > kCrowdedNs && !has_searched;
+  const bool is_crowded =
+      own.answer_ns > kTimelyAnswerNs && own.busy_ns - own.answer_ns > kCrowdedNs && !has_searched;
   // Over half of a sample of a crowd may be wrong, so its bound has no signal to give for a quicker answer.
   signal_.follow(is_swamped || (is_crowded && !hears_a_sample),
-                 has_room && (hears_a_sample || answer_ns_ < kRoomyAnswerNs));
-  bounds_.follow(answer_ns_ > kSlowAnswerNs || is_swamped,
-                 answer_ns_ < kQuickAnswerNs && has_room && signal_.level + peers_.level == 0);
-  choose_searches(is_busy || is_late);
-
-  shedding_.fine_bounds = bounds_.level > 0;
+                 has_room && (hears_a_sample || own.answer_ns < kRoomyAnswerNs));
   shedding_.signal = signal_.level > 0;
   shedding_.own_part = own_part_.level > 0;
   shedding_.most_peers = kMostPeers.at(peers_.level);
-  follow_haste(is_busy || shedding_.fine_bounds);
-  busy_ns_ = longest_step_ns_ = answer_ns_ = 0;
 }
 
 // Nothing shows whether other programs will want the cores again, but a processor's speed can be measured.
-void LoadShedder::follow_haste(bool is_short) {
-  has_recovered_ = blames_processor_ && !is_processor_slow_ && !is_short;
-  hurried_epochs_ = is_short ? kHurriedEpochs : has_recovered_ ? 0 : std::max(hurried_epochs_ - 1, 0);
+void LoadShedder::follow_haste(bool is_slow, bool is_behind) {
+  has_recovered_ = blames_processor_ && !is_processor_slow_ && !is_behind;
+  const auto follow = [this](int& epochs, bool is_so) {
+    epochs = is_so ? kHurriedEpochs : has_recovered_ ? 0 : std::max(epochs - 1, 0);
+  };
+  follow(hurried_epochs_, is_slow && is_behind);
+  follow(short_epochs_, is_behind);
   blames_processor_ = is_hurried() && (blames_processor_ || is_processor_slow_);
-  epochs_behind_ += is_short ? 1 : 0;
+  epochs_behind_ += is_behind ? 1 : 0;
+}
+
+// An answer that misses its deadline has delayed all the others for nothing. So each miss raises the share of
+// epochs in which the device rests from the start, and each answer that finds its core free lowers it. Rests
+// are spread evenly, and steps of the golden ratio give each device early and late slots evenly.
+void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns) {
+  if (!mostly_waits_) {
+    rest_share_ -= kIdleRestFall;
+  } else if (has_missed) {
+    rest_share_ += kRestRise;
+  } else if (!plans_rest_) {
+    rest_share_ -= answer_ns < kFreeCoreAnswerNs ? kRestFall : 0;
+  }
+  // One miss alone is chance, and costs no rest.
+  rest_share_ = std::clamp(rest_share_, -kRestRise, kMostRestedEpochs / (kMostRestedEpochs + 1.0));
+  turn_ = std::fmod(turn_ + std::numbers::phi, 1);
+  rest_due_ = rest_share_ > 0 ? rest_due_ + rest_share_ : turn_;
+  plans_rest_ = rest_due_ >= 1 && rested_epochs_ < kMostRestedEpochs;
+  rest_due_ -= std::floor(rest_due_);
+  slot_ = !mostly_waits_ ? 0 : has_missed ? turn_ * kEarlySlots : turn_;
 }
 
 // A search that loses its samples finds nothing, so devices that share a machine would keep one another

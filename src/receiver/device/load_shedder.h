@@ -6,6 +6,10 @@
 // A device can be short of CPU in two ways, and each has its own remedy. If its answer does not fit before
 // the deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds
 // searches and then signal. Less signal would not shorten an answer, but the last of it can delay its start.
+//
+// Haste, less signal and fewer peers cost most good fixes, so only the device's own computing can call for
+// them. One that waits for a core keeps its timetable. It sheds searches and fine bounds, and then *rests*:
+// it leaves out an answer that has no core in time, and still sends its grid.
 #pragma once
 
 #include <bitset>
@@ -18,12 +22,21 @@ namespace canopy::device {
 
 class LoadShedder {
  public:
-  explicit LoadShedder(std::uint64_t entropy) : random_(entropy) {}
+  explicit LoadShedder(std::uint64_t entropy);
 
   // A step began so long after the time that was asked for.
   void note_wait(LocalNs late_ns);
   // The device has worked, or waited for a core, for so long in one step.
   void note_step(LocalNs length_ns);
+  // Of the open epoch's steps, it has computed for so long. Without this call, all its waits count as work.
+  void note_computing(LocalNs computed_ns) { computed_ns_ = computed_ns; }
+  // Whether it is the device's turn to leave out the open epoch's answer.
+  bool plans_rest() const { return plans_rest_; }
+  // Whether to leave out an answer that has only `left_ns` until its deadline.
+  bool should_rest(LocalNs left_ns) const;
+  // In place of note_answer(). The device learnt that it rests `waited_ns` after the time that it had asked
+  // for.
+  void note_rest(LocalNs waited_ns);
   // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`. It `is_late`
   // if it has missed its deadline, or nearly.
   void note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late);
@@ -33,11 +46,17 @@ class LoadShedder {
   void close_epoch(bool has_searched, bool hears_a_sample);
 
   const Shedding& shedding() const { return shedding_; }
-  // Whether it has lately been short of CPU, so that its answers may begin earlier than usual.
+  // Whether it has lately been short of CPU for any reason, so that its steps may come late.
+  bool is_short() const { return short_epochs_ > 0; }
+  // Whether its own computing has lately been too slow, so that its whole timetable may move earlier.
   bool is_hurried() const { return hurried_epochs_ > 0; }
   // Whether the last epoch ended its haste because a slow processor is fast again. How late its answers were
   // then says nothing of the next.
   bool has_recovered() const { return has_recovered_; }
+  // For the next answer, as in Schedule::Conditions. It is 0 unless the device mostly waits for a core.
+  double slot() const { return slot_; }
+  // From an answer's start to its end, with its waits.
+  LocalNs usual_answer_ns() const { return usual_work_ns_; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
 
  private:
@@ -52,8 +71,19 @@ class LoadShedder {
     void follow(bool is_behind, bool is_easy);
     void set(int to_level);
   };
+  // What an epoch has asked of the processor.
+  struct Load {
+    LocalNs busy_ns = 0;  // for which the device wanted a core
+    LocalNs longest_step_ns = 0;
+    LocalNs answer_ns = 0;
+
+    Load scaled(double share) const;
+    bool is_busy() const;
+  };
+  void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
+  void choose_turn(bool has_missed, LocalNs answer_ns);
   void choose_searches(bool is_behind);
-  void follow_haste(bool is_short);
+  void follow_haste(bool is_slow, bool is_behind);
 
   std::mt19937_64 random_;
   Shedding shedding_;
@@ -64,6 +94,16 @@ class LoadShedder {
   Remedy own_part_{1, 2};
   Remedy peers_{2, 5};      // they take seconds to win back
   int hurried_epochs_ = 0;  // still to come
+  int short_epochs_ = 0;    // likewise
+  int rested_epochs_ = 0;   // in a row
+  bool mostly_waits_ =
+      false;  // in the last epoch, it computed for under half of the time that it wanted a core
+  LocalNs usual_work_ns_ = 0;  // of an answer
+  double turn_ = 0;            // from 0 to 1
+  double slot_ = 0;
+  double rest_share_ = 0;  // of its epochs
+  double rest_due_ = 0;    // it rests whenever this passes 1
+  bool plans_rest_ = false;
   int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
   bool is_processor_slow_ = false;
@@ -71,9 +111,9 @@ class LoadShedder {
   bool has_recovered_ = false;
 
   // Of the open epoch.
-  LocalNs busy_ns_ = 0;  // for which the device wanted a core
-  LocalNs longest_step_ns_ = 0;
-  LocalNs answer_ns_ = 0;
+  Load load_;
+  LocalNs wanted_ns_ = 0;  // its steps and all its waits, even those that may be pauses
+  std::optional<LocalNs> computed_ns_;
   bool is_late_ = false;
 };
 

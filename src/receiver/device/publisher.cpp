@@ -49,9 +49,9 @@ void Publisher::step() {
   if (phase_ == Phase::kLogging) publish();
   // On a slow CPU, the sync that has just begun would end long before the correlating, and the message would
   // wait.
-  if (was_correlating && phase_ == Phase::kLogging && table_.sync_wait_s > 0) return;
+  if (was_correlating && phase_ == Phase::kLogging && table_.is_hurried) return;
   if (phase_ == Phase::kOwnPart && has_reached(table_.own_s)) cut_own_part();
-  correlate(table_.sync_wait_s == 0);
+  correlate(!table_.is_hurried);
 }
 
 std::optional<LocalNs> Publisher::next_step(LocalNs present) const {
@@ -106,8 +106,8 @@ void Publisher::cut_own_part() {
   phase_ = Phase::kDone;
   const auto part = navigator.cut(Navigator::Part::kOwn, table_.own_s);
   navigator.extend_part(table_.end_s);
-  const bool is_in_time =
-      table_.logs_own_part && (table_.sync_wait_s > 0 || now() < clock_.local_at(table_.fuse_s));
+  const bool is_in_time = table_.logs_own_part &&
+                          (table_.is_hurried || now() < clock_.local_at(table_.fuse_s + table_.sync_wait_s));
   if (part && is_in_time && named_parts() > 0 && !writer_.pending()) submit(*part);
 }
 

@@ -27,6 +27,9 @@ constexpr double kHurriedRangingLeadS = 0.2;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
+// An earlier answer lacks so many grids that a weak signal's bound is seldom narrow, so a device that shares
+// its core does better to rest in turns.
+constexpr double kMostSlotMarginS = 0.15;
 // A hurried device may begin this early. An earlier answer has less of the own window to limit a ride with,
 // so it is given only the time that it has lately needed.
 constexpr double kHurriedMarginS = 0.3;
@@ -36,7 +39,7 @@ constexpr double kHurriedRestS = 0.12;
 // Among hurried devices, grids come late for lack of CPU, and no head start mends that. A shorter part than
 // this gives such poor sky positions that the answers grow dearer.
 constexpr double kShortestHurriedS = 0.52;
-constexpr double kHurriedSyncWaitS = 0.08;
+constexpr double kMostSyncWaitS = 0.08;
 // Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
 constexpr double kLatenessFactor = 1.3;
 constexpr double kSpareS = 0.04;
@@ -90,11 +93,10 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 
 Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
-               is_hurried, skips_start, sleeps, air_wait_s, skips_own_part, has_guests, result_delay_s] =
-      conditions;
+               is_hurried, skips_start, sleeps, air_wait_s, skips_own_part, has_guests, result_delay_s, slot,
+               answer_s] = conditions;
   Timetable table;
-  table.fuse_s = fuse_s(conditions);
-  table.sync_wait_s = is_hurried ? kHurriedSyncWaitS : 0;
+  place_answer(table, conditions);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   const double durable_by_s = table.fuse_s + table.sync_wait_s - gnss::kBitS;
   table.end_s = std::min(whole_blocks_s(std::min(durable_by_s, table.fuse_s)), 1.0);
@@ -179,7 +181,27 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   return table;
 }
 
-double Schedule::fuse_s(const Conditions& conditions) const {
+// Answers that all begin at once are all late together, and all lack the last grids. So the margin that the
+// device has lately needed is divided into slots, and only the first answers begin as early as that.
+void Schedule::place_answer(Timetable& table, const Conditions& conditions) const {
+  double first_s = first_slot_s(conditions);
+  if (conditions.slot > 0 && !conditions.is_hurried && !conditions.is_alone && conditions.needs_ranges)
+    first_s = std::max(first_s, kDeadlineS - conditions.lead_s - kMostSlotMarginS);
+  table.is_hurried = conditions.is_hurried;
+  // A head start ages every peer's ranges and window, which widens all their bounds. A device that answers
+  // early only for lack of a core therefore does without the last grids.
+  table.grids_by_s =
+      table.is_hurried ? first_s : std::max(first_s, kDeadlineS - kLeastMarginS - conditions.lead_s);
+  const double last_s =
+      std::min(table.grids_by_s, kDeadlineS - conditions.lead_s - kSpareS - conditions.answer_s);
+  table.slot_delay_s = conditions.slot * std::max(last_s - first_s, 0.0);
+  table.fuse_s = first_s + table.slot_delay_s;
+  table.sync_wait_s = table.is_hurried      ? kMostSyncWaitS
+                      : conditions.slot > 0 ? std::min(table.grids_by_s - table.fuse_s, kMostSyncWaitS)
+                                            : 0;
+}
+
+double Schedule::first_slot_s(const Conditions& conditions) const {
   const double wanted_s =
       (conditions.is_hurried ? kHurriedSpareS : kSpareS) + kLatenessFactor * lateness_.worst_s();
   const double needed_s =
@@ -210,8 +232,17 @@ void Schedule::note_late_grid(double arrival_s, double end_s) {
   if (arrival_s < kJustLateS) ++just_late_;
 }
 
+// If the whole delay counted, a margin would keep itself up. If none did, a late slot that found the queue
+// over would pass for an idle machine.
+void Schedule::close_slot(const Timetable& table, double late_s, bool is_hurried) {
+  close(late_s + table.slot_delay_s / 2, is_hurried);
+}
+
 void Schedule::close(double late_s, bool is_hurried) {
-  lateness_.add(std::min(late_s, is_hurried ? kMostHurriedMarginS : kMostMarginS));
+  // A longer wait would only keep the margin at its limit after the waits have ended.
+  constexpr double kMostWaitS = (kMostMarginS - kSpareS) / kLatenessFactor;
+  const double most_s = is_hurried ? kMostHurriedMarginS : is_guest_ ? kMostMarginS : kMostWaitS;
+  lateness_.add(std::min(late_s, most_s), is_hurried || is_guest_);
   const double grids = timely_ + late_;
   // Among a few peers one late grid is chance, but two in a row are not.
   if (late_ > kHurryAboveShare * std::max(grids, kLeastGrids)) {

@@ -37,8 +37,12 @@ struct Timetable {
   std::optional<double> ranging_s;
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
-  // A hurried device solves its neighbourhood while its last part is being synced, and then waits so long for
-  // it.
+  double slot_delay_s = 0;  // by which that is later than the first slot
+  bool is_hurried = false;
+  // A grid that arrives by then asks for no head start, even if it has missed an early answer.
+  double grids_by_s = 0;
+  // A device that answers early solves its neighbourhood while its last part is being synced, and then waits
+  // so long for it.
   double sync_wait_s = 0;
   bool may_search = true;       // there is CPU for it
   bool awaits_beacons = false;  // a crowd may be searching too, and has yet to be heard
@@ -47,7 +51,7 @@ struct Timetable {
 
 class Schedule {
  public:
-  explicit Schedule(bool is_guest = false) : lateness_(is_guest) {}
+  explicit Schedule(bool is_guest = false) : is_guest_(is_guest), lateness_(is_guest) {}
 
   struct Conditions {
     double log_lag_s = 0;
@@ -59,13 +63,16 @@ class Schedule {
     bool needs_ranges = false;    // its own window is too weak to limit a ride well
     bool multicasts = false;      // so all peers get one message
     bool has_witnesses = true;    // its peers' signal makes up for what it gives up of its own
-    bool is_hurried = false;      // its answers are slow for lack of CPU
+    bool is_hurried = false;      // its own computing makes its answers slow
     bool skips_start = false;     // it has no CPU for the start of its window
     bool sleeps = false;          // its crowd has signal to spare
     double air_wait_s = 0;        // for which its multicast waits for a shared channel
     bool skips_own_part = false;  // it has no CPU for the signal after the part that peers get
     bool has_guests = false;
     std::optional<double> result_delay_s{};  // within which a third of its ranging results have come back
+    // Its place among the answers that share its core, from 0 for the first to 1 for the last.
+    double slot = 0;
+    double answer_s = 0;  // that its answer usually takes once it has begun
   };
   Timetable plan(const Conditions& conditions) const;
 
@@ -77,6 +84,8 @@ class Schedule {
   void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
   void close(double late_s, bool is_hurried = false);
+  // The same for an epoch that followed `table`, whose answer may have had a late slot.
+  void close_slot(const Timetable& table, double late_s, bool is_hurried = false);
   void forget_lateness() { lateness_.forget(); }
 
  private:
@@ -86,9 +95,11 @@ class Schedule {
   };
 
   Timetable lay_out(const Conditions& conditions) const;
-  double fuse_s(const Conditions& conditions) const;
+  void place_answer(Timetable& table, const Conditions& conditions) const;
+  double first_slot_s(const Conditions& conditions) const;
   double common_head_start_s(bool multicasts) const;
 
+  bool is_guest_;
   FlatMap<DeviceId, Request> requests_;
   double timely_ = 0;
   double late_ = 0;

@@ -39,6 +39,9 @@ class GridLog {
   virtual Ticket append(const GridRecord& record) = 0;
   // The host steps the device as soon as a ticket stops being pending. Very old tickets count as failed.
   virtual Durability durability(Ticket ticket) = 0;
+  // How long the log has been without a sync in progress, or 0 if it cannot tell. A device that gets its core
+  // late would otherwise take that wait for a slow disk.
+  virtual LocalNs idle_ns() { return 0; }
   // Whether the log had a grid of this epoch when it was opened, other than a provisional one.
   virtual bool held_at_open(Epoch epoch) const = 0;
 

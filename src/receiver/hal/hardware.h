@@ -167,6 +167,9 @@ class Hardware {
   virtual LocalNs now() = 0;
   // A second clock that never steps, if the host has one.
   virtual std::optional<std::int64_t> host_now_ns() { return std::nullopt; }
+  // How long the calling thread has computed so far, if the host can tell. Otherwise a wait for a core passes
+  // for a slow processor.
+  virtual std::optional<std::int64_t> computed_ns() { return std::nullopt; }
   virtual Readings poll() = 0;
   // The result must carry `token`. Requests past 8 in 0.999 s are dropped.
   virtual void request_ranging(DeviceId peer, RangingToken token) = 0;

@@ -67,6 +67,8 @@ class Network {
   virtual void flush() = 0;
   // The next datagram that has arrived, from anyone at all, or empty. The view lasts until the next call.
   virtual ByteView receive() = 0;
+  // How long ago that datagram arrived, or 0 if the network cannot tell. It sets only the timetable.
+  virtual double unread_s() { return 0; }
 
   // A network that has only unicast need not override these.
   virtual LinkOffer offer() { return {}; }

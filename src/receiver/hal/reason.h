@@ -37,6 +37,7 @@ enum class Reason {
   kSkipped,
   kSilent,
   kDown,
+  kResting,
 
   // In a status alone.
   kNoSamples,

@@ -34,6 +34,7 @@ class GroupAliases final : public hal::Network {
   void probe(DeviceId to, ByteView datagram) override { port_.probe(to, datagram); }
   void flush() override { port_.flush(); }
   ByteView receive() override { return port_.receive(); }
+  double unread_s() override { return port_.unread_s(); }
   void note_sender(DeviceId from) override { port_.note_sender(from); }
   void limit_call(const hal::CallLimit& limit) override { port_.limit_call(limit); }
   std::optional<hal::CallLapse> call_lapse() override { return port_.call_lapse(); }

@@ -55,6 +55,7 @@ struct Received {
   double least_transit_s = 0;
   bool is_signal_time = true;     // the sender vouches for its stamp
   std::optional<double> age_s{};  // by that stamp, if both devices know the time
+  double unread_s = 0;            // for which it had been waiting on this host
 };
 
 // For an auditor that holds the operator's key: the content of a datagram that reached `to` before any roll

@@ -394,8 +394,11 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     }
     if (state.bulk.hold(datagram)) continue;
     state.herald.note_sender(datagram, now);
-    if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now))
+    if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now)) {
+      const double spent_s = static_cast<double>(end.spent_since(now)) * 1e-9;
+      received->unread_s = std::clamp(end.network.unread_s() - spent_s, 0.0, std::max(waited_s, 0.0));
       messages.push_back(std::move(*received));
+    }
     if (end.spent_since(now) > kLongestReadingNs) break;
   }
   // Bulk data gets the verifications that messages have left over, and at least one, so that it cannot

@@ -48,7 +48,7 @@ void GridWriter::time_overdue(LocalNs now) {
   if (!overdue_) return;
   const bool is_pending = log_.durability(overdue_->ticket) == hal::Durability::kPending;
   // One that was over at the first look may have been over for long.
-  if (is_pending || overdue_->was_seen_pending) note_wait(now - overdue_->waiting_since);
+  if (is_pending || overdue_->was_seen_pending) note_wait(now - log_.idle_ns() - overdue_->waiting_since);
   overdue_->was_seen_pending = true;
   if (!is_pending) overdue_.reset();
 }
@@ -58,7 +58,7 @@ void GridWriter::poll(LocalNs now, bool is_prompt) {
   while (pending()) {
     const Part& part = parts_[durable_];
     const hal::Durability durability = log_.durability(part.ticket);
-    if (is_prompt) note_wait(now - part.waiting_since);
+    if (is_prompt) note_wait(now - log_.idle_ns() - part.waiting_since);
     has_failed_ = durability == hal::Durability::kFailed;
     if (durability != hal::Durability::kDurable) return;
     if (++durable_ < parts_.size()) parts_[durable_].waiting_since = now;

@@ -1,5 +1,7 @@
 #include "store/threaded_log.h"
 
+#include "os/scheduling.h"
+
 namespace canopy::store {
 
 ThreadedLog::ThreadedLog(Disk& disk, DeviceId device, std::function<void()> on_settled)
@@ -35,6 +37,12 @@ hal::Durability ThreadedLog::durability(Ticket ticket) {
   return queue_.durability(ticket);
 }
 
+LocalNs ThreadedLog::idle_ns() {
+  const std::lock_guard lock(mutex_);
+  if (syncing_ || !queue_.empty()) return 0;
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now() - sync_ended_).count();
+}
+
 bool ThreadedLog::busy() {
   const std::lock_guard lock(mutex_);
   return syncing_ || !queue_.empty();
@@ -48,6 +56,8 @@ bool ThreadedLog::failing() {
 }
 
 void ThreadedLog::work() {
+  // A sync takes hardly any CPU, and a message waits for it.
+  os::ask_for_slice(os::kPromptSlice);
   while (true) {
     std::unique_lock lock(mutex_);
     wake_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
@@ -66,6 +76,7 @@ void ThreadedLog::work() {
     lock.lock();
     queue_.settle(batch, durable);
     syncing_ = false;
+    sync_ended_ = std::chrono::steady_clock::now();
     failing_ = !durable;
     lock.unlock();
     on_settled_();

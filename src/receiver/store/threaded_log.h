@@ -22,6 +22,7 @@ class ThreadedLog final : public hal::GridLog {
 
   Ticket append(const hal::GridRecord& record) override;
   hal::Durability durability(Ticket ticket) override;
+  LocalNs idle_ns() override;
   bool held_at_open(Epoch epoch) const override { return writer_.held_at_open(epoch); }
   void keep_state(ByteView state) override;
   Bytes state_at_open() const override { return writer_.state_at_open(); }
@@ -41,6 +42,7 @@ class ThreadedLog final : public hal::GridLog {
   std::condition_variable wake_;
   RecordQueue queue_;
   std::chrono::steady_clock::time_point sync_began_;
+  std::chrono::steady_clock::time_point sync_ended_;
   bool syncing_ = false;
   bool failing_ = false;
   bool stopping_ = false;

@@ -124,7 +124,7 @@ void Handset::deliver_arrivals(double until_s) {
     // A datagram that was quicker than one round of the simulation is handed over late.
     audited_s_ = std::max(audited_s_, arrival->at_s);
     audit(AuditKind::kDelivered, arrival->from, id_, arrival->datagram, audited_s_);
-    process_->socket.push_back(std::move(arrival->datagram));
+    process_->socket.push_back(std::move(*arrival));
   }
   audited_s_ = until_s;
   if (process_) process_->socket_s = until_s;
@@ -348,7 +348,7 @@ ByteView Handset::receive() {
   work::count_us(kReceiveUs);
   received_ = std::move(process_->socket.front());
   process_->socket.pop_front();
-  return received_;
+  return received_.datagram;
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {

@@ -55,7 +55,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     CountedCorrelator correlator;
     store::SimulatedLog log;
     device::Device core;
-    std::deque<Bytes> socket;
+    std::deque<run::Arrival> socket;
     double socket_s = 0;  // up to which the socket has been filled
     hal::CallGuard call;
     bool paused = false;
@@ -71,6 +71,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void send(DeviceId to, ByteView datagram) override;
   void flush() override {}
   ByteView receive() override;
+  double unread_s() override { return now_s_ - received_.at_s; }
   hal::LinkOffer offer() override { return radio_.offer(now_s_); }
   void send_to_group(hal::GroupId group, ByteView datagram) override;
   void set_groups(std::span<const hal::GroupId> groups) override;
@@ -122,7 +123,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   std::int64_t wall_clock_at_zero_ns_ = 0;  // likewise
   run::Radio radio_;
   std::vector<run::Transmission> outbox_;
-  Bytes received_;
+  run::Arrival received_{};
   store::SimulatedDisk disk_;
   std::map<int, store::SimulatedDisk> snapshots_;  // by event
   client::Sequencer client_;

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/types.h"
+#include "os/scheduling.h"
 
 namespace canopy::daemon {
 
@@ -30,6 +31,8 @@ void Alarm::set(double time_s) const {
 }
 
 void Alarm::run(const std::function<void()>& task) const {
+  // Its task matters most when the cores are crowded.
+  os::ask_for_slice(os::kPromptSlice);
   std::array<pollfd, 2> waits{{{timer_.get(), POLLIN, 0}, {stop_.fd(), POLLIN, 0}}};
   while (waits[1].revents == 0) {
     ::poll(waits.data(), waits.size(), -1);

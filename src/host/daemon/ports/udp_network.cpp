@@ -37,6 +37,19 @@ UdpNetwork::Incoming::Incoming() {
   }
 }
 
+void UdpNetwork::Incoming::read(const os::Descriptor& socket) {
+  for (std::size_t k = 0; k < kCapacity; ++k) {
+    headers[k].msg_hdr.msg_namelen = sizeof(sockaddr_in6);
+    stamps[k].attach_to(headers[k].msg_hdr);
+  }
+  size = std::max(::recvmmsg(socket.get(), headers.data(), kCapacity, 0, nullptr), 0);
+  if (size == 0) return;
+  const Clock::time_point now = Clock::now();
+  const std::int64_t stamp_ns = ArrivalStamp::now_ns();
+  for (std::size_t k = 0; k < size; ++k)
+    arrivals[k] = now - std::chrono::nanoseconds(ArrivalStamp::age_ns(headers[k].msg_hdr, stamp_ns));
+}
+
 UdpNetwork::UdpNetwork(const os::UdpAddress& local, Radio radio, const MulticastSettings& multicast)
     : ipv6_(local.ipv6.has_value()),
       air_mbit_s_(multicast.air_mbit_s),
@@ -159,14 +172,18 @@ void UdpNetwork::watch_call() {
   std::array<std::uint8_t, hal::kMaxDatagramBytes> bytes;
   for (std::size_t reads = 0; reads < kMostHeld; ++reads) {
     sockaddr_in6 source{};
-    socklen_t length = sizeof source;
-    const ssize_t size = ::recvfrom(socket, bytes.data(), bytes.size(), MSG_TRUNC,
-                                    reinterpret_cast<sockaddr*>(&source), &length);
+    iovec piece{bytes.data(), bytes.size()};
+    msghdr message{&source, sizeof source, &piece, 1, nullptr, 0, 0};
+    ArrivalStamp stamp;
+    stamp.attach_to(message);
+    const ssize_t size = ::recvmsg(socket, &message, MSG_TRUNC);
     if (size < 0) break;
     if (multicast_) multicast_at_ = Clock::now();
     if (size == 0 || size > std::ssize(bytes)) continue;
     call_.count(ByteView(bytes).first(size));
-    if (held_.size() < kMostHeld) held_.push_back({source, Bytes(bytes.begin(), bytes.begin() + size)});
+    const std::chrono::nanoseconds age(ArrivalStamp::age_ns(message, ArrivalStamp::now_ns()));
+    if (held_.size() < kMostHeld)
+      held_.push_back({source, Bytes(bytes.begin(), bytes.begin() + size), Clock::now() - age});
   }
   const double now_s = Alarm::now_s();
   if (call_.check(now_s)) join_groups();
@@ -213,12 +230,14 @@ ByteView UdpNetwork::receive() {
       const ByteView datagram(in_.bytes[k].data(), header.msg_len);
       call_.count(datagram);
       source_ = &in_.sources[k];
+      arrived_at_ = in_.arrivals[k];
       return datagram;
     }
     if (!held_.empty()) {
       taken_ = std::move(held_.front());
       held_.pop_front();
       source_ = &taken_.source;
+      arrived_at_ = taken_.arrived_at;
       return taken_.bytes;
     }
     if (drained_ == sockets || reads == kMostBatchesSkipped) break;
@@ -226,8 +245,7 @@ ByteView UdpNetwork::receive() {
     const os::Descriptor& socket = is_multicast    ? multicast_->descriptor()
                                    : drained_ == 2 ? spare_socket_
                                                    : socket_;
-    for (mmsghdr& header : in_.headers) header.msg_hdr.msg_namelen = sizeof(sockaddr_in6);
-    in_.size = std::max(::recvmmsg(socket.get(), in_.headers.data(), Incoming::kCapacity, 0, nullptr), 0);
+    in_.read(socket);
     if (in_.size > 0 && is_multicast) multicast_at_ = Clock::now();
     next_in_ = 0;
     if (in_.size < Incoming::kCapacity) ++drained_;

@@ -11,6 +11,7 @@
 #include <unordered_map>
 
 #include "daemon/ports/alarm.h"
+#include "daemon/ports/arrival_stamp.h"
 #include "daemon/ports/interfaces.h"
 #include "daemon/ports/multicast_socket.h"
 #include "daemon/ports/probe_gate.h"
@@ -40,6 +41,7 @@ class UdpNetwork final : public hal::Network {
   void probe(DeviceId to, ByteView datagram) override;
   void flush() override;
   ByteView receive() override;
+  double unread_s() override { return std::chrono::duration<double>(Clock::now() - arrived_at_).count(); }
   hal::LinkOffer offer() override;
   void send_to_group(hal::GroupId group, ByteView datagram) override;
   void note_sender(DeviceId from) override;
@@ -62,16 +64,21 @@ class UdpNetwork final : public hal::Network {
     Incoming();
     Incoming(const Incoming&) = delete;
     Incoming& operator=(const Incoming&) = delete;
+    // Replaces the datagrams by those that wait at `socket`.
+    void read(const os::Descriptor& socket);
 
     std::array<mmsghdr, kCapacity> headers{};
     std::array<iovec, kCapacity> pieces{};
     std::array<sockaddr_in6, kCapacity> sources{};
+    std::array<ArrivalStamp, kCapacity> stamps{};
+    std::array<Clock::time_point, kCapacity> arrivals{};
     std::array<std::array<std::uint8_t, hal::kMaxDatagramBytes>, kCapacity> bytes;
     std::size_t size = 0;
   };
   struct Held {
     sockaddr_in6 source{};
     Bytes bytes;
+    Clock::time_point arrived_at;
   };
 
   void queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram);
@@ -104,6 +111,7 @@ class UdpNetwork final : public hal::Network {
   std::atomic<std::uint64_t> send_errors_ = 0;
   Held taken_;
   const sockaddr_in6* source_ = nullptr;  // of the last datagram
+  Clock::time_point arrived_at_;          // the same
 
   std::mutex mutex_;  // for what follows, the memberships, and reading or replacing a socket
   hal::CallGuard call_;

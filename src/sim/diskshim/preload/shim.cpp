@@ -61,6 +61,8 @@ std::int64_t monotonic_ns() {
   return now.tv_sec * kNsPerSecond + now.tv_nsec;
 }
 
+thread_local std::int64_t stalled_ns = 0;  // which its CPU clock counts as computing
+
 // Under `slow_cpu`, a thread stands still for its computing so far whenever it reads a clock. It cannot tell
 // that from a slow core, and takes no core from the other daemons.
 void stall_for_work(int (*read_clock)(clockid_t, timespec*)) {
@@ -82,6 +84,7 @@ void stall_for_work(int (*read_clock)(clockid_t, timespec*)) {
     if (stall_ns < kShortestStallNs) return;
     const timespec stall{stall_ns / kNsPerSecond, stall_ns % kNsPerSecond};
     nanosleep(&stall, nullptr);
+    stalled_ns += stall_ns;
   }
   paid_ns = cpu_ns();
 }
@@ -135,9 +138,11 @@ extern "C" int clock_gettime(clockid_t clock, timespec* now) noexcept {
   static auto* const real = next<int(clockid_t, timespec*)>("clock_gettime");
   stall_for_work(real);
   const int result = real(clock, now);
-  if (result != 0 || control == nullptr || (clock != CLOCK_REALTIME && clock != CLOCK_REALTIME_COARSE))
+  const bool is_wall_clock = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
+  if (result != 0 || control == nullptr || (!is_wall_clock && clock != CLOCK_THREAD_CPUTIME_ID))
     return result;
-  const std::int64_t stepped_ns = now->tv_sec * kNsPerSecond + now->tv_nsec + control->clock_step_ns;
+  const std::int64_t stepped_ns = now->tv_sec * kNsPerSecond + now->tv_nsec +
+                                  (is_wall_clock ? control->clock_step_ns.load() : stalled_ns);
   *now = {stepped_ns / kNsPerSecond, stepped_ns % kNsPerSecond};
   return 0;
 }

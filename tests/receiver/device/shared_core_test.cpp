@@ -1,0 +1,124 @@
+// Devices that wait for a core, and not for their own computing.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "device/load_shedder.h"
+#include "device/schedule.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr LocalNs kAnswerNs = 8 * kNsPerMs;
+
+void close_epoch(LoadShedder& shedder, LocalNs wanted_ms, LocalNs computed_ms, bool has_searched = false) {
+  for (int step = 0; step < 10; ++step) shedder.note_step(wanted_ms * kNsPerMs / 10);
+  shedder.note_computing(computed_ms * kNsPerMs);
+  shedder.close_epoch(has_searched, false);
+}
+
+TEST(SharedCore, CallsForNoHasteAndCostsNoSignalOrPeers) {
+  LoadShedder waiting(1);
+  LoadShedder slow(1);
+  for (int epoch = 0; epoch < 20; ++epoch) {
+    for (LoadShedder* shedder : {&waiting, &slow}) {
+      shedder->note_answer(0, 350 * kNsPerMs, true);
+      close_epoch(*shedder, 850, shedder == &slow ? 850 : 30);
+    }
+  }
+  EXPECT_TRUE(waiting.is_short() && waiting.shedding().fine_bounds);
+  EXPECT_FALSE(waiting.is_hurried() || waiting.shedding().signal || waiting.shedding().most_peers);
+  EXPECT_TRUE(slow.is_hurried() && slow.shedding().signal && slow.shedding().most_peers);
+  EXPECT_FALSE(slow.should_rest(0));
+  EXPECT_EQ(slow.slot(), 0);
+}
+
+TEST(SharedCore, AColdStartsSearchesLeaveNoHasteBehind) {
+  LoadShedder shedder(1);
+  shedder.note_answer(0, kAnswerNs, false);
+  close_epoch(shedder, 900, 800, true);
+  EXPECT_TRUE(shedder.is_short());
+  EXPECT_FALSE(shedder.is_hurried());
+}
+
+TEST(SharedCore, AnEarlyAnswerLeavesThePeersTimetableAlone) {
+  Schedule schedule;
+  schedule.close(0.2);
+  const Timetable usual = Schedule().plan({.needs_ranges = true});
+  const Timetable first = schedule.plan({.needs_ranges = true});
+  EXPECT_LT(first.fuse_s, 1.06);
+  EXPECT_EQ(first.sent_s, usual.sent_s);
+  EXPECT_EQ(first.ranging_s, usual.ranging_s);
+  EXPECT_DOUBLE_EQ(first.grids_by_s, usual.fuse_s);
+  EXPECT_DOUBLE_EQ(schedule.plan({.slot = 1}).fuse_s, usual.fuse_s);
+}
+
+TEST(SharedCore, ItsMarginEndsSoonAfterTheWaitsDo) {
+  Schedule schedule;
+  for (int epoch = 0; epoch < 10; ++epoch) schedule.close(0.3);
+  for (int epoch = 0; epoch < 7; ++epoch) schedule.close(0.008);
+  EXPECT_GT(schedule.plan({}).fuse_s, 1.13);
+}
+
+// One core that serves the answers in the order of their slots.
+class Queue {
+ public:
+  explicit Queue(std::size_t size) {
+    for (std::size_t k = 0; k < size; ++k) members_.push_back({LoadShedder(k)});
+  }
+  // The timely answers of each of the first `count` devices.
+  std::vector<int> run(std::size_t count, int epochs) {
+    std::vector<int> timely(count);
+    std::vector<std::size_t> order(count);
+    std::iota(order.begin(), order.end(), 0);
+    for (int epoch = 0; epoch < epochs; ++epoch) {
+      std::ranges::sort(order, {}, [&](std::size_t k) { return members_[k].table().fuse_s; });
+      LocalNs now = 0;
+      for (const std::size_t k : order) timely[k] += members_[k].serve(now) ? 1 : 0;
+    }
+    return timely;
+  }
+
+ private:
+  struct Member {
+    LoadShedder shedder;
+    Schedule schedule{};
+
+    Timetable table() const { return schedule.plan({.slot = shedder.slot()}); }
+    bool serve(LocalNs& now) {
+      constexpr LocalNs kDeadlineNs = 1250 * kNsPerMs;
+      const Timetable planned = table();
+      const LocalNs wake = std::llround(planned.fuse_s * 1e9);
+      now = std::max(now, wake);
+      const LocalNs waited_ns = now - wake;
+      const bool rests = shedder.plans_rest() || shedder.should_rest(kDeadlineNs - now);
+      now += rests ? 0 : kAnswerNs;
+      rests ? shedder.note_rest(waited_ns) : shedder.note_answer(waited_ns, kAnswerNs, now > kDeadlineNs);
+      schedule.close_slot(planned, static_cast<double>(now - wake) * 1e-9);
+      // It has waited as long at its other steps.
+      shedder.note_wait(2 * waited_ns);
+      close_epoch(shedder, 60, 25);
+      return !rests && now <= kDeadlineNs;
+    }
+  };
+  std::vector<Member> members_;
+};
+
+// The margin of 0.2 s holds 25 answers.
+TEST(SharedCore, AnswersLevelOffPastCapacityInFairTurnsAndAllComeBack) {
+  for (const std::size_t devices : {30U, 45U}) {
+    Queue queue(devices);
+    queue.run(devices, 10);
+    const std::vector<int> timely = queue.run(devices, 100);
+    const int total = std::reduce(timely.begin(), timely.end());
+    EXPECT_GE(total, 2100) << devices;
+    EXPECT_GE(std::ranges::min(timely), 0.7 * total / static_cast<double>(devices)) << devices;
+    queue.run(10, 1);
+    EXPECT_EQ(std::ranges::min(queue.run(10, 20)), 20) << devices;
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
