@@ -89,5 +89,20 @@ TEST(RangingSchedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {
   EXPECT_GE(tried.size(), 45 / 2);
 }
 
+TEST(RangingSchedule, SeldomTriesThoseWhoAreKnownToBeOutOfReachButTriesThemAll) {
+  std::vector<DeviceId> peers(32);
+  std::iota(peers.begin(), peers.end(), 2);
+  const auto is_far = [](DeviceId peer) { return peer % 2 == 1; };
+  RangingSchedule schedule;
+  for (const DeviceId peer : peers) schedule.ask(peer);
+  std::multiset<DeviceId> tried;
+  for (int turn = 0; turn < 480; ++turn) {
+    const DeviceId target = schedule.next(1, peers, std::not_fn(is_far), {}, is_far);
+    if (is_far(target)) tried.insert(target);
+  }
+  EXPECT_LT(tried.size(), 480 / 16);
+  EXPECT_EQ(std::set(tried.begin(), tried.end()).size(), 16);
+}
+
 }  // namespace
 }  // namespace canopy::relative_nav
