@@ -39,7 +39,7 @@ endfunction()
 function(canopy_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
-  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock safeguard_switch ${ARGN})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE CANOPY_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   CANOPY_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

@@ -20,6 +20,9 @@ for package in packages/*.deb; do
 done
 rm -rf source
 
+# A release has no trace of the switch for safeguards, in its programs or its libraries.
+if grep -rlE 'CANOPY_WITHOUT|is_safeguard_switched_off' from-git/{bin,lib} from-deb/usr/{bin,lib}; then exit 1; fi
+
 # The package makes a running systemd load the new unit. A mock stands in for that.
 dpkg-deb --control packages/canopy_*.deb control
 mkdir -p mock/run/systemd/system

@@ -10,8 +10,25 @@ a test has to fail.
 - *A switch in the device* (`--no-gate`) is easy to keep working, but ships a way to turn a safeguard off, and puts
   test branches in the code that matters most. Not built.
 - *General mutation testing* would need a rebuild for each of thousands of mutants. Not built.
-- *Named edits to a scratch copy*, chosen. The edits can go stale, so each must match exactly once or the tool stops
+- *Named edits to a scratch copy*, chosen at first. The edits can go stale, so each must match exactly once or the tool stops
   before it builds anything. It first runs the suites unedited, so that a test which was failing anyway cannot count.
+
+## Later: names in the code
+
+The edits were text, so every redesign broke some, and one stale edit stopped the stage. The stage also built a second copy of
+the sources, and then rebuilt for each of 20 removals, two of them in widely included headers.
+
+| Option | Verdict |
+|---|---|
+| A second build with a flag | Another whole build, and a flag on every file. Not built. |
+| A switch read from the environment in every build with tests | `./run` uses that build's programs once `./test` has run, so users would have the switch. Not built. |
+| A preloaded library that supplies the switch | No second link, but the programs would import a hook. Not built. |
+| A hidden weak symbol, defined by one file that only tests link | Chosen. No file's flags change, and the programs are linked once more as `switchable/`. |
+
+The stage now builds nothing. It takes 77 core-seconds, and 46 s on six shared cores, where a build of the programs alone is 53 core-minutes.
+All 20 removals fail a test as before, and the same five must break their promise. It stops at the first test that shows a removal, and runs that test again with every safeguard.
+Three edits of the inbox became one name, since a switch cannot change a type: its map is now a multimap, from which `add_grid` erases the sender's older grid.
+The message key without its safeguard is hashed with an empty digest, where the edit skipped the hash.
 
 ## Layers hide each other
 

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <vector>
 
 #include "support/scratch.h"
@@ -41,9 +42,11 @@ inline Outcome run_program(std::vector<std::string> words) {
           read_text(scratch / "err")};
 }
 
-// The test's target must depend on `canopy`.
+// The test's target must depend on `canopy`. `./test safeguards` gets the copy that has the switch.
 inline Outcome run_canopy(std::vector<std::string> words) {
-  words.insert(words.begin(), CANOPY_BIN_DIR "/canopy");
+  const bool is_switched = std::getenv("CANOPY_WITHOUT") != nullptr;
+  words.insert(words.begin(),
+               is_switched ? CANOPY_BIN_DIR "/../switchable/canopy" : CANOPY_BIN_DIR "/canopy");
   return run_program(std::move(words));
 }
 

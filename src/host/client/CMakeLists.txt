@@ -1,1 +1,1 @@
-canopy_library(client canopy_gnss canopy_hal canopy_os simdjson::simdjson)
+canopy_library(client canopy_base canopy_gnss canopy_hal canopy_os simdjson::simdjson)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/safeguard.h"
 #include "os/clock_limits.h"
 #include "os/descriptor.h"
 
@@ -58,7 +59,8 @@ void Sequencer::receive(const hal::Output& output, Due due, const Clock& now_ns)
 
   next_ = std::max(*next_, output.epoch - kMaxGapEpochs);
   while (*next_ < output.epoch) miss(hal::Reason::kSkipped);
-  if (output.status != hal::Status::kMissed && now_ns() > due.earliest_ns) {
+  if (output.status != hal::Status::kMissed &&
+      CANOPY_SAFEGUARD(client_drops_late_answers, now_ns() > due.earliest_ns)) {
     miss(hal::Reason::kLate);
   } else {
     ++*next_;
@@ -99,7 +101,9 @@ std::int64_t Sequencer::due_ns(Epoch epoch) const {
   const Epoch seconds = std::clamp(epoch - anchor_epoch_, -kMaxEpochsFromAnchor, kMaxEpochsFromAnchor);
   const std::int64_t fast_ns =
       std::max<std::int64_t>(slewed_ns_ - anchor_slewed_ns_ - std::abs(seconds) * os::kMostLastingSlewNs, 0);
-  return anchor_due_ns_ + seconds * kNsPerSecond + fast_ns +
+  // Without this safeguard, the client waits for a second longer than the deadline.
+  const std::int64_t overrun_ns = CANOPY_SAFEGUARD(client_keeps_the_deadline, true) ? 0 : kNsPerSecond;
+  return anchor_due_ns_ + overrun_ns + seconds * kNsPerSecond + fast_ns +
          (is_anchor_a_fix_ && seconds == 1 ? 0 : wait_ns_ + overcount_ns_);
 }
 

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/safeguard.h"
 #include "link/identity/member_list.h"
 
 namespace canopy::bulletin {
@@ -85,7 +86,8 @@ std::optional<Epoch> Head::verify(const link::Keyring& keyring) const {
     const auto keys = std::ranges::find(keyring, number, &link::Credentials::number);
     const auto key = keys == keyring.end() ? std::nullopt : signers_key(*keys, label_.signer, label_.kind);
     if (!key) continue;
-    if (!link::is_signed(*key, signed_part, signature)) return std::nullopt;
+    if (CANOPY_SAFEGUARD(check_bulletin_signature, !link::is_signed(*key, signed_part, signature)))
+      return std::nullopt;
     keys_end = std::max(keys_end.value_or(0), Epoch{keys->until_second} + link::kGraceS);
   }
   return keys_end;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/safeguard.h"
 #include "bulletin/all_clear.h"
 #include "bulletin/orbits.h"
 
@@ -135,7 +136,7 @@ bool Shelf::unpack(const Item& item) {
   if (item.label.kind == Kind::kOrbits) return hold(latest_.orbits, item.label, decode_orbits(item.content));
   if (item.label.kind != Kind::kVenues) return true;
   std::optional<Venues> venues = decode_venues(item.content);
-  if (venues) drop_members(*venues, keyring_);
+  if (venues && CANOPY_SAFEGUARD(members_are_no_anchors, true)) drop_members(*venues, keyring_);
   return hold(latest_.venues, item.label, std::move(venues));
 }
 

@@ -1,6 +1,7 @@
 #include "device/epoch_guard.h"
 
 #include "base/invariant.h"
+#include "base/safeguard.h"
 #include "device/schedule.h"
 
 namespace canopy::device {
@@ -88,7 +89,7 @@ Epoch EpochGuard::oldest_unused(LocalNs now) {
   const double slack_s = limit_s + tracker_.sample_delay_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
   if (!oldest_unused_)
     oldest_unused_ = tracker_.epoch_at(std::min(started_, now) + std::llround(slack_s * 1e9)) + 1;
-  return *oldest_unused_;
+  return CANOPY_SAFEGUARD(skip_epochs_before_start, *oldest_unused_);
 }
 
 hal::Reason EpochGuard::objection(Epoch epoch) const {

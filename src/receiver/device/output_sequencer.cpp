@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/safeguard.h"
+
 namespace canopy::device {
 namespace {
 
@@ -18,7 +20,7 @@ bool OutputSequencer::emit(hal::Output output, LocalNs now, LocalNs due) {
   }
   why_skipped_ = hal::Reason::kLate;
   output.device = self_;
-  const bool late = now > due;
+  const bool late = CANOPY_SAFEGUARD(device_drops_late_answers, now > due);
   if (late) output = hal::missed(self_, output.epoch, hal::Reason::kLate);
   send(std::move(output), due);
   return !late;

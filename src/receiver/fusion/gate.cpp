@@ -3,6 +3,8 @@
 #include <Eigen/Cholesky>
 #include <algorithm>
 
+#include "base/safeguard.h"
+
 namespace canopy::device {
 namespace {
 
@@ -73,7 +75,7 @@ std::vector<const Contribution*> first_guess(Contributions contributions) {
 Gated gate(Contributions contributions, const Sky& sky) {
   Gated gated{first_guess(contributions), {}};
   gated.joint = join(gated.kept, sky.size(), venue_limits(sky));
-  if (contributions.size() < kLeastToGate) return gated;
+  if (!CANOPY_SAFEGUARD(gate_misfits, contributions.size() >= kLeastToGate)) return gated;
   for (int pass = 0; pass < kMostPasses; ++pass) {
     // Wrong devices pull the sum towards them and make sound ones look wrong, so the worst go first and
     // every device is tried again on each pass.

@@ -1,5 +1,7 @@
 #include "integrity/bound.h"
 
+#include "base/safeguard.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -47,7 +49,7 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
   worst.levels.cover(ride_levels(pool, &Margin::suspects_ride_m, evidence));
   for (const Margin& margin : pool.margins) {
     suspects.peers = std::max(suspects.peers, margin.wrong.count);
-    if (suspects.peers == 0 && !suspects.self) continue;
+    if (!CANOPY_SAFEGUARD(allow_for_wrong_peers, suspects.peers != 0 || suspects.self)) continue;
     const bool is_first = &margin == &pool.margins.front();
     SeparationInput question = question_for(pool, margin, evidence);
     if (!is_first) question.centre_m = worst.centre_m;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/flat_map.h"
+#include "base/safeguard.h"
 #include "base/types.h"
 #include "integrity/draws.h"
 #include "integrity/former_crowds.h"
@@ -52,7 +53,7 @@ struct Witnesses {
     return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known >= needed;
   }
   // Enough witnesses may be present to contradict a moved own signal.
-  bool can_object() const { return is_crowd && spare() >= 0; }
+  bool can_object() const { return CANOPY_SAFEGUARD(heed_witnesses, is_crowd && spare() >= 0); }
 };
 
 class Census {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/safeguard.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -88,7 +90,7 @@ void OwnSignal::update(const Input& input) {
   if (may_have_had_witnesses) witnessed_.allow_for_witnesses();
   if (input.witnesses.may_have_had_ten) raise(Latch::kWitnessed);
   if (has_quorum()) shared_jump_.count_fellows(input.witnesses.present);
-  if (input.sighting) observe(*input.sighting);
+  if (input.sighting && CANOPY_SAFEGUARD(watch_own_jumps, true)) observe(*input.sighting);
 }
 
 // Over a fifth of those who placed the device may have been wrong, and yet be under a fifth of a larger

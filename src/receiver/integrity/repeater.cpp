@@ -1,6 +1,7 @@
 #include "integrity/repeater.h"
 
 #include "base/invariant.h"
+#include "base/safeguard.h"
 #include "base/statistics.h"
 #include "integrity/on_layout.h"
 #include "integrity/threats.h"
@@ -111,7 +112,7 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   for (const Observed& device : devices) all.push_back(&device);
 
   const std::optional<SignalPlace> antenna = find_antenna(all);
-  if (!antenna && !may_hold_five(all, unlisted)) return {};
+  if (!antenna && !CANOPY_SAFEGUARD(allow_for_wide_repeater, may_hold_five(all, unlisted))) return {};
   RepeaterVerdict verdict{.is_shown = antenna.has_value(),
                           .is_own_shown = antenna && (!self.signal || agree(*antenna, *self.signal))};
 

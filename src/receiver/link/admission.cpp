@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/safeguard.h"
 #include "hal/hardware.h"
 
 namespace canopy::link {
@@ -104,7 +105,8 @@ Contact* Admission::admit(const Header& header, double waited_s, const LinkTime&
   }
   contact->guard.count_sleep(now.slept_ns);
   const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent(header, now), now.local);
-  if (verdict == ReplayGuard::Verdict::kRepeated) return refuse(counters.repeated);
+  if (CANOPY_SAFEGUARD(refuse_repeats, verdict == ReplayGuard::Verdict::kRepeated))
+    return refuse(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kUndated) {
     greeter_.hear_undated(*contact, header, now.local);
     note_undated(*contact, header, waited_s, now);

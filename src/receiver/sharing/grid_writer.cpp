@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/safeguard.h"
+
 namespace canopy::device {
 
 void GridWriter::begin() {
@@ -15,7 +17,7 @@ bool GridWriter::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now
   if (parts_.empty()) {
     const bool is_used =
         record.epoch < oldest || record.epoch <= last_used_ || log_.held_at_open(record.epoch);
-    if (is_used || record.part != hal::kFirstPart) return false;
+    if (CANOPY_SAFEGUARD(refuse_used_epoch, is_used) || record.part != hal::kFirstPart) return false;
   } else if (has_failed_ || record.epoch != last_used_ || record.part != parts_.back().sum.part + 1) {
     return false;
   }
@@ -60,7 +62,7 @@ void GridWriter::poll(LocalNs now, bool is_prompt) {
     const hal::Durability durability = log_.durability(part.ticket);
     if (is_prompt) note_wait(now - part.waiting_since);
     has_failed_ = durability == hal::Durability::kFailed;
-    if (durability != hal::Durability::kDurable) return;
+    if (CANOPY_SAFEGUARD(wait_for_sync, durability != hal::Durability::kDurable)) return;
     if (++durable_ < parts_.size()) parts_[durable_].waiting_since = now;
   }
 }

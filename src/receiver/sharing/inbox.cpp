@@ -1,6 +1,7 @@
 #include "sharing/inbox.h"
 
 #include "acquisition/cooperative_search.h"
+#include "base/safeguard.h"
 #include "fusion/align.h"
 #include "sharing/remarks.h"
 
@@ -16,11 +17,13 @@ std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shar
 void Inbox::add_grid(const link::Received& received, const link::SharedGrid& shared, bool provisional) {
   const DeviceId sender = received.from;
   const auto held = grids_.find(sender);
-  if (held == grids_.end() ? grids_.size() >= kMostSenders : held->second.id.epoch >= shared.epoch) return;
+  const bool is_held = CANOPY_SAFEGUARD(one_grid_for_each_sender, held != grids_.end());
+  if (is_held ? held->second.id.epoch >= shared.epoch : grids_.size() >= kMostSenders) return;
   if (auto named = open_grid(sender, shared)) {
     take_remarks(named->grid, received.message);
     named->provisional = provisional;
-    grids_.insert_or_assign(sender, std::move(*named));
+    if (is_held) grids_.erase(held);
+    grids_.emplace(sender, std::move(*named));
   }
 }
 
@@ -49,7 +52,8 @@ void Inbox::compare_records(Epoch epoch, RecordBook& book) {
 std::vector<const NamedGrid*> Inbox::grids_of(Epoch epoch, bool provisional_too) const {
   std::vector<const NamedGrid*> grids = all_grids();
   std::erase_if(grids, [&](const NamedGrid* named) {
-    return named->id.epoch != epoch || (named->provisional && !provisional_too);
+    return CANOPY_SAFEGUARD(grids_of_that_epoch, named->id.epoch != epoch) ||
+           (named->provisional && !provisional_too);
   });
   return grids;
 }

@@ -38,7 +38,7 @@ class Inbox {
   void add_grid(const link::Received& received, const link::SharedGrid& shared, bool provisional);
 
   DeviceId self_;
-  std::map<DeviceId, NamedGrid> grids_;
+  std::multimap<DeviceId, NamedGrid> grids_;  // add_grid keeps one for each sender
   std::map<DeviceId, Shortlist> shortlists_;
   std::vector<DeviceId> senders_;
   bool has_finder_ = false;

@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/safeguard.h"
+
 namespace canopy::store {
 namespace {
 
@@ -115,7 +117,10 @@ bool FolderDisk::write(std::size_t offset, ByteView bytes) {
 }
 
 // A file that someone has deleted or moved still syncs, but is no longer in the log.
-bool FolderDisk::sync() { return ::fdatasync(file_.get()) == 0 && !has_left(file_, file_path_); }
+bool FolderDisk::sync() {
+  const bool has_failed = CANOPY_SAFEGUARD(fdatasync, ::fdatasync(file_.get()) != 0);
+  return !has_failed && !has_left(file_, file_path_);
+}
 
 void FolderDisk::shorten(std::size_t size) {
   std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(size));

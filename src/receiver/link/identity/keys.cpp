@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "base/safeguard.h"
+
 namespace canopy::link {
 namespace {
 
@@ -73,7 +75,8 @@ Secret wrapping_key(const Secret& device_secret, std::uint32_t generation) {
 }
 
 Secret message_key(const NetworkKey& key, std::uint32_t generation, ByteView revoked_digest) {
-  return keyed_hash(derive(key, "message ", generation), revoked_digest);
+  return keyed_hash(derive(key, "message ", generation),
+                    CANOPY_SAFEGUARD(key_follows_revocations, revoked_digest));
 }
 
 Secret veil_message_key(Secret key, const Secret& device_secret, std::uint32_t generation,
