@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Switches off each safeguard of safeguards.toml in a finished build with tests, and shows which test then fails.
+"""Switches off each safeguard of safeguards.toml in a finished build, and shows which test then fails.
 
 Exits with 1 if a removal goes unnoticed.
 """
@@ -40,8 +40,8 @@ def check_names(removals: list[Removal]) -> None:
     named = {name for file in sources
              for name in re.findall(r"(?<!#define )CANOPY_SAFEGUARD\(\s*(\w+)", file.read_text())}
     listed = {name for removal in removals for name in removal.without}
-    faults = [f"the safeguard `{name}` is in no removal of tools/safeguards.toml" for name in sorted(named - listed)]
-    faults += [f"tools/safeguards.toml lists `{name}`, which src/ does not name" for name in sorted(listed - named)]
+    faults = [f"`{name}` is in no removal of safeguards.toml" for name in sorted(named - listed)]
+    faults += [f"safeguards.toml lists `{name}`, which src/ lacks" for name in sorted(listed - named)]
     if faults:
         sys.exit("\n".join(faults))
 
@@ -69,17 +69,19 @@ class Test:
 
     def run(self, without: list[str]) -> Outcome:
         # `timeout` ends the test's children too.
-        result = subprocess.run(["timeout", "--kill-after=10", str(MOST_TEST_S), *self.command], cwd=self.folder,
-                                env=os.environ | {"CANOPY_WITHOUT": ",".join(without)}, stdin=subprocess.DEVNULL,
-                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace")
+        result = subprocess.run(["timeout", "--kill-after=10", str(MOST_TEST_S), *self.command],
+                                env=os.environ | {"CANOPY_WITHOUT": ",".join(without)}, cwd=self.folder,
+                                stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                                text=True, errors="replace")
         return Outcome(result.returncode == 0, result.stdout)
 
 
 def tests_of(build: Path, removal: Removal) -> list[Test]:
     folder = next((build / "tests").rglob(f"{removal.suite}/CTestTestfile.cmake")).parent
-    listing = subprocess.run(["ctest", "--test-dir", folder, "--show-only=json-v1", "--tests-regex", removal.tests],
+    listing = subprocess.run(["ctest", "--test-dir", folder, "--show-only=json-v1", "-R", removal.tests],
                              stdout=subprocess.PIPE, check=True).stdout
-    tests = [Test(test["name"], test["command"], folder) for test in json.loads(listing)["tests"] if "command" in test]
+    tests = [Test(test["name"], test["command"], folder)
+             for test in json.loads(listing)["tests"] if "command" in test]
     if not tests:
         sys.exit(f"the suite {removal.suite} is not built, or has no test that matches `{removal.tests}`")
     return tests
