@@ -20,6 +20,10 @@ constexpr int kRepeatedInARow = 3;
 constexpr int kShownForEpochs = integrity::kEnvelope.witness_s;
 // Anchors that agree with a fix to within this end the doubt that they had raised.
 constexpr double kClearingLevelM = 100;
+// A former crowd's credit that is wider than this leaves no room for a good fix's bound of 75 m.
+constexpr double kRenewAboveM = 65;
+// A pool still gives a narrow level if its wrong peers outnumber the sound ones by less than this.
+constexpr std::size_t kRenewalSlack = 4;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -238,6 +242,10 @@ void Monitor::rest_on_former_crowd(Setting& setting, const Solution& pool) const
     return;
   const auto levels = vouched_.levels(sighting_of(setting, pool), witnesses_.listed_fifth);
   if (!levels) return;
+  // A fix that uses the credit cannot renew it, so the level of one poor epoch would last for a whole stop.
+  // Peers who can bound the pool beside the former crowd's whole fifth therefore do without a wide credit.
+  const bool can_renew = 2 * setting.wrong_peers.most() < heard + kRenewalSlack;
+  if (levels->level_m > kRenewAboveM && can_renew) return;
   setting.wrong_peers = integrity::WrongPeers::exactly(wrong);
   setting.vouched = {pool.position_m, levels->level_m, levels->vertical_m};
 }

@@ -16,6 +16,22 @@ struct Counts {
   int wrong = 0;
 };
 
+// Of the first `devices`, from 24 s on.
+Counts counts_of(const world::World& world, DeviceId devices) {
+  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
+  Counts counts;
+  for (DeviceId id = 1; id <= devices; ++id) {
+    for (const auto& [epoch, second] : seconds.at(id)) {
+      if (epoch < world.first_epoch() + 24 || !second.covered) continue;
+      ++counts.covered;
+      counts.narrow += second.fix && second.bound_h_m <= 75 ? 1 : 0;
+      counts.placed += second.fix && second.bound_h_m <= 250 ? 1 : 0;
+      counts.wrong += is_wrong(second) ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
 // Of the platform's 120 seconds from 24 s on. The train is last heard at 14 s.
 Counts after_the_train(std::string_view event, int radius_m = 90) {
   const world::World world(world::parse_scenario(fmt::format(R"(
@@ -26,18 +42,7 @@ Counts after_the_train(std::string_view event, int radius_m = 90) {
       event = [{{kind = "kill", venue = "train", at_s = 0, for_s = 6}},
                {{kind = "link", venue = "train", at_s = 14, for_s = 99, loss = 0.9999}}, {}])",
                                                              radius_m, event)));
-  const SecondsByDevice seconds = seconds_of(world, {.signal = run::Signal::kCorrelator});
-  Counts counts;
-  for (DeviceId id = 1; id <= 12; ++id) {
-    for (const auto& [epoch, second] : seconds.at(id)) {
-      if (epoch < world.first_epoch() + 24 || !second.covered) continue;
-      ++counts.covered;
-      counts.narrow += second.fix && second.bound_h_m <= 75 ? 1 : 0;
-      counts.placed += second.fix && second.bound_h_m <= 250 ? 1 : 0;
-      counts.wrong += is_wrong(second) ? 1 : 0;
-    }
-  }
-  return counts;
+  return counts_of(world, 12);
 }
 
 TEST(PassingTrain, LeavesASoundPlatformItsNarrowBounds) {
@@ -78,6 +83,23 @@ TEST(PassingTrain, VouchesForNoPlatformThatIsMovedBeforeItComesOrAsItGoes) {
     EXPECT_GE(counts.covered, 100) << at_s;
     EXPECT_EQ(counts.wrong, 0) << at_s;
   }
+}
+
+// The first epoch after a tunnel has a wide level, and earns the first credit beside the former crowd's
+// fifth.
+TEST(PassingTrain, RidersRenewTheWideCreditOfTheirFirstEpochAfterATunnel) {
+  const world::World world(world::parse_scenario(R"(
+      duration_s = 32
+      link = {multicast = true, listed = false}
+      ranging = {timestamps = false}
+      venue = [{name = "riders", devices = 18, radius_m = 60, churn_per_min = 0, cn0_dbhz = [17, 21]},
+               {name = "platform", devices = 20, radius_m = 60, churn_per_min = 0}]
+      event = [{kind = "kill", venue = "platform", at_s = 7, for_s = 99},
+               {kind = "fade", venue = "riders", at_s = 8, for_s = 8, db = 99}])"));
+  const Counts counts = counts_of(world, 18);
+  EXPECT_GE(counts.covered, 120);
+  EXPECT_GE(2 * counts.narrow, counts.covered);
+  EXPECT_EQ(counts.wrong, 0);
 }
 
 // The train witnesses that device 1 is under a liar. Once it has gone, the others are led to the same offset.
