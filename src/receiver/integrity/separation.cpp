@@ -289,18 +289,6 @@ double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s
                   evidence(sloping.best_without(wrong), level.best_without(wrong)));
 }
 
-std::optional<Vec3> place_without_storm(std::span<const Pseudorange> ranges, const Earlier& earlier,
-                                        double time_limit_s) {
-  const int wrong = wrong_among(ranges);
-  if (is_all_clear(earlier) || std::ssize(ranges) <= kTime + wrong ||
-      (earlier.storm < kPlainStormEvidence && storm_evidence(ranges, time_limit_s) < kPlainStormEvidence))
-    return std::nullopt;
-  const double share = venue_of(ranges, {}).expected_share;
-  return storm_fit(ranges, share, time_limit_s, {kMostSteepness, kMostSteepness})
-      .best_without(wrong)
-      .position_m;
-}
-
 double storm_by_misfit(std::vector<Pseudorange> ranges, double time_limit_s) {
   const int wrong = wrong_among(ranges);
   const auto freedom = static_cast<double>(std::ssize(ranges) - kTime - wrong);

@@ -43,11 +43,6 @@ inline constexpr double kPlainStormEvidence = 4;
 // The log odds by which the ranges favour the slopes of an ionospheric storm.
 double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s);
 
-// Where the ranges put the device once the storm is taken out of them. Nothing unless they, or earlier
-// ranges, plainly show a storm.
-std::optional<Vec3> place_without_storm(std::span<const Pseudorange> ranges, const Earlier& earlier,
-                                        double time_limit_s);
-
 // No plane fits a storm that leaves half of the sky calm, and a fit takes the satellites that show it best
 // for outliers. So a misfit that neither the envelope's harshest venue nor its reflections explain counts as
 // a storm. This gives it on the scale of storm_evidence(). The `ranges` include the outliers that cannot be

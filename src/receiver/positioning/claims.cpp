@@ -40,8 +40,7 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
   }
   if (!setting.without_peers.empty())
     state("checked_pool", verdict.bound.levels, {.own_signal = Premise::OwnSignal::kSound});
-  // The check misses errors that the own signal shares with the pool, but for a plain storm. The sound bounds
-  // hold those.
+  // The check sees no error that the own signal shares with the pool, such as a storm's. The sound bounds do.
   if (setting.without_peers.size() > 1) {
     const Region& region = setting.without_peers.back();
     claims

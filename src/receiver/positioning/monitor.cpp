@@ -287,15 +287,8 @@ void Monitor::doubt_pool(Setting& setting, const Solution& pool, const PoolCheck
   // One neighbour that goes unheard can double a small group's fifth, and the check is not at the fix's risk.
   setting.doubts_all_peers = witnesses_.neighbours < integrity::kEnvelope.sound_neighbours;
   if (setting.doubts_all_peers) return;
-  if (const double reach_m = check.reach_m(); std::isfinite(reach_m)) {
-    // The check compares two signals, and a storm moves both alike. So the device is this far from where the
-    // pool would be without the storm. One that does not show is too rare for the check's risk.
-    const Vec3 storm_m = integrity::place_without_storm(pool.ranges, setting.earlier, pool.time_limit_s)
-                             .value_or(pool.position_m) -
-                         pool.position_m;
-    setting.without_peers.push_back(
-        {pool.position_m, reach_m + storm_m.head<2>().norm(), check.vertical_m() + std::abs(storm_m.z())});
-  }
+  if (const double reach_m = check.reach_m(); std::isfinite(reach_m))
+    setting.without_peers.push_back({pool.position_m, reach_m, check.vertical_m()});
   setting.doubts_all_peers = !check.is_settled();
   if (!setting.vouched) return;
   for (Region& region : setting.without_peers) {
