@@ -52,6 +52,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 
 - [How wide the bounds must be](position/bounds.md)
 - [What a fix's witnesses prove](position/witnesses.md)
+- [Renewing a former crowd's credit](position/renewing-the-credit.md)
 - [The device's own grid as a witness against its geometry](position/own-grid-as-witness.md)
 - [Hunting wrong fixes](position/hunting-wrong-fixes.md)
 - [Rides that nothing has seen yet, and a turn that the sky gets wrong](position/unseen-rides.md)

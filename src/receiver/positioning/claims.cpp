@@ -43,10 +43,16 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
   // The check sees no error that the own signal shares with the pool, such as a storm's. The sound bounds do.
   if (setting.without_peers.size() > 1) {
     const Region& region = setting.without_peers.back();
+    // Those lie about the fix, which may be the own grid's and far from the pool's place.
+    const Region sound{
+        integrity::to_enu(setting.reference.ecef, fix - setting.reference.ecef) - setting.travel_m,
+        verdict.fix.sound_bound_h_m, verdict.fix.sound_bound_v_m};
+    const integrity::ProtectionLevels about_pool =
+        sound.levels_about(region.centre_m, integrity::Threat::kPeers);
     claims
         .region("confirmed_pool", setting.reference.moved(region.centre_m).ecef,
-                std::max(region.level_m, verdict.fix.sound_bound_h_m),
-                std::max(region.vertical_m, verdict.fix.sound_bound_v_m),
+                std::max(region.level_m, about_pool.horizontal.metres),
+                std::max(region.vertical_m, about_pool.vertical.metres),
                 {.own_signal = Premise::OwnSignal::kSound})
         .places = {{.at_s = kMiddleS}};
   }
