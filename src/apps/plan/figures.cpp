@@ -78,6 +78,9 @@ void add_riders(const check::RiderTally& riders, Figures& figures) {
                          {"longest_wait_s", riders.waits.percentile(100)},
                          {"waits", static_cast<double>(riders.waits.count())},
                          {"infinite_waits", static_cast<double>(riders.waits.infinite)}});
+  const auto of_all = [&](std::uint64_t seconds) { return check::Rate{seconds, riders.any_age.of}.value(); };
+  for (const auto& [cause, loss] : riders.lost.by_cause)
+    figures.lost[cause] = {of_all(loss.strict), of_all(loss.forced), of_all(loss.sound)};
 }
 
 // The values are in order, and there is at least one.
@@ -148,6 +151,10 @@ Figures over_skies(std::span<const Figures> skies) {
   for (const Figures& sky : skies) {
     for (const auto& [cause, share] : sky.limits)
       all.limits[cause] += share / static_cast<double>(good.size());
+    for (const auto& [cause, shares] : sky.lost) {
+      for (const auto share : {&LostShares::strict, &LostShares::forced, &LostShares::sound})
+        all.lost[cause].*share += shares.*share / static_cast<double>(any_age.size());
+    }
   }
   return all;
 }
@@ -172,17 +179,20 @@ std::string main_limits(const Figures& figures) {
   return fmt::format("{}", fmt::join(texts, "; "));
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LostShares, strict, forced, sound)
+
 // JSON has no infinity.
 void to_json(nlohmann::json& json, const Figures& figures) {
-  json = {{"limits", figures.limits}};
+  json = {{"limits", figures.limits}, {"lost", figures.lost}};
   for (const auto& [key, value] : figures.values)
     json[key] = std::isinf(value) ? nlohmann::json("inf") : nlohmann::json(value);
 }
 
 void from_json(const nlohmann::json& json, Figures& figures) {
   json.at("limits").get_to(figures.limits);
+  json.at("lost").get_to(figures.lost);
   for (const auto& [key, value] : json.items()) {
-    if (key != "limits") figures.values[key] = value.is_string() ? check::kInfinity : value.get<double>();
+    if (!value.is_object()) figures.values[key] = value.is_string() ? check::kInfinity : value.get<double>();
   }
 }
 

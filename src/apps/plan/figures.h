@@ -47,9 +47,17 @@ inline constexpr std::array<Figure, 7> kRiderFigures{{
     {"infinite_waits", "never", Figure::kCount, true},
 }};
 
+// Shares of the seconds with signal, as check::Loss counts them.
+struct LostShares {
+  double strict = 0;
+  double forced = 0;
+  double sound = 0;
+};
+
 struct Figures {
   std::map<std::string, double> values;  // by key; one that could not be measured is absent
   std::map<std::string, double> limits;  // the share of eligible seconds that each cause kept from being good
+  std::map<std::string, LostShares> lost{};  // by cause, at any age
 
   // Not-a-number if it is absent.
   double operator[](const std::string& key) const;

@@ -85,6 +85,29 @@ Table make_rider_table(const Request& request, std::span<const Case> cases) {
   return table;
 }
 
+// The pooled runs' ledger of lost seconds, over all venues.
+Table make_ledger_table(std::span<const Case> cases) {
+  constexpr double kLeastShown = 0.002;
+  Table table{cases.front().scenario + ", seconds with signal and no good fix",
+              std::nullopt,
+              cases,
+              {{"", "cause", "strict", "forced", "sound", "try"}}};
+  const auto larger = [](const auto& entry) { return std::max(entry.second.strict, entry.second.sound); };
+  const auto points = [](double share) { return share > 0 ? cell(share, Figure::kRate) : ""; };
+  for (const Case& one : cases) {
+    const Figures figures = one.figures("", &Sky::pooled);
+    std::vector<std::pair<std::string, LostShares>> lost(figures.lost.begin(), figures.lost.end());
+    std::erase_if(lost, [&](const auto& entry) { return larger(entry) < kLeastShown; });
+    std::ranges::stable_sort(lost, std::greater(), larger);
+    for (const auto& [cause, shares] : lost) {
+      table.rows.push_back({&cause == &lost.front().first ? one.changes : "", cause, points(shares.strict),
+                            points(shares.forced), points(shares.sound),
+                            std::string(check::remedy_for(cause))});
+    }
+  }
+  return table;
+}
+
 // The names and the limits stand to the left, and the numbers to the right.
 std::string aligned(const Table& table) {
   std::vector<std::size_t> widths(table.rows[0].size());
@@ -123,6 +146,8 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
       tables.push_back(make_table(request, cases.first(each), venue));
     tables.push_back(make_table(request, cases.first(each), std::nullopt));
     tables.push_back(make_rider_table(request, cases.first(each)));
+    if (Table ledger = make_ledger_table(cases.first(each)); ledger.rows.size() > 1)
+      tables.push_back(std::move(ledger));
   }
   return tables;
 }

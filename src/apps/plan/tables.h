@@ -17,7 +17,8 @@ struct Table {
 
 // Says how the figures were taken.
 std::string label(const Request& request);
-// For each scenario, a table for each venue, one for the whole, and one of a rider's figures.
+// For each scenario, a table for each venue, one for the whole, one of a rider's figures, and one of the lost
+// seconds.
 std::vector<Table> make_tables(const Request& request, std::span<const Case> cases);
 // A line for each cause that limits a venue when it pools, the plan's assumptions, and the anchors needed.
 std::vector<std::string> advice_lines(const Request& request, std::span<const Case> cases);

@@ -111,6 +111,8 @@ hal::Fix parse_fix(Object object) {
   }
   fix.bound_h_hypothesis = optional_member<std::string_view>(object, "bound_h_hypothesis").value_or("");
   fix.bound_v_hypothesis = optional_member<std::string_view>(object, "bound_v_hypothesis").value_or("");
+  fix.sound_bound_h_hypothesis =
+      optional_member<std::string_view>(object, "sound_bound_h_hypothesis").value_or("");
   if (const auto id = optional_member<std::string_view>(object, "excluded"))
     fix.exclude(parse_id(*id, "excluded"));
   if (const auto others = optional_member<Array>(object, "also_excluded")) {
@@ -145,6 +147,7 @@ Line parse_line(Object object) {
   output.status = parse_status(member<std::string_view>(object, "status"));
   if (output.status == hal::Status::kFix) {
     output.fix = parse_fix(object);
+    output.bound_cause = optional_member<std::string_view>(object, "bound_cause").value_or("");
   } else {
     output.reason = member<std::string_view>(object, "reason");
     output.reason_code =

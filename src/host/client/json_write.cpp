@@ -106,7 +106,7 @@ void put_satellite(std::string& out, const hal::SatelliteReading& satellite) {
   out += '}';
 }
 
-void put_fix(std::string& out, const hal::Fix& fix) {
+void put_fix(std::string& out, const hal::Fix& fix, std::string_view bound_cause) {
   out += fix.peers > 0 ? R"(,"mode":"pooled","peers":)" : R"(,"mode":"solo","peers":)";
   put_integer(out, fix.peers);
   out += fix.coherent ? R"(,"fusion":"coherent")" : R"(,"fusion":"noncoherent")";
@@ -116,6 +116,8 @@ void put_fix(std::string& out, const hal::Fix& fix) {
   append_fix_summary(out, fix);
   put_text_member(out, "bound_h_hypothesis", fix.bound_h_hypothesis);
   put_text_member(out, "bound_v_hypothesis", fix.bound_v_hypothesis);
+  put_text_member(out, "sound_bound_h_hypothesis", fix.sound_bound_h_hypothesis);
+  put_text_member(out, "bound_cause", bound_cause);
   if (!fix.sigma_enu_m.isZero(0)) put_vector(out, R"(,"sigma_enu_m":)", fix.sigma_enu_m);
   put_excluded(out, fix.excluded);
   out += R"(,"satellites":[)";
@@ -194,7 +196,7 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
     put_integer(out, *due_doubt_ns);
   }
   if (output.status == hal::Status::kFix) {
-    put_fix(out, output.fix);
+    put_fix(out, output.fix, output.bound_cause);
   } else {
     out += R"(,"reason":")";
     put_text(out, output.reason);

@@ -62,6 +62,7 @@ struct Fix {
   bool has_velocity = true;
   bool lacks_only_climb = false;  // without `has_velocity`, it still knows east and north
   std::string floor{};            // the likely one, where a bulletin names the venue's floors. It is no bound
+  std::string sound_bound_h_hypothesis{};
 
   bool has_horizontal_velocity() const { return has_velocity || lacks_only_climb; }
   void set_known_velocity(bool horizontal, bool climb) {
@@ -91,6 +92,8 @@ struct Output {
   bool in_unlisted_leap_second = false;
   // Without such a jump, the true deadline is at most this much later than the output's `due`.
   LocalNs due_doubt_ns = 0;
+  // Why a fix's `bound_h_m` is over 75 m, as docs/daemon.md names the causes. Otherwise empty.
+  std::string bound_cause{};
 };
 
 // Outputs without a position, each with its reason's sentence.

@@ -20,10 +20,17 @@ ProtectionLevels ride_levels(const Source& source, double Margin::*reach_m, cons
   return levels;
 }
 
+// Where the geometry's term is the larger part of a level, the hypothesis is that the ranges mislead.
+void name_for_geometry(const Source& source, ProtectionLevel& horizontal) {
+  if (2 * square(horizontal_level_m(source.margins.front().allowance)) > square(horizontal.metres))
+    horizontal.set_by = Threat::kGeometry;
+}
+
 // The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry. The
 // sets of wrong peers cover the higher rungs, all but their rides.
 ProtectionLevels bound_whole(const Source& source, const Views& views, const Evidence& evidence) {
   ProtectionLevels levels = separate(views, question_for(source, source.margins.front(), evidence)).levels;
+  name_for_geometry(source, levels.horizontal);
   levels.cover(ride_levels(source, &Margin::ride_m, evidence));
   return levels;
 }
@@ -57,10 +64,7 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
     worst.levels.cover(named_for(is_first ? suspects.threat() : Threat::kUnluckySample, rest.levels, all));
     if (!worst.levels.is_bounded()) break;
   }
-  // Where the geometry's term is the larger part of a level, the hypothesis is that the ranges mislead.
-  ProtectionLevel& horizontal = worst.levels.horizontal;
-  if (2 * square(horizontal_level_m(pool.margins.front().allowance)) > square(horizontal.metres))
-    horizontal.set_by = Threat::kGeometry;
+  name_for_geometry(pool, worst.levels.horizontal);
   return worst;
 }
 

@@ -66,6 +66,8 @@ AnchorFinding hold_to_anchors(const AnchorEvidence& evidence, hal::Fix& fix, boo
   };
   state(finding.level_m, fix.bound_h_m, fix.sound_bound_h_m, fix.bound_h_hypothesis);
   state(vertical_m, fix.bound_v_m, fix.sound_bound_v_m, fix.bound_v_hypothesis);
+  if (fix.sound_bound_h_m == finding.level_m)
+    fix.sound_bound_h_hypothesis = integrity::row_of(integrity::Threat::kAnchors).name;
   fix.radius95_m = std::min(fix.radius95_m, fix.bound_h_m);
   fix.height95_m = std::min(fix.height95_m, fix.bound_v_m);
   if (least_error_m > kSoundErrorM) admit_error(least_error_m, fix);

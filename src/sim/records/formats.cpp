@@ -192,6 +192,8 @@ OutputLine parse_output(std::string_view line) {
   output.sound_bound_v_m = optional_field<double>(object, "sound_bound_v_m").value_or(output.bound_v_m);
   output.bound_h_hypothesis = text("bound_h_hypothesis");
   output.bound_v_hypothesis = text("bound_v_hypothesis");
+  output.sound_bound_h_hypothesis = text("sound_bound_h_hypothesis");
+  output.bound_cause = text("bound_cause");
   output.floor = text("floor");
   output.confidence = number("confidence");
   output.radius95_m = number("radius95_m");

@@ -79,6 +79,8 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.sound_bound_v_m = fix.sound_bound_v_m > 0 ? fix.sound_bound_v_m : fix.bound_v_m;
   line.bound_h_hypothesis = fix.bound_h_hypothesis;
   line.bound_v_hypothesis = fix.bound_v_hypothesis;
+  line.sound_bound_h_hypothesis = fix.sound_bound_h_hypothesis;
+  line.bound_cause = output.bound_cause;
   line.confidence = fix.confidence;
   line.radius95_m = fix.radius95_m;
   line.floor = fix.floor;

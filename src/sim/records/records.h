@@ -111,6 +111,8 @@ struct OutputLine {
   Vec3 velocity_enu_m_s = Vec3::Constant(NAN);  // a component that the fix leaves out is not a number
   std::vector<SatelliteLine> satellites;
   std::string floor{};
+  std::string sound_bound_h_hypothesis{};
+  std::string bound_cause{};
 
   // The device of each grid.
   std::vector<DeviceId> senders() const;

@@ -114,6 +114,25 @@ std::string reasons(const json& all) {
   return out;
 }
 
+std::string lost_seconds(const json& all) {
+  constexpr double kLeastShown = 0.0005;
+  const auto line = [](std::string_view strict, std::string_view forced, std::string_view sound,
+                       std::string_view cause) {
+    return fmt::format("  {:>8}{:>8}{:>8}  {}\n", strict, forced, sound, cause);
+  };
+  const auto cell = [](const json& share) { return share == 0 ? "" : percent(share); };
+  std::string out;
+  for (const json& loss : all["lost_seconds"]) {
+    if (loss["strict"] < kLeastShown && loss["sound"] < kLeastShown) continue;
+    const std::string remedy = text(loss["remedy"]);
+    out += line(cell(loss["strict"]), cell(loss["forced"]), cell(loss["sound"]),
+                text(loss["cause"]) + (remedy.empty() ? "" : ". Try " + remedy));
+  }
+  if (out.empty()) return "";
+  return "\nSeconds with signal and no good fix, by each bound\n" +
+         line("strict", "forced", "sound", "cause") + out;
+}
+
 std::string breakdowns(const json& all) {
   std::string out = "\nConfidence against the share of fixes within 15 m\n";
   for (const json& tenth : all["calibration"]) {
@@ -126,7 +145,7 @@ std::string breakdowns(const json& all) {
   for (const json& size : all["good_by_cluster_size"]) {
     out += row(size["from"] == 0 ? "unknown" : "from " + text(size["from"]), rate(size));
   }
-  return out + reasons(all);
+  return out + reasons(all) + lost_seconds(all);
 }
 
 std::string venues(const json& all) {
@@ -287,7 +306,7 @@ std::string describe(const Verdict& verdict) {
   out += "\n";
   if (all.contains("guests")) {
     out += "Guests. Above, they count only in the fixes and their violations\n" + headline(all["guests"]) +
-           percentiles(all["guests"]) + reasons(all["guests"]) + "\n";
+           percentiles(all["guests"]) + reasons(all["guests"]) + lost_seconds(all["guests"]) + "\n";
   }
   out += machines(all["rejoined_machines"], "Machines that lost power and rejoined", kMaxListed);
   out += machines(all["crashing_machines"], "Machines on which a daemon ended by itself", kMaxListed);

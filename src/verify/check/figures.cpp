@@ -44,11 +44,30 @@ json waits(const Waits& all) {
           {"max", number(all.percentile(100))}};
 }
 
+// Shares of the seconds with signal, with the largest loss first.
+json lost_seconds(const RiderTally& tally) {
+  std::vector<std::pair<std::string, Loss>> losses(tally.lost.by_cause.begin(), tally.lost.by_cause.end());
+  std::ranges::stable_sort(losses, std::greater(), [](const auto& entry) {
+    return std::max(entry.second.strict, entry.second.sound);
+  });
+  const auto of_all = [&](std::uint64_t seconds) { return number(Rate{seconds, tally.any_age.of}.value()); };
+  json list = json::array();
+  for (const auto& [cause, loss] : losses) {
+    list.push_back({{"cause", cause},
+                    {"strict", of_all(loss.strict)},
+                    {"forced", of_all(loss.forced)},
+                    {"sound", of_all(loss.sound)},
+                    {"remedy", remedy_for(cause)}});
+  }
+  return list;
+}
+
 json riders(const RiderTally& tally) {
   return {{"any_age_rate", number(tally.any_age.value())},
           {"sound_rate", number(tally.sound.value())},
           {"any_age_seconds", tally.any_age.of},
-          {"wait_s", waits(tally.waits)}};
+          {"wait_s", waits(tally.waits)},
+          {"lost_seconds", lost_seconds(tally)}};
 }
 
 json riders(const std::map<std::string, RiderTally>& by_name) {

@@ -27,8 +27,12 @@ class Rider {
     for (auto first = seconds_.begin();
          (first = std::find_if(first, seconds_.end(), is_counted)) != seconds_.end();) {
       auto end = first;
-      for (Epoch next = first->first; end != seconds_.end() && end->first == next && is_counted(*end); ++next)
-        count_second(*end++);
+      std::string_view wait = name_of_wait(first);
+      for (Epoch next = first->first; end != seconds_.end() && end->first == next && is_counted(*end);
+           ++next) {
+        if (end->second.fix) wait = {};
+        count_second(*end++, wait);
+      }
       count_wait(first, end);
       first = end;
     }
@@ -43,11 +47,18 @@ class Rider {
     for (const std::string& group : groups_) breakdown_.by_group[group].merge(tally);
   }
 
-  void count_second(const Seconds::value_type& entry) {
+  std::string_view name_of_wait(Iterator first) const {
+    const auto [from_s, cause] = start_of(first);
+    if (cause == Start::Cause::kEntry) return from_s > 0 ? "after entry" : "from the start";
+    return cause == Start::Cause::kSignal ? "after a tunnel" : "after a fault";
+  }
+
+  void count_second(const Seconds::value_type& entry, std::string_view wait) {
     if (!span_.has_window(window_start_s(entry.first))) return;
     RiderTally tally;
     tally.any_age.add(entry.second.good);
     tally.sound.add(entry.second.sound_good);
+    tally.lost.charge(entry.second, wait);
     add(entry.second, tally);
   }
 

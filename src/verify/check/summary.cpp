@@ -19,6 +19,9 @@ using nlohmann::json;
 void to_json(json& pair, const Rate& rate) { pair = {rate.hits, rate.of}; }
 void from_json(const json& pair, Rate& rate) { rate = {pair.at(0), pair.at(1)}; }
 
+void to_json(json& counts, const Loss& loss) { counts = {loss.strict, loss.forced, loss.sound}; }
+void from_json(const json& counts, Loss& loss) { loss = {counts.at(0), counts.at(1), counts.at(2)}; }
+
 // The lengths of the gaps and of the runs, in turn.
 void to_json(json& lengths, const EpochSet& set) {
   lengths = json::array();
@@ -55,7 +58,8 @@ void from_json(const json& pair, UsedGrids& used) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waits, by_ms, infinite)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiderTally, any_age, sound, waits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ledger, by_cause)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RiderTally, any_age, sound, waits, lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Start, at_ms, venue, cause)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiderBreakdown, by_venue, by_group, by_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worst, value, device, epoch)

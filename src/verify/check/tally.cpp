@@ -69,6 +69,7 @@ void RiderTally::merge(const RiderTally& other) {
   any_age.merge(other.any_age);
   sound.merge(other.sound);
   waits.merge(other.waits);
+  lost.merge(other.lost);
 }
 
 void ClaimTally::merge(const ClaimTally& other) {

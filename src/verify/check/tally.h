@@ -5,6 +5,7 @@
 #include <map>
 
 #include "check/histogram.h"
+#include "check/ledger.h"
 #include "check/records.h"
 
 namespace canopy::check {
@@ -44,6 +45,7 @@ struct RiderTally {
   Rate any_age;
   Rate sound;
   Waits waits;
+  Ledger lost{};
 
   void merge(const RiderTally& other);
 };

@@ -162,6 +162,7 @@ bool DeviceHistory::owes_answer(const TruthLine& truth) const {
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   Second& second = seconds_[truth.epoch];
   const bool missed = output.status == hal::Status::kMissed;
+  second.missed = missed;
   if (!missed || owes_answer(truth)) tally().answered.add(!missed);
   if (second.eligible) {
     tally().missed.add(missed);
@@ -194,6 +195,8 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   second.sound_bound_h_m = output.sound_bound_h_m;
   second.sound_bound_v_m = output.sound_bound_v_m;
   second.hypothesis = output.bound_h_hypothesis;
+  second.sound_hypothesis = output.sound_bound_h_hypothesis;
+  second.bound_cause = output.bound_cause;
   second.error_h_m = error->horizontal_m;
   second.error_v_m = error->vertical_m;
   if (second.eligible) {

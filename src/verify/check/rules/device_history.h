@@ -16,6 +16,7 @@ struct Second {
   bool eligible = false;
   bool covered = false;
   bool has_line = false;
+  bool missed = false;
   bool fix = false;
   bool good = false;
   bool sound_good = false;  // good, with sound_bound_h_m in place of bound_h_m
@@ -38,6 +39,8 @@ struct Second {
   std::string venue;                        // with the number of its copy
   std::string reason = "no line";           // its code, if there is no fix
   std::string hypothesis;                   // that set bound_h_m
+  std::string sound_hypothesis{};
+  std::string bound_cause{};
 };
 
 using Seconds = std::map<Epoch, Second>;

@@ -1,4 +1,4 @@
-// A rider's figures: the rates at any age, and the waits at each start, such as a train's stop.
+// A rider's figures: the rates at any age, and the waits at each start, such as a train's stop, and the lost seconds.
 
 const WAIT_CAUSES = { entry: "Start", return: "Back from a fault", signal: "Signal back" };
 
@@ -32,11 +32,26 @@ function addStartLabel(cell, start, selected) {
   addLink(cell, { venue: selected, ...found, second }, text);
 }
 
+function listLostSeconds(riders) {
+  byId("ledger-panel").hidden = !figures.scored;
+  const points = (share) => (share ? percent(share) : "");
+  fillTable(
+    "ledger",
+    ["Cause", "Strict", "Forced", "Sound", "Try"],
+    (riders?.lost_seconds ?? []).map(({ cause, strict, forced, sound, remedy }) => [
+      cause,
+      ...[strict, forced, sound].map(points),
+      remedy,
+    ]),
+  );
+}
+
 // The checker counts a venue with all its copies.
 function listWaits(venue) {
   byId("waits-panel").hidden = !figures.scored;
   const source = venue.of_guests ? figures.guests : figures;
   const riders = venue === wholeRun ? figures : source.riders_by_venue[venue.copy_of];
+  listLostSeconds(riders);
   byId("any-age").textContent = riders
     ? `${venue.copy_of === venue.place ? "" : `All copies of ${venue.copy_of}. `}` +
       `Any-age rate ${percent(riders.any_age_rate)}, sound rate ${percent(riders.sound_rate)}. ` +
