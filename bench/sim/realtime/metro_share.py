@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Runs one machine's share of a run, and keeps what metro_figures.py needs in a small folder.
+"""Runs one machine's share of a run, and keeps what metro_figures.py and time_table.py need in a small folder.
 
 Start it on every machine, and again after a power cut. Other options go to `canopy run`. KEPT gets the
-machine's summary and log, its CPU times in each second, and a row for each second of each device.
+machine's summary and log, its CPU times in each second, a row for each second of each device, and with --perf
+a profile.
 """
 
 import argparse
@@ -16,6 +17,8 @@ import sys
 import time
 from pathlib import Path
 from typing import Any, Iterator
+
+from machine_probe import Probe
 
 METRES_PER_DEGREE = 111_200
 TRUTH_FIELDS = ("venue", "running", "signal", "cluster", "link_bytes")
@@ -31,14 +34,27 @@ def error_m(fix: dict[str, Any], truth: dict[str, Any]) -> float:
     return METRES_PER_DEGREE * math.hypot(east, fix["lat_deg"] - truth["lat_deg"])
 
 
+def next_phase(phase: str, truth: dict[str, Any], line: dict[str, Any]) -> str:
+    """A cold start and a return each last until the next fix."""
+    if not truth["running"]:
+        return "cold start"
+    if not truth["signal"]:
+        return "tunnel"
+    if line["status"] == "fix":
+        return "tracking"
+    return "return" if phase == "tunnel" else phase
+
+
 def rows(folder: Path, start_epoch: int) -> Iterator[list[object]]:
-    yield ["device", "second", "age_s", *TRUTH_FIELDS, "state", "latency_ms", "error_m", "bound_m", "peers"]
+    yield ["device", "second", "age_s", *TRUTH_FIELDS, "phase", "state", "latency_ms", "error_m", "bound_m", "peers"]
     for path in sorted((folder / "truth").iterdir()):
         outputs = {line["epoch"]: line for line in lines(folder / "outputs" / path.name)}
+        phase = "cold start"
         for truth in lines(path):
             line = outputs.get(truth["epoch"], {"status": "absent"})
+            phase = next_phase(phase, truth, line)
             row = [path.stem, truth["epoch"] - start_epoch, int(truth["age_s"]),
-                   *(truth.get(field, True) for field in TRUTH_FIELDS),
+                   *(truth.get(field, True) for field in TRUTH_FIELDS), phase,
                    line["reason_code"] if line["status"] == "no_fix" else line["status"],
                    round(line.get("latency_ms", 0))]
             if line["status"] == "fix":
@@ -46,12 +62,15 @@ def rows(folder: Path, start_epoch: int) -> Iterator[list[object]]:
             yield row
 
 
-def keep(folder: Path, kept: Path) -> None:
+def keep(folder: Path, kept: Path, probe: Probe) -> None:
     run = json.loads((folder / "run.json").read_text())
     terms = ("commit", "seed", "host_index", "cpu", "machine", "down", "duration_s")
     (kept / "run.json").write_text(json.dumps({term: run[term] for term in terms}))
+    headings, *seconds = rows(folder, run["start_epoch"])
     with gzip.open(kept / "seconds.csv.gz", "wt") as table:
-        csv.writer(table).writerows(rows(folder, run["start_epoch"]))
+        csv.writer(table).writerows([headings, *seconds])
+    phases = {(str(row[0]), int(str(row[1]))): str(row[headings.index("phase")]) for row in seconds}
+    probe.keep(run["machine"]["start_monotonic_ns"] / 1e9, run["duration_s"], phases)
     if (folder / "summary.json.gz").exists():
         shutil.copy(folder / "summary.json.gz", kept)
 
@@ -61,16 +80,20 @@ def main() -> None:
     parser.add_argument("canopy")
     parser.add_argument("kept", type=Path, metavar="KEPT")
     parser.add_argument("--out", type=Path, required=True, help="the run's folder")
+    parser.add_argument("--perf", metavar="PROGRAM", help="profile this process's cores with Linux's perf")
     arguments, options = parser.parse_known_args()
     arguments.kept.mkdir(parents=True, exist_ok=True)
-    with (arguments.kept / "log").open("a") as log, (arguments.kept / "cpu").open("a", buffering=1) as cpu:
+    with (arguments.kept / "log").open("a") as log:
         run = subprocess.Popen([arguments.canopy, "run", "--quiet", "--out", arguments.out, *options],
                                stdout=log, stderr=log)
-        while run.poll() is None:
-            with open("/proc/stat") as stat:
-                print(f"{time.time():.1f}", *stat.readline().split()[1:9], file=cpu)
-            time.sleep(1)
-    keep(arguments.out, arguments.kept)
+    probe = Probe(run.pid, arguments.kept, arguments.perf, arguments.out.with_name(arguments.out.name + ".perf"))
+    while run.poll() is None:
+        probe.sample()
+        # Half way through the wall clock's second, by which --start-at counts, no answer is being made.
+        time.sleep(1 - (time.time() + 0.5) % 1)
+    probe.stop()
+    if (arguments.out / "run.json").exists():
+        keep(arguments.out, arguments.kept, probe)
     sys.exit(run.returncode)
 
 
