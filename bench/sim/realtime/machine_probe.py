@@ -30,10 +30,10 @@ class Probe:
         self.cores = sorted(os.sched_getaffinity(0))
         self.device_of = {runner: WORLD}
         self.last: dict[Path, tuple[int, int]] = {}
-        self.rows: list[list[object]] = []
+        self.rows: list[tuple[str, float, int, int, int]] = []
         self.recorder = None if perf is None else subprocess.Popen(
-            [perf, "record", "--quiet", "--no-buildid", "-e", "cpu-clock", "-F", str(SAMPLES_PER_S), "-k", "monotonic",
-             "-C", ",".join(map(str, self.cores)), "-o", profile])
+            [perf, "record", "--quiet", "--no-buildid", "-e", "cpu-clock", "-F", str(SAMPLES_PER_S),
+             "-k", "monotonic", "-C", ",".join(map(str, self.cores)), "-o", profile])
 
     def sample(self) -> None:
         names = {f"cpu{core}" for core in self.cores}
@@ -50,7 +50,7 @@ class Probe:
                     main_us, wait_us = ran_us, waited_us
                 else:
                     others_us += ran_us
-            self.rows.append([self.device_of[pid], f"{now_s:.2f}", main_us, wait_us, others_us])
+            self.rows.append((self.device_of[pid], now_s, main_us, wait_us, others_us))
 
     def processes(self) -> Iterator[int]:
         yield self.runner
@@ -79,7 +79,7 @@ class Probe:
         with gzip.open(self.kept / "threads.csv.gz", "wt") as file:
             table = csv.writer(file)
             table.writerow(["device", "until_s", "main_us", "waited_us", "others_us"])
-            table.writerows([device, f"{float(str(at_s)) - start_s:.2f}", *rest] for device, at_s, *rest in self.rows)
+            table.writerows([device, f"{at_s - start_s:.2f}", *rest] for device, at_s, *rest in self.rows)
         if self.perf is None:
             return
         counts: Counter[tuple[str, str, str, str]] = Counter()
@@ -92,7 +92,8 @@ class Probe:
             elif device == WORLD:
                 counts[WORLD, thread, library, symbol] += 1
             else:
-                counts["canopyd", phases.get((device, int(at_s - start_s)), "cold start"), library, symbol] += 1
+                phase = phases.get((device, int(at_s - start_s)), "cold start")
+                counts["canopyd", phase, library, symbol] += 1
         with gzip.open(self.kept / "profile.csv.gz", "wt") as file:
             table = csv.writer(file)
             table.writerow(["program", "part", "library", "symbol", "ms"])
@@ -100,8 +101,8 @@ class Probe:
         self.profile.unlink()
 
     def profiled(self, perf: str) -> Iterator[tuple[str, int, float, str, str]]:
-        with subprocess.Popen([perf, "script", "-i", self.profile, "--no-demangle", "-F", "comm,pid,time,ip,sym,dso"],
-                              stdout=subprocess.PIPE, text=True, errors="replace") as script:
+        command = [perf, "script", "-i", str(self.profile), "--no-demangle", "-F", "comm,pid,time,ip,sym,dso"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, errors="replace") as script:
             for line in script.stdout or []:
                 head, _, tail = line.partition(": ")
                 thread, pid, at_s = head.strip().rsplit(None, 2)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one machine's share of a run, and keeps what metro_figures.py and time_table.py need in a small folder.
+"""Runs one machine's share of a run, and keeps what metro_figures.py and time_table.py need.
 
 Start it on every machine, and again after a power cut. Other options go to `canopy run`. KEPT gets the
 machine's summary and log, its CPU times in each second, a row for each second of each device, and with --perf
@@ -46,7 +46,8 @@ def next_phase(phase: str, truth: dict[str, Any], line: dict[str, Any]) -> str:
 
 
 def rows(folder: Path, start_epoch: int) -> Iterator[list[object]]:
-    yield ["device", "second", "age_s", *TRUTH_FIELDS, "phase", "state", "latency_ms", "error_m", "bound_m", "peers"]
+    yield ["device", "second", "age_s", *TRUTH_FIELDS, "phase", "state", "latency_ms", "error_m", "bound_m",
+           "peers"]
     for path in sorted((folder / "truth").iterdir()):
         outputs = {line["epoch"]: line for line in lines(folder / "outputs" / path.name)}
         phase = "cold start"
@@ -86,7 +87,7 @@ def main() -> None:
     with (arguments.kept / "log").open("a") as log:
         run = subprocess.Popen([arguments.canopy, "run", "--quiet", "--out", arguments.out, *options],
                                stdout=log, stderr=log)
-    probe = Probe(run.pid, arguments.kept, arguments.perf, arguments.out.with_name(arguments.out.name + ".perf"))
+    probe = Probe(run.pid, arguments.kept, arguments.perf, Path(f"{arguments.out}.perf"))
     while run.poll() is None:
         probe.sample()
         # Half way through the wall clock's second, by which --start-at counts, no answer is being made.

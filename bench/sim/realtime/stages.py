@@ -10,7 +10,7 @@ SIGNATURES, GEOMETRY, INTEGRITY, FUSION = "Signatures", "Geometry", "Integrity",
 LINK, ALLOCATION, KERNEL, REST = "Link", "Allocation", "Kernel and log", "libm, libc, main loop, output"
 GENERATOR, RELAY = "Generator and recorder", "Relay"
 
-# In milliseconds for each device-second of the metro's lines. journal/system/where-the-time-goes.md counts them.
+# In milliseconds for each device-second of the metro's lines, by journal/system/where-the-time-goes.md.
 ROOFLINE_MS = {SCANS: 0.6, CORRELATORS: 1.8, SIGNATURES: 0.16, GEOMETRY: 0.2, INTEGRITY: 0.17, FUSION: 0.12,
                LINK: 0.06, ALLOCATION: 0.0, KERNEL: 0.4, REST: 0.1, GENERATOR: 0.6, RELAY: 0.35}
 

@@ -24,7 +24,7 @@ import stages
 from metro_figures import FAIR_WAIT_S, WARM_UP_S
 
 PHASES = ("cold start", "tracking", "tunnel", "return")
-# A device needs a second each to hear and search, to find the time, and for the fix. After a tunnel it has the time.
+# A second each to search, to find the time, and for the fix. After a tunnel a device has the time.
 LEAST_WAIT_S = {"cold start": 3, "return": 2}
 # A grid that leaves 0.88 s into its window may take 300 ms.
 LEAST_LATENCY_MS = 180
@@ -99,8 +99,8 @@ def show_stages(profile: Sequence[dict[str, str]], seconds: Sequence[Second], bu
     daemon = [stage for stage in stages.ROOFLINE_MS if stage not in world]
     least = stages.ROOFLINE_MS | {"canopyd": sum(stages.ROOFLINE_MS[stage] for stage in daemon),
                                   "together": sum(stages.ROOFLINE_MS.values())}
-    rows: list[list[object]] = [["Share of seconds", *(f"{counts[phase] / len(seconds):.0%}" for phase in PHASES),
-                                 "", "", ""]]
+    rows: list[list[object]] = [
+        ["Share of seconds", *(f"{counts[phase] / len(seconds):.0%}" for phase in PHASES), "", "", ""]]
     for stage in (*daemon, "canopyd", *world, "together"):
         each = [ms[stage, phase] / counts[phase] if ms[stage, phase] else "" for phase in (*PHASES, "all")]
         times = f"{ms[stage, 'all'] / len(seconds) / least[stage]:.1f}" if least[stage] else ""
@@ -118,7 +118,8 @@ def show_machines(folders: Sequence[Path]) -> None:
         idle, on_disk, stolen = (ticks[k] / sum(ticks) for k in (3, 4, 7))
         busy: Counter[str] = Counter()
         for row in table_of(folder / "profile.csv.gz"):
-            busy[stages.activity_of(row["program"], row["part"], row["library"], row["symbol"])] += int(row["ms"])
+            activity = stages.activity_of(row["program"], row["part"], row["library"], row["symbol"])
+            busy[activity] += int(row["ms"])
         for activity in ("computing", "sending", "disk", "other kernel", "other programs"):
             shares[activity].append((1 - idle - on_disk - stolen) * busy[activity] / busy.total())
         for activity, share in (("idle, with a disk busy", on_disk), ("idle", idle), ("stolen", stolen)):
@@ -160,18 +161,21 @@ def show_waits(devices: Sequence[list[Second]]) -> None:
             last = sorted(zip(waits, stretches), key=lambda pair: -pair[0])[:math.ceil(len(waits) / 10)]
             states = ["wide" if second.state == "fix" else second.state
                       for wait, stretch in last for k, second in enumerate(stretch) if k + 1 < wait]
-            rows.append([f"{phase}, to {goal}", len(waits), least_s,
-                         *(", ".join(quantile(values, share) for share in (0.5, 0.9, 1)) for values in (waits, medians)),
-                         commonest([stretch[0].venue.split(".")[0] for _, stretch in last]), commonest(states)])
+            venues = [stretch[0].venue.split(".")[0] for _, stretch in last]
+            ends = [", ".join(quantile(each, share) for share in (0.5, 0.9, 1)) for each in (waits, medians)]
+            if waits:
+                rows.append([f"{phase}, to {goal}", len(waits), least_s, *ends, commonest(venues),
+                             commonest(states)])
     show("Waits, in seconds. A machine has finished when half of its devices have:",
-         ["Phase", "waits", "limit", "devices: half, 90%, last", "machines: half, 90%, last", "the last tenth were in",
-          "and were"], rows)
+         ["Phase", "waits", "limit", "devices: half, 90%, last", "machines: half, 90%, last",
+          "the last tenth were in", "and were"], rows)
 
 
 def show_answers(seconds: Sequence[Second]) -> None:
     def row(name: str, some: Sequence[Second]) -> list[object]:
         on_worst = sum(second.machine in worst for second in some) / len(some)
-        return [name, len(some), *(quantile((second.latency_ms for second in some), share) for share in (0.5, 0.99)),
+        latencies_ms = [second.latency_ms for second in some]
+        return [name, len(some), quantile(latencies_ms, 0.5), quantile(latencies_ms, 0.99),
                 fmean(second.ran_ms for second in some), fmean(second.waited_ms for second in some),
                 round(fmean(second.peers for second in some)), f"{on_worst:.0%}"]
 
@@ -179,36 +183,39 @@ def show_answers(seconds: Sequence[Second]) -> None:
                      key=lambda second: second.latency_ms)
     slowest = answers[-math.ceil(len(answers) / 100):]
     machines = len({second.machine for second in seconds})
-    worst = {machine for machine, _ in Counter(each.machine for each in slowest).most_common(math.ceil(machines / 10))}
+    worst = dict(Counter(each.machine for each in slowest).most_common(math.ceil(machines / 10)))
     groups = {phase: [second for second in answers if second.phase == phase] for phase in PHASES}
-    groups |= {"all": answers, "the slowest 1%": slowest,
-               "missed while tracking": [each for each in seconds if (each.state, each.phase) == ("missed", "tracking")]}
-    show(f"Answers, in ms. One that waits for every grid takes at least {LEAST_LATENCY_MS}. For the rest of its second a "
-         "daemon sleeps, until samples or grids come:",
-         ["", "count", "latency", "at 99%", "on a core", "waiting for one", "peers", "on the worst tenth of machines"],
+    missed = [each for each in seconds if (each.state, each.phase) == ("missed", "tracking")]
+    groups |= {"all": answers, "the slowest 1%": slowest, "missed while tracking": missed}
+    show(f"Answers, in ms. One that waits for every grid takes at least {LEAST_LATENCY_MS}. For the rest of "
+         "its second a daemon sleeps, until samples or grids come:",
+         ["", "count", "latency", "at 99%", "on a core", "waiting for one", "peers",
+          "on the worst tenth of machines"],
          (row(name, some) for name, some in groups.items() if some))
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("build", type=Path, metavar="BUILD")
     parser.add_argument("kept", type=Path, nargs="+", metavar="KEPT")
     parser.add_argument("--run", nargs=argparse.REMAINDER, help="first run this scenario, with these options")
     arguments = parser.parse_args()
     if arguments.run:
-        subprocess.call([sys.executable, Path(__file__).with_name("metro_share.py"), arguments.build / "bin/canopy",
-                         arguments.kept[0], "--perf", "perf", "--out", arguments.kept[0] / "run", *arguments.run])
+        kept = arguments.kept[0]
+        subprocess.call([Path(__file__).with_name("metro_share.py"), arguments.build / "bin/canopy", kept,
+                         "--perf", "perf", "--out", kept / "run", *arguments.run])
     for folder in arguments.kept:
         if not (folder / "profile.csv.gz").exists():
             sys.exit(f"{folder} has no profile: see its log, and give metro_share.py the option --perf")
-    devices = [device for machine, folder in enumerate(arguments.kept) for device in read_devices(folder, machine)]
+    devices = [device for k, folder in enumerate(arguments.kept) for device in read_devices(folder, k)]
     seconds = [second for device in devices for second in device]
     counted = [second for second in seconds if second.is_counted and second.second >= WARM_UP_S]
     duration_s = 1 + max(second.second for second in seconds)
     print(f"Machines: {len(arguments.kept)}. Devices: {len(seconds) / duration_s:.0f}, for {duration_s} s.")
     if counted:
-        print(f"From {WARM_UP_S} s on, {fmean(second.is_good for second in counted):.1%} of the seconds with signal had "
-              f"a good fix, and {fmean(second.state == 'missed' for second in counted):.1%} were missed.")
+        print(f"From {WARM_UP_S} s on, {fmean(each.is_good for each in counted):.1%} of the seconds with",
+              "signal had a good fix, and",
+              f"{fmean(each.state == 'missed' for each in counted):.1%} were missed.")
     show_stages([row for folder in arguments.kept for row in table_of(folder / "profile.csv.gz")], seconds,
                 arguments.build)
     show_machines(arguments.kept)

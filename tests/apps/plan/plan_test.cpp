@@ -163,6 +163,13 @@ TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   EXPECT_NEAR(street["any_age_rate"], 1 - (street["wait_p50_s"].get<double>() - 1) / 36, 0.1);
   EXPECT_EQ(json["cases"][1]["pooled"]["infinite_waits"], 2);
   EXPECT_EQ(json["cases"][1]["pooled"]["longest_wait_s"], "inf");
+  for (const auto& [column, rate] : {std::pair{"strict", "any_age_rate"}, {"sound", "sound_rate"}}) {
+    double sum = json["cases"][1]["pooled"][rate];
+    for (const nlohmann::json& shares : json["cases"][1]["pooled"]["lost"])
+      sum += shares[column].get<double>();
+    EXPECT_NEAR(sum, 1, 1e-9) << column;
+  }
+  EXPECT_THAT(describe(request, cases), ::testing::ContainsRegex("wait from the start: [a-z_]+ +[0-9.]+%"));
   EXPECT_THAT(describe(request, cases), ::testing::ContainsRegex("venue tunnel, pooled +0.00%"));
   EXPECT_THAT(describe(request, cases), ::testing::AllOf(HasSubstr("no fix: "), HasSubstr("Try more devices"),
                                                          HasSubstr("handsets lack")));

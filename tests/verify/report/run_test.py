@@ -83,6 +83,12 @@ class SimulatedRun(PageTest):
         self.click("#waits a")
         self.wait(lambda: self.selected() == (LONE_DEVICE, 0))
 
+    def test_the_lost_seconds_are_the_checkers(self) -> None:
+        lost = self.figures["riders_by_venue"]["hall"]["lost_seconds"]
+        self.assertTrue(lost[0]["cause"].startswith(("wait ", "wide: ")))
+        self.assertEqual(self.texts("#ledger td:first-child"), [loss["cause"] for loss in lost])
+        self.assertEqual(self.texts("#ledger td")[1], f"{100 * lost[0]['strict']:.2f}%")
+
     def test_loads_nothing_else(self) -> None:
         self.assertEqual(self.script("return performance.getEntriesByType('resource')"), [])
 
