@@ -31,13 +31,13 @@ class LostSeconds : public ::testing::Test {
     output.bound_cause = cause;
     return output;
   }
-  static Counts counts(const RiderTally& tally) {
+  static Counts counts_of(const RiderTally& tally) {
     Counts found;
     for (const auto& [cause, loss] : tally.lost.by_cause)
       found[cause] = {loss.strict, loss.forced, loss.sound};
     return found;
   }
-  Counts counts(const Span& span = {}) const { return counts(run.summary(span).tally.riders); }
+  Counts counts(const Span& span = {}) const { return counts_of(run.summary(span).tally.riders); }
 
   testing::MadeRun run{80};
 };
