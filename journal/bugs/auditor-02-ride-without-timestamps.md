@@ -39,7 +39,7 @@ The mall ranges to only 40 m. Its median bounds rose from 48 and 38 m to 100 and
 
 **The other levels:** A remembered place that the assistance carries also adds the own window's reach. One aimed run, of a ride of 300 m under that repeater, came to 0.68 of its bound, and it was left as it is.
 
-## Winning good fixes back (built, and taken back)
+## Winning good fixes back (built, taken back, and [brought back](../position/newest-ranges.md))
 
 The commit "Let the newest ranges limit a ride at their own time, and make more of them count" has the changes and the test below. It was taken back because four tests failed with it:
 `depth_below_a_tower` on its other seed, with a false `sound_lever`; `Faults.ASlowDisk` with GPS alone; an open `ten_under_a_liar` scenario, with 42 breaches for 36; and `RandomFaults.OpenALack…`.

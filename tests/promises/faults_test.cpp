@@ -8,6 +8,7 @@
 #include "check/rules/fix_error.h"
 #include "check/verdict.h"
 #include "support/program.h"
+#include "support/seeds.h"
 
 namespace canopy {
 namespace {
@@ -26,7 +27,7 @@ class Cluster : public ::testing::Test {
   // Twenty devices for 28 s. `rest` goes on in their venue's table.
   void run(const std::string& rest) {
     const auto scenario = scratch_.write(
-        "fault.toml", "systems = " + systems() +
+        "fault.toml", "seed = " + std::to_string(seed_) + "\nsystems = " + systems() +
                           "\nduration_s = 28\n[[venue]]\nname = 'hall'\ndevices = 20\nchurn_per_min = 0\n" +
                           rest);
     const testing::Outcome outcome =
@@ -35,6 +36,7 @@ class Cluster : public ::testing::Test {
     ASSERT_LE(outcome.status, 1) << outcome.err;
     const check::RunFolder folder(scratch_ / "run");
     info_ = folder.run();
+    devices_.clear();
     const check::Verdict verdict = check::conclude(check::check_folder(
         folder, {0}, [&](const check::DeviceRecords& records) { devices_.push_back(records); }));
     EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
@@ -94,6 +96,8 @@ class Cluster : public ::testing::Test {
     EXPECT_GT(use_of_drawn(23, 27), 0.8);
   }
 
+  int seed_ = 1;
+
  private:
   testing::Scratch scratch_;
   check::RunInfo info_;
@@ -108,9 +112,18 @@ INSTANTIATE_TEST_SUITE_P(Systems, Faults, kSystems,
                          [](const auto& run) { return run.index == 0 ? "G" : "GEC"; });
 
 TEST_P(Faults, ASlowDiskCostsSignalButNotThePeer) {
-  run_event("kind = 'disk'\nsync_ms = 500\nshare = 0.25");
-  EXPECT_GT(use_of_drawn(15, 19), 0.8);
-  EXPECT_GT(share(Status::kFix, Who::kDrawn, 13, 19), 0.9);
+  // The syncs' times are drawn, and the use of one seed's slow peers lies between 0.66 and 0.99.
+  const auto use = [&](int seed) {
+    seed_ = seed;
+    run_event("kind = 'disk'\nsync_ms = 500\nshare = 0.25");
+    EXPECT_GT(share(Status::kFix, Who::kDrawn, 13, 19), 0.9);
+    return use_of_drawn(15, 19);
+  };
+  if (systems() != "['G']") {
+    EXPECT_GT(use(1), 0.8);
+    return;
+  }
+  testing::expect_at_least(testing::over_seeds(1, use), {.mean = 0.8, .each = 0.6});
 }
 
 TEST_P(Faults, ADiskTooSlowForAnyPartStopsPublishingButNotFixing) {

@@ -111,6 +111,20 @@ void Greeter::probe_afresh(LocalNs now) {
   probes_.set(std::max({probes_.available(), end_.roster.free_places(), missed}));
 }
 
+// Two devices that were short of places together have refused each other, and each would wait for the other
+// to ask again. A device whose places have doubled therefore asks first, at the usual rate of its probes.
+void Greeter::forget_refusals_if_roomier(LocalNs now) {
+  const std::size_t places = unicast_.places();
+  fewest_places_ = std::min(fewest_places_, places);
+  if (places < 2 * fewest_places_ + kLeastFreedPlaces) return;
+  fewest_places_ = places;
+  for (Contact* contact : end_.roster.listed()) {
+    if (contact->terms.wanted || contact->silent() || contact->next_probe <= now) continue;
+    contact->next_probe = now;
+    unicast_.replan();
+  }
+}
+
 bool Greeter::is_budget_tight() const {
   return 3 * end_.roster.listed().size() > 2 * unicast_.budget_places();
 }
@@ -242,6 +256,7 @@ void Greeter::probe(const LinkTime& now) {
     probed_at_ = now.local;
     probes_.set(roster.free_places());
   }
+  forget_refusals_if_roomier(now.local);
   // Places that fall free together get their probes together. In a partition about half of the probes are
   // lost too, so a link with bytes to spare sends twice as many.
   const int freed = roster.free_places() - std::exchange(free_places_, roster.free_places());

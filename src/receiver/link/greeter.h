@@ -47,6 +47,7 @@ class Greeter {
   void probe_missed(const LinkTime& now);
   void send_probes(double per_second, const LinkTime& now);
   void probe_afresh(LocalNs now);
+  void forget_refusals_if_roomier(LocalNs now);
   double spread_s(std::size_t most) const;
 
   Endpoint& end_;
@@ -56,7 +57,8 @@ class Greeter {
   std::optional<LocalNs> probed_at_;   // when it began its first round of probes
   TokenBucket first_greetings_;
   TokenBucket probes_;
-  int free_places_ = 0;  // at the last step
+  int free_places_ = 0;            // at the last step
+  std::size_t fewest_places_ = 0;  // since refusals were last forgotten
   LocalNs healed_at_ = kLongAgo;
   std::vector<DeviceId> owed_replies_;  // an echo or a challenge, whether or not they become peers
 };
