@@ -146,6 +146,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Bulletins: signed items that any device passes on](system/bulletins.md)
 - [Guests](system/guests.md)
 - [Hosts vouch for a guest's ride](position/vouched-rides.md)
+- [The newest ranges first, and from peers who can answer](position/newest-ranges.md)
 - [Less work between the last grid and the answer](system/less-work-after-the-grids.md)
 - [Timing each command on a small and a large input](system/timing-the-commands.md)
 - [Large crowds, and multicast on a full channel](system/large-crowds-and-a-full-channel.md)

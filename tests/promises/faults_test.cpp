@@ -119,7 +119,7 @@ TEST_P(Faults, ASlowDiskCostsSignalButNotThePeer) {
     EXPECT_GT(share(Status::kFix, Who::kDrawn, 13, 19), 0.9);
     return use_of_drawn(15, 19);
   };
-  if (systems() != "['G']") {
+  if (std::string_view(GetParam()) != "['G']") {
     EXPECT_GT(use(1), 0.8);
     return;
   }
