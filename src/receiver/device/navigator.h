@@ -9,6 +9,7 @@
 #include "device/duty_cycle.h"
 #include "device/own_parts.h"
 #include "device/schedule.h"
+#include "steering/glance.h"
 #include "steering/own_velocity.h"
 #include "steering/steering.h"
 #include "timing/message_memory.h"
@@ -113,7 +114,9 @@ class Navigator {
   void read_data(std::span<const BlockSeries> tracks, const Grid& grid);
   FusionInput input() const;
   void choose_gap(const Timetable& timetable, double slept_s);
-  void open_late_window(std::int64_t end_sample);
+  void open_window(const Reference& reference);
+  bool glance_shows_signal(hal::Correlator& correlator);
+  void open_late_window(hal::Correlator& correlator);
   void choose_grids(const Inbox& inbox, std::size_t durable_parts);
   std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
@@ -152,7 +155,8 @@ class Navigator {
   double end_s_ = 0;
   double head_start_s_ = 0;
   double gap_s_ = 0;
-  double next_gap_s_ = 0;  // through which the front end may sleep in the next epoch, until that opens
+  double next_gap_s_ = 0;         // through which the front end may sleep in the next epoch, until that opens
+  std::optional<Glance> glance_;  // until it shows the signal, the epoch has no window
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;

@@ -33,7 +33,7 @@ void Inbox::add(const link::Received& received) {
   if (message.grid) add_grid(received, *message.grid, false);
   if (message.provisional_grid) add_grid(received, *message.provisional_grid, true);
   if (senders_.size() < kMostSenders && !has_heard(received.from)) senders_.push_back(received.from);
-  has_finder_ = has_finder_ || message.requests.searches;
+  if (message.requests.searches && finders_.size() < kMostSenders) finders_.push_back(received.from);
   has_request_ = has_request_ || message.requests.predictions;
   if (!message.shortlist.empty() &&
       (shortlists_.size() < kMostSenders || shortlists_.contains(received.from))) {
@@ -69,7 +69,8 @@ void Inbox::clear() {
   grids_.clear();
   shortlists_.clear();
   senders_.clear();
-  has_request_ = has_finder_ = false;
+  finders_.clear();
+  has_request_ = false;
 }
 
 }  // namespace canopy::device

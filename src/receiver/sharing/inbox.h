@@ -30,8 +30,8 @@ class Inbox {
   std::vector<const NamedGrid*> all_grids() const;
   const std::map<DeviceId, Shortlist>& shortlists() const { return shortlists_; }
   bool has_heard(DeviceId sender) const { return std::ranges::find(senders_, sender) != senders_.end(); }
-  // Whether a peer's search has just found a signal.
-  bool has_finder() const { return has_finder_; }
+  // The peers whose searches have just found a signal.
+  std::span<const DeviceId> finders() const { return finders_; }
   void clear();
 
  private:
@@ -41,7 +41,7 @@ class Inbox {
   std::multimap<DeviceId, NamedGrid> grids_;  // add_grid keeps one for each sender
   std::map<DeviceId, Shortlist> shortlists_;
   std::vector<DeviceId> senders_;
-  bool has_finder_ = false;
+  std::vector<DeviceId> finders_;
   bool has_request_ = false;
 };
 

@@ -29,6 +29,8 @@ class CodeSearch {
                          const gnss::NavigationData& navigation, Epoch epoch);
   std::optional<Reference> take_early_find();
   bool is_running() const { return !rounds_.empty() || pulls_in_; }
+  // The time in the tracker's window before which no search takes any signal.
+  double idle_until_s() const;
   void advance(const Tracker& tracker, hal::Correlator& correlator);
   void finish();
 

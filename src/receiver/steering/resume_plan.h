@@ -25,6 +25,7 @@ struct RoundPlan {
   bool is_at_peers = false;         // who have the signal at the centre's place
   bool trusts_time = false;         // so that one satellite cannot put a hit seconds from the centre's time
   double least_margin = -INFINITY;  // of a hit that is pulled in
+  double from_s = 0;                // of the tracker's window, where its signal begins
 };
 
 struct LastFix {

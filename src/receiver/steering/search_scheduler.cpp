@@ -154,7 +154,8 @@ Bytes SearchScheduler::finish() {
 
 std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch,
                                                    const FusionInput& input, const Inbox& inbox) {
-  turns_.note_loss(input.self, inbox, is_unconfirmed_ || finder_.has_new_find());
+  turns_.note_loss(input.self, inbox, std::exchange(shows_own_signal_, false) || finder_.has_new_find());
+  finder_.hear_calls(inbox, turns_);
   hold_ = std::exchange(is_unconfirmed_, false) ? Hold::kUnconfirmed : Hold::kLost;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
   finder_.hear_peers(tracker, epoch, lost_epochs_, input, inbox);
@@ -202,6 +203,7 @@ void SearchScheduler::note_peers(const Tracker& tracker, Epoch epoch, const Fusi
 void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids) {
   carrier_.compare(&own, grids);
   is_unconfirmed_ = true;
+  shows_own_signal_ = OwnLock::shows(own);
 }
 
 // A code that runs from its carrier can still give a solution or two.

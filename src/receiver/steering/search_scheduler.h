@@ -25,13 +25,14 @@ class SearchScheduler {
              Aid aid);
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
-  bool is_searching() const {
-    return pilot_search_ || doppler_search_ || carrier_search_.is_running() || finder_.is_running();
-  }
+  bool is_searching() const { return searches_at_reference() || finder_.is_running(); }
+  // As in CodeSearch.
+  double idle_until_s() const { return searches_at_reference() ? 0 : finder_.idle_until_s(); }
   // Whether the last solution had the usual satellites, so that there is nothing to search for.
   bool is_resting() const { return hold_ == Hold::kWhole; }
   // As in SearchTurns.
   bool is_waiting() const { return turns_.is_waiting(); }
+  bool is_faint() const { return turns_.is_faint(); }
   void note_signal(const Grid* own, const Inbox& inbox) { turns_.note_signal(own, inbox); }
   bool has_new_find() const { return !is_resting() && finder_.has_new_find(); }
   void advance(const Tracker& tracker, hal::Correlator& correlator);
@@ -67,6 +68,9 @@ class SearchScheduler {
     kWhole,
   };
 
+  bool searches_at_reference() const {
+    return pilot_search_ || doppler_search_ || carrier_search_.is_running();
+  }
   void choose_warm_search(const Tracker& tracker);
   Need choose_need(const Tracker& tracker) const;
   // True if a pull-in has shown a tuner's offset, which the reference now has.
@@ -93,6 +97,7 @@ class SearchScheduler {
   bool may_search_ = true;
   bool searches_velocity_ = false;
   bool is_unconfirmed_ = false;
+  bool shows_own_signal_ = false;  // at that solution
   Need need_ = Need::kNone;
   Aid aid_ = Aid::kNone;
   std::optional<DopplerSearch> doppler_search_;

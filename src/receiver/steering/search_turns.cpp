@@ -2,6 +2,7 @@
 #include "steering/search_turns.h"
 
 #include "acquisition/search_plan.h"
+#include "positioning/fuse.h"
 #include "steering/carrier_monitor.h"
 #include "steering/own_lock.h"
 
@@ -21,23 +22,41 @@ constexpr double kFewestBlocks = 10;
 // The power falls slowly, or the mouth of a tunnel would pass for the usual signal.
 constexpr double kRiseGain = 0.4;
 constexpr double kFallGain = 0.15;
+// A train is within a link's reach of a platform for about 13 s of a tunnel, at either end. One that stays
+// for longer has stopped there, and its riders may lack the signal for another reason.
+constexpr int kLongestApproachEpochs = 20;
 
 }  // namespace
 
 void SearchTurns::note_signal(const Grid* own, const Inbox& inbox) {
-  quiet_epochs_ = 0;
+  quiet_epochs_ = platform_epochs_ = 0;
+  has_left_platform_ = false;
   const double power = own != nullptr ? mean_power(*own) : 0;
   own_power_ += (power > own_power_ ? kRiseGain : kFallGain) * (power - own_power_);
+  const Vec2 ride_m_s = own != nullptr ? own->reference.velocity_m_s : Vec2::Zero();
+  is_riding_ = ride_m_s.norm() > kLeastCarriedMS;
   companions_.clear();
   for (const NamedGrid* peer : inbox.all_grids()) {
+    const bool is_aboard = (peer->grid.reference.velocity_m_s - ride_m_s).norm() < ride_m_s.norm() / 2;
     // A far fainter peer would not find what this device can.
-    if (mean_power(peer->grid) > power / 4) companions_.push_back(peer->id.device);
+    if (mean_power(peer->grid) > power / 4 && (is_aboard || !is_riding_))
+      companions_.push_back(peer->id.device);
   }
 }
 
+bool SearchTurns::heeds(DeviceId peer) const {
+  return !is_riding_ || platform_epochs_ > kLongestApproachEpochs ||
+         std::ranges::binary_search(companions_, peer);
+}
+
 void SearchTurns::note_loss(DeviceId self, const Inbox& inbox, bool has_lead) {
-  const bool has_sign = has_lead || inbox.has_finder() ||
-                        std::ranges::any_of(inbox.all_grids(), OwnLock::shows, &NamedGrid::grid);
+  std::vector<DeviceId> with_signal(inbox.finders().begin(), inbox.finders().end());
+  for (const NamedGrid* peer : inbox.all_grids()) {
+    if (OwnLock::shows(peer->grid)) with_signal.push_back(peer->id.device);
+  }
+  platform_epochs_ = with_signal.empty() ? 0 : std::min(platform_epochs_ + 1, kLongestApproachEpochs + 1);
+  has_left_platform_ = has_left_platform_ || with_signal.empty();
+  const bool has_sign = has_lead || std::ranges::any_of(with_signal, [&](DeviceId id) { return heeds(id); });
   quiet_epochs_ = has_sign ? 0 : std::min(quiet_epochs_ + 1, kEagerEpochs + 1);
   group_ = 1 + std::ranges::count_if(companions_, [&](DeviceId id) { return inbox.has_heard(id); });
   rank_ = std::ranges::lower_bound(companions_, self) - companions_.begin();
@@ -54,12 +73,16 @@ SearchTurns::Turn SearchTurns::turn(Epoch epoch) const {
   const std::size_t count = static_cast<std::size_t>(epoch) + rank_;
   if (count % period != 0) return Turn::kRest;
   if (count % deep_period != 0) return Turn::kBrief;
-  return (count / deep_period + rank_) % kAllOneIn == 0 ? Turn::kAll : Turn::kDeep;
+  // Near the next platform the signal may be back already, and hidden by a fault of the clocks.
+  const bool is_arriving = has_left_platform_ && platform_epochs_ > 0;
+  return is_arriving || (count / deep_period + rank_) % kAllOneIn == 0 ? Turn::kAll : Turn::kDeep;
 }
 
 int SearchTurns::brief_blocks() const {
   const double blocks = kBlocksAtUnitPower / std::max(own_power_, kBlocksAtUnitPower / kWholeWindow);
   return static_cast<int>(std::lround(std::max(blocks, kFewestBlocks)));
 }
+
+bool SearchTurns::is_faint() const { return brief_blocks() > kWholeWindow / 2; }
 
 }  // namespace canopy::device

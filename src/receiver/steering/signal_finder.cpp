@@ -25,12 +25,12 @@ constexpr int kEarlyBlocks = 17;
 constexpr double kLeastEarlyMargin = 0.3;
 
 // Where most finders are, at the velocity that they should have in the next epoch.
-std::optional<Reference> find_call(const Inbox& inbox) {
+std::optional<Reference> find_call(const Inbox& inbox, const SearchTurns& turns) {
   std::vector<Reference> calls;
   std::vector<double> east_m_s;
   std::vector<double> north_m_s;
   for (const auto& [sender, shortlist] : inbox.shortlists()) {
-    if (!shortlist.lists.empty()) continue;
+    if (!shortlist.lists.empty() || !turns.heeds(sender)) continue;
     calls.push_back(shortlist.centre);
     east_m_s.push_back(shortlist.centre.velocity_m_s.x());
     north_m_s.push_back(shortlist.centre.velocity_m_s.y());
@@ -54,9 +54,12 @@ bool is_turn_of(double apart_m, bool is_within_limit, int rounds) {
 }
 
 // A pull-in costs a quarter of such a round, so only a hit that noise seldom gives is worth one.
-void shorten(RoundPlan& plan, int blocks) {
+// The round takes the last blocks before `to_s`: the signal may only just have come back, and the front end
+// can sleep until then.
+void shorten(RoundPlan& plan, int blocks, double to_s) {
   constexpr double kLeastMargin = 0.5;
   plan.guesses.blocks = blocks;
+  plan.from_s = std::max(to_s - (blocks + 1) * gnss::kBitS, 0.0);
   if (blocks < kWholeWindow / 2) plan.least_margin = kLeastMargin;
 }
 
@@ -87,7 +90,7 @@ void SignalFinder::begin(const Situation& now) {
   const bool has_gps = context.systems.contains(gnss::System::kGps);
   if (has_gps) {
     code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
-    const bool may_be_faint = !turns.is_waiting() || turns.brief_blocks() > kWholeWindow / 2;
+    const bool may_be_faint = turns.is_faint() || !(turns.is_waiting() || turns.is_in_tunnel());
     if (hints_.is_unaided && has_neighbours_ && may_be_faint && lost_epochs >= kEpochsBeforeLongSearch)
       begin_long_search(now);
     if (const auto found = code_.partial_find(); found && !tracker.proven())
@@ -126,7 +129,7 @@ void SignalFinder::begin_rounds(const Situation& now) {
   std::optional<RoundPlan> resume = now.has_solution ? std::nullopt : planner_.resume(epoch, tracker, hints_);
   if (resume && now.turns.is_waiting()) {
     const SearchTurns::Turn turn = now.turns.turn(epoch);
-    if (turn == SearchTurns::Turn::kBrief) shorten(*resume, now.turns.brief_blocks());
+    if (turn == SearchTurns::Turn::kBrief) shorten(*resume, now.turns.brief_blocks(), now.context.to_s);
     run(*resume);
     if (turn == SearchTurns::Turn::kAll)
       std::ranges::for_each(planner_.next(epoch, tracker, hints_, runs_long_), run);
@@ -135,7 +138,8 @@ void SignalFinder::begin_rounds(const Situation& now) {
   // More finders than may be wrong give their followers a fix at once.
   if (resume && is_among(kFirstSearchers + static_cast<double>(hints_.helpers) / 4)) run(*resume);
 
-  const bool is_tunnel = resume && now.lost_epochs > kFaultEpochs && tracker.knows_time() && !hints_.place;
+  const bool is_tunnel = resume && tracker.knows_time() &&
+                         (now.turns.is_in_tunnel() || (now.lost_epochs > kFaultEpochs && !hints_.place));
   if (now.need == Need::kBusy || (is_tunnel && !hints_.had_deep_find && now.lost_epochs % kFaultEpochs != 0))
     return;
   const bool is_vague = tracker.assistance().position_limit_m > kNearbyM;
@@ -227,7 +231,6 @@ void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epoc
     if (!hints_.place && is_within_limit) hints_.heard_place = heard;
     if (is_turn_of(apart_m, is_within_limit, planner_.rounds())) hints_.place = heard;
   }
-  if (is_waiting_) call_ = find_call(inbox);
   hints_.carrier =
       likely_carrier_.band(tracker.assisted(epoch).epoch, tracker.assistance(), inbox.all_grids());
   cooperative_.begin(tracker.assisted(epoch));
@@ -236,6 +239,10 @@ void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epoc
     if (const auto relative = relative_to(input, sender); relative && relative->clock_known)
       cooperative_.add(shortlist, *relative, input.instant);
   }
+}
+
+void SignalFinder::hear_calls(const Inbox& inbox, const SearchTurns& turns) {
+  if (is_waiting_) call_ = find_call(inbox, turns);
 }
 
 std::optional<Reference> SignalFinder::suggestion(const Tracker& tracker) {

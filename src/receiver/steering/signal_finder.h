@@ -49,6 +49,7 @@ class SignalFinder {
   bool is_running() const { return code_.is_running() || runs_long_ || runs_pilots_; }
   void advance(const Tracker& tracker, hal::Correlator& correlator);
   // As in CodeSearch.
+  double idle_until_s() const { return runs_long_ || runs_pilots_ ? 0 : code_.idle_until_s(); }
   std::optional<Reference> take_early_find() { return code_.take_early_find(); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
@@ -59,6 +60,7 @@ class SignalFinder {
   // After an epoch without a solution, takes in what peers say of where to search.
   void hear_peers(const Tracker& tracker, Epoch epoch, int lost_epochs, const FusionInput& input,
                   const Inbox& inbox);
+  void hear_calls(const Inbox& inbox, const SearchTurns& turns);
   bool has_peers_place() const { return hints_.place.has_value(); }
   // What the rounds have found. A Doppler sidelobe may pass for that.
   std::optional<Find> find(const Tracker& tracker) const { return code_.find(tracker, has_neighbours_); }

@@ -47,6 +47,12 @@ class Steering {
   void begin(const SearchContext& context, const Vec2& walking_m_s);
   bool is_searching() const { return searches_.is_searching(); }
   bool is_waiting() const { return searches_.is_waiting(); }
+  double idle_until_s() const { return searches_.idle_until_s(); }
+  // Whether the reference has lost a signal that a Glance would show, and is waiting for it to come back.
+  bool can_glance() const {
+    return is_waiting() && !searches_.is_faint() && tracker_.proven() && !tracker_.is_following() &&
+           context_.systems.contains(gnss::System::kGps);
+  }
   bool has_new_find() const { return searches_.has_new_find(); }
   void advance(hal::Correlator& correlator);
   // After that. True if a search has just given a reference to an epoch that began without one.

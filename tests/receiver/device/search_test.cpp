@@ -68,6 +68,14 @@ TEST(WideSearch, FaintRidersWithDistancesAloneHaveFixesWhileTheirTrainStillBrake
             3);
 }
 
+// The crowd has stopped taking windows by then, so only its glances can give a fix in the first second.
+TEST(WideSearch, ACrowdThatWaitsInTurnsHasFixesAsSoonAsAShortFadeEnds) {
+  EXPECT_EQ(median(waits_s({20}, R"(duration_s = 23
+    venue = [{devices = 8, cn0_dbhz = [22, 26], radius_m = 25, churn_per_min = 0}]
+    event = [{kind = "fade", at_s = 13, for_s = 7, db = 99}])")),
+            1);
+}
+
 TEST(WideSearch, ACrowdFindsASignalThatNoSatelliteShowsAlone) {
   EXPECT_LE(median(waits_s({0},
                            "duration_s = 18\nvenue = [{devices = 16, cn0_dbhz = [13, 15], radius_m = 50, "

@@ -10,8 +10,9 @@ namespace {
 using Turn = SearchTurns::Turn;
 constexpr Epoch kEpoch = 1'400'000'000;
 
-Grid grid_of(float power) {
+Grid grid_of(float power, double east_m_s = 0) {
   Grid grid;
+  grid.reference.velocity_m_s.x() = east_m_s;
   grid.reference.epoch = kEpoch;
   grid.reference.ecef = gnss::to_ecef({47.6, -122.3, 20});
   grid.looks = 43;
@@ -80,6 +81,46 @@ TEST(SearchTurns, EndWhenOnePeerCallsOrShowsTheSignal) {
     turns.note_loss(1, inbox, false);
     EXPECT_FALSE(turns.is_waiting());
   }
+}
+
+link::Received lit(DeviceId from, double east_m_s) {
+  link::Message message;
+  message.grid = {kEpoch, 'a', encode_grid(grid_of(1, east_m_s))};
+  return {from, message};
+}
+
+// The devices 1 to 12 ride into a tunnel, and 50 stays on the platform.
+SearchTurns on_train() {
+  Inbox before(1);
+  for (DeviceId id = 2; id <= 12; ++id) before.add(lit(id, 12));
+  before.add(lit(50, 0));
+  SearchTurns turns;
+  const Grid own = grid_of(1, 12);
+  for (int epoch = 0; epoch < 10; ++epoch) turns.note_signal(&own, before);
+  return turns;
+}
+
+TEST(SearchTurns, OfRidersGoOnBesideAPlatformUntilTheTrainMustHaveStopped) {
+  Inbox beside = inbox_of(1, 12);
+  beside.add(lit(50, 0));
+  beside.add({51, {.requests = {.searches = true}}});
+  SearchTurns turns = on_train();
+  for (int epoch = 1; epoch <= 25; ++epoch) {
+    turns.note_loss(1, beside, false);
+    EXPECT_EQ(turns.is_in_tunnel(), epoch <= 20) << epoch;
+    EXPECT_EQ(turns.is_waiting(), epoch > 2 && epoch <= 20) << epoch;
+  }
+}
+
+TEST(SearchTurns, OfRidersEndWhenAFellowRiderHasTheSignal) {
+  SearchTurns turns = on_train();
+  for (int epoch = 0; epoch < 3; ++epoch) turns.note_loss(1, inbox_of(1, 12), false);
+  ASSERT_TRUE(turns.is_waiting());
+  Inbox inbox = inbox_of(1, 12);
+  inbox.add(lit(7, 3));
+  turns.note_loss(1, inbox, false);
+  EXPECT_FALSE(turns.is_waiting());
+  EXPECT_FALSE(turns.is_in_tunnel());
 }
 
 TEST(SearchTurns, AreDeeperForAFainterDevice) {
