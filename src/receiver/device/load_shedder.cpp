@@ -39,9 +39,13 @@ constexpr int kMostRestedEpochs = 2;
 constexpr LocalNs kRestLeadNs = 8 * kNsPerMs;
 constexpr int kWorkMemoryEpochs = 4;
 constexpr LocalNs kFreeCoreAnswerNs = 50 * kNsPerMs;
-constexpr double kRestRise = 0.15;
-constexpr double kRestFall = 0.03;
-constexpr double kIdleRestFall = 0.2;
+constexpr double kPressurePerMiss = 0.2;
+// Pressure falls by a share of itself, so that devices on one machine come to rest equally often.
+constexpr double kTimelyMemory = 0.97;
+constexpr double kFreeCoreMemory = 0.92;
+constexpr double kIdleMemory = 0.7;
+// In a whole epoch. A machine on which a device waits for less has room for all its answers.
+constexpr LocalNs kIdleWaitNs = 60 * kNsPerMs;
 constexpr double kEarlySlots = 0.25;
 
 // With fewer, the bound is mostly too wide to be of use, and the answer is hardly quicker.
@@ -134,7 +138,7 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
       all.answer_ns < kQuickAnswerNs && all.busy_ns < kEasyBusyNs && signal_.level + peers_.level == 0);
   shedding_.fine_bounds = bounds_.level > 0;
   choose_searches(all.is_busy() || is_late);
-  choose_turn(has_missed, all.answer_ns);
+  choose_turn(has_missed, all.answer_ns, std::llround((1 - own_share) * wanted_ns));
 
   // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
   const bool is_slow =
@@ -173,20 +177,20 @@ void LoadShedder::follow_haste(bool is_slow, bool is_behind) {
 }
 
 // An answer that misses its deadline has delayed all the others for nothing. So each miss raises the share of
-// epochs in which the device rests from the start, and each answer that finds its core free lowers it. Rests
+// epochs in which the device rests from the start, and each timely answer lowers it. Rests
 // are spread evenly, and steps of the golden ratio give each device early and late slots evenly.
-void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns) {
-  if (!mostly_waits_) {
-    rest_share_ -= kIdleRestFall;
+void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited_ns) {
+  if (!mostly_waits_ || (!has_missed && waited_ns < kIdleWaitNs)) {
+    pressure_ *= kIdleMemory;
   } else if (has_missed) {
-    rest_share_ += kRestRise;
-  } else if (!plans_rest_) {
-    rest_share_ -= answer_ns < kFreeCoreAnswerNs ? kRestFall : 0;
+    pressure_ += kPressurePerMiss * (1 - pressure_);
+  } else if (rested_epochs_ == 0) {
+    pressure_ *= answer_ns < kFreeCoreAnswerNs ? kFreeCoreMemory : kTimelyMemory;
   }
   // One miss alone is chance, and costs no rest.
-  rest_share_ = std::clamp(rest_share_, -kRestRise, kMostRestedEpochs / (kMostRestedEpochs + 1.0));
+  const double rest_share = std::max(pressure_ - kPressurePerMiss, 0.0);
   turn_ = std::fmod(turn_ + std::numbers::phi, 1);
-  rest_due_ = rest_share_ > 0 ? rest_due_ + rest_share_ : turn_;
+  rest_due_ = rest_share > 0 ? rest_due_ + rest_share : turn_;
   plans_rest_ = rest_due_ >= 1 && rested_epochs_ < kMostRestedEpochs;
   rest_due_ -= std::floor(rest_due_);
   slot_ = !mostly_waits_ ? 0 : has_missed ? turn_ * kEarlySlots : turn_;

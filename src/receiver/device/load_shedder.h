@@ -81,7 +81,7 @@ class LoadShedder {
     bool is_busy() const;
   };
   void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
-  void choose_turn(bool has_missed, LocalNs answer_ns);
+  void choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited_ns);
   void choose_searches(bool is_behind);
   void follow_haste(bool is_slow, bool is_behind);
 
@@ -101,8 +101,8 @@ class LoadShedder {
   LocalNs usual_work_ns_ = 0;  // of an answer
   double turn_ = 0;            // from 0 to 1
   double slot_ = 0;
-  double rest_share_ = 0;  // of its epochs
-  double rest_due_ = 0;    // it rests whenever this passes 1
+  double pressure_ = 0;  // from 0 to 1, by its recent misses
+  double rest_due_ = 0;  // it rests whenever this passes 1
   bool plans_rest_ = false;
   int waiting_epochs_ = 0;  // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;

@@ -29,7 +29,7 @@ constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
 // An earlier answer lacks so many grids that a weak signal's bound is seldom narrow, so a device that shares
 // its core does better to rest in turns.
-constexpr double kMostSlotMarginS = 0.15;
+constexpr double kMostSlotMarginS = 0.16;
 // A hurried device may begin this early. An earlier answer has less of the own window to limit a ride with,
 // so it is given only the time that it has lately needed.
 constexpr double kHurriedMarginS = 0.3;

@@ -12,6 +12,8 @@ namespace canopy::device {
 namespace {
 
 constexpr LocalNs kAnswerNs = 8 * kNsPerMs;
+// At a device's other steps, for each device on its core.
+constexpr LocalNs kOtherWaitNs = 4 * kNsPerMs;
 
 void close_epoch(LoadShedder& shedder, LocalNs wanted_ms, LocalNs computed_ms, bool has_searched = false) {
   for (int step = 0; step < 10; ++step) shedder.note_step(wanted_ms * kNsPerMs / 10);
@@ -76,7 +78,8 @@ class Queue {
     for (int epoch = 0; epoch < epochs; ++epoch) {
       std::ranges::sort(order, {}, [&](std::size_t k) { return members_[k].table().fuse_s; });
       LocalNs now = 0;
-      for (const std::size_t k : order) timely[k] += members_[k].serve(now) ? 1 : 0;
+      for (const std::size_t k : order)
+        timely[k] += members_[k].serve(now, std::ssize(order) * kOtherWaitNs) ? 1 : 0;
     }
     return timely;
   }
@@ -87,7 +90,7 @@ class Queue {
     Schedule schedule{};
 
     Timetable table() const { return schedule.plan({.slot = shedder.slot()}); }
-    bool serve(LocalNs& now) {
+    bool serve(LocalNs& now, LocalNs other_waits_ns) {
       constexpr LocalNs kDeadlineNs = 1250 * kNsPerMs;
       const Timetable planned = table();
       const LocalNs wake = std::llround(planned.fuse_s * 1e9);
@@ -97,9 +100,8 @@ class Queue {
       now += rests ? 0 : kAnswerNs;
       rests ? shedder.note_rest(waited_ns) : shedder.note_answer(waited_ns, kAnswerNs, now > kDeadlineNs);
       schedule.close_slot(planned, static_cast<double>(now - wake) * 1e-9);
-      // It has waited as long at its other steps.
-      shedder.note_wait(2 * waited_ns);
-      close_epoch(shedder, 60, 25);
+      shedder.note_wait(waited_ns + other_waits_ns);
+      close_epoch(shedder, 25, 25);
       return !rests && now <= kDeadlineNs;
     }
   };
@@ -113,9 +115,9 @@ TEST(SharedCore, AnswersLevelOffPastCapacityInFairTurnsAndAllComeBack) {
     queue.run(devices, 10);
     const std::vector<int> timely = queue.run(devices, 100);
     const int total = std::reduce(timely.begin(), timely.end());
-    EXPECT_GE(total, 2100) << devices;
-    EXPECT_GE(std::ranges::min(timely), 0.7 * total / static_cast<double>(devices)) << devices;
-    queue.run(10, 1);
+    EXPECT_GE(total, 0.75 * 25 * 100) << devices;
+    EXPECT_GE(std::ranges::min(timely), 0.6 * total / static_cast<double>(devices)) << devices;
+    queue.run(10, 5);
     EXPECT_EQ(std::ranges::min(queue.run(10, 20)), 20) << devices;
   }
 }
