@@ -200,17 +200,20 @@ void remove_shared_errors(std::span<Fit> fits, std::size_t satellites) {
   }
 }
 
+// Of the residuals of one of `count` grids, each of which has helped to set the shared errors.
+double freedom_of(const Fit& fit, std::size_t count) {
+  const double own_share = 1 / std::max(2.0, static_cast<double>(count));
+  return std::max(0.0, static_cast<double>(fit.readings.size()) - 3) * (1 - own_share);
+}
+
 // How much worse a typical grid's ranges fit than their weights say, as under a venue's strong echoes.
 double variance_factor(std::span<const Fit> fits) {
-  // Each grid has helped to set the shared errors.
-  const double own_share = 1 / std::max(2.0, static_cast<double>(fits.size()));
   std::vector<double> factors;
   for (const Fit& fit : fits) {
     double chi2 = 0;
     for (const Reading& reading : fit.readings)
       chi2 += std::min(reading.weight * square(reading.residual_m), square(2 * kOutlierSigmas));
-    const double freedom = std::max(0.0, static_cast<double>(fit.readings.size()) - 3) * (1 - own_share);
-    factors.push_back((chi2 + kPriorRanges) / (freedom + kPriorRanges));
+    factors.push_back((chi2 + kPriorRanges) / (freedom_of(fit, fits.size()) + kPriorRanges));
   }
   return factors.empty() ? 1 : ranked(factors, factors.size() / 2);
 }
@@ -293,7 +296,8 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
                          reference.middle, errors.empty() ? std::nullopt : errors[i], reference.velocity_m_s,
                          aim_m.z(),
                          fit.named->grid.lock_state == LockState::kConfirmed &&
-                             (located.size() >= kLeastCrowd || shows_most_of_sky(fit, sky))});
+                             (located.size() >= kLeastCrowd || shows_most_of_sky(fit, sky)),
+                         freedom_of(fit, located.size())});
   }
   return positions;
 }

@@ -62,15 +62,18 @@ LayoutFit fit_majority(std::span<const PlacePair> pairs) {
   return fit;
 }
 
-// Signals that scatter about one place correlate with any layout by r, where P(r^2 > x) = (1 - x)^(n - 2).
-// The ratio of the two misfits is at least 1 - r^2. The mirror image and each choice of devices are further
-// trials.
-double least_log_odds(std::size_t chosen, std::size_t count, double risk) {
-  double log_trials = std::log(2.0);
+double log_trials(std::size_t chosen, std::size_t count) {
+  double sum = std::log(2.0);
   for (std::size_t left_out = 1; left_out <= count - chosen; ++left_out)
-    log_trials += std::log(static_cast<double>(chosen + left_out) / static_cast<double>(left_out));
+    sum += std::log(static_cast<double>(chosen + left_out) / static_cast<double>(left_out));
+  return sum;
+}
+
+// Signals that scatter about one place correlate with any layout by r, where P(r^2 > x) = (1 - x)^(n - 2).
+// The ratio of the two misfits is at least 1 - r^2.
+double least_log_odds(std::size_t chosen, std::size_t count, double risk) {
   const auto n = static_cast<double>(chosen);
-  return (log_trials - std::log(risk)) * (2 * n - 3) / (2 * n - 4);
+  return (log_trials(chosen, count) - std::log(risk)) * (2 * n - 3) / (2 * n - 4);
 }
 
 }  // namespace canopy::integrity

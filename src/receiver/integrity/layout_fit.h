@@ -30,6 +30,9 @@ LayoutFit fit_layout(std::span<const PlacePair> pairs);
 // Fits the majority that agrees best, so that the other signals may be anywhere (least trimmed squares).
 LayoutFit fit_majority(std::span<const PlacePair> pairs);
 
+// The log of the number of fits among which one is picked: two hands, for each `chosen` of `count` devices.
+double log_trials(std::size_t chosen, std::size_t count);
+
 // The log odds that signals from one place reach with a chance of at most `risk`, however widely they
 // scatter, even if the best `chosen` of `count` are picked. At least three must be chosen.
 double least_log_odds(std::size_t chosen, std::size_t count, double risk);

@@ -14,6 +14,7 @@ struct SignalPlace {
   // Anywhere in the envelope the signal's true place is within this distance, but for an error that all
   // share.
   double level_m = std::numeric_limits<double>::infinity();
+  double freedom = 0;  // as in relative_nav::SkyPosition
 };
 
 // How far noise and echoes usually move a place whose fit gives it this deviation, at most.

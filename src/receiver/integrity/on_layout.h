@@ -17,6 +17,9 @@ double log_odds_of_sound(const Group& devices);
 // The same with less weight for far vaguer places, one of which would otherwise drown what the rest show.
 // None weighs more than the median one, so a few that claim a strong signal cannot speak for the group.
 double weighted_log_odds(const Group& devices);
+// One antenna's signals fit one hand of the layout so well with a chance of at most exp(-rarity), if the
+// grids' residuals show the noise that scatters their places. It takes three devices.
+double log_rarity_by_residuals(const Group& devices);
 
 // Those whose signals are within their tolerance of where the fit puts them.
 Group those_on(const LayoutFit& fit, const Group& devices);

@@ -74,8 +74,10 @@ std::optional<integrity::SignalPlace> place_in(std::span<const relative_nav::Sky
   if (found == positions.end()) return std::nullopt;
   integrity::SignalPlace place{found->position_m, found->sigma_m};
   // A grid that has lost its signal in some direction confirms wherever it is aimed.
-  if (found->error && found->is_confirmed && !found->error->has_lost_signal)
+  if (found->error && found->is_confirmed && !found->error->has_lost_signal) {
     place.level_m = relative_nav::kSigmas * found->error->overbound_m;
+    place.freedom = found->freedom;
+  }
   return place;
 }
 

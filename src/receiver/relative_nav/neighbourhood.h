@@ -80,6 +80,8 @@ struct SkyPosition {
   double up_m = 0;  // the height at which the grid looked, from an origin that is the same for all
   // False if the lock may be a false one: it is only a find, or few devices are here and it shows little sky.
   bool is_confirmed = true;
+  // The degrees of freedom of the grid's residuals. The median misfit of an epoch's grids scales `sigma_m`.
+  double freedom = 0;
 };
 
 struct Share {
@@ -107,6 +109,9 @@ struct Faults {
   double unwatched_s = 0;
   // False if so many are so seldom wrong that a ride at the worst moment beside them is within the risk.
   bool bounds_a_ride = true;
+  // The signal of every device with a share is sound, so none loses its share. The wrong `peers` can still
+  // have misled the layout and its rotation.
+  bool pool_is_sound = false;
 };
 
 // The largest term of a bound.
@@ -214,6 +219,10 @@ class Neighbourhood {
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {
     return geometry_errors(shares, {&faults, 1}).front();
   }
+  // The error if this device and every peer with a share are sound, which the sound bounds assume. No more
+  // than `faults.peers` of the other devices are wrong. Later epochs rest on nothing that this call finds.
+  GeometryError sound_geometry_error(std::span<const Share> shares, Faults faults,
+                                     const Effort& effort = {}) const;
 
  private:
   struct State;

@@ -90,6 +90,61 @@ TEST(ProveLayout, IsNotDrownedByOneVaguePlace) {
   }
 }
 
+// Ten devices on a ring, whose deviations are scaled as sky_positions() scales them.
+struct Ring {
+  double radius_m = 30;
+  bool is_repeated = false;
+  double sigma_m = 8;  // the true one, where the grids expect 8 m
+  int freedom = 20;
+
+  double share_of_epochs(int epochs, const auto& passes) const {
+    std::mt19937 random(2);
+    std::normal_distribution<> normal(0, sigma_m);
+    std::chi_squared_distribution<> chi2(freedom);
+    int passed = 0;
+    std::vector<Observed> devices(10);
+    std::vector<double> variances_m2(devices.size());
+    for (int epoch = 0; epoch < epochs; ++epoch) {
+      for (double& m2 : variances_m2) m2 = (square(sigma_m) * chi2(random) + 2 * square(8.0)) / (freedom + 2);
+      std::ranges::sort(variances_m2);
+      Group group;
+      for (int i = 0; Observed & device : devices) {
+        const double angle = 2 * kPi * i++ / 10;
+        device.ranged.layout_m = radius_m * Vec2(std::cos(angle), std::sin(angle));
+        const double east_m = normal(random);
+        device.signal = {
+            .position_m = (is_repeated ? 0 : 1) * *device.ranged.layout_m + Vec2(east_m, normal(random)),
+            .sigma_m = std::sqrt(variances_m2[5]),
+            .freedom = static_cast<double>(freedom)};
+        group.push_back(&device);
+      }
+      passed += passes(group) ? 1 : 0;
+    }
+    return static_cast<double>(passed) / epochs;
+  }
+};
+
+TEST(ProveLayout, TakesASmallGroupWhoseResidualsShowLittleNoise) {
+  const auto is_proven = [](const Group& group) { return prove_layout(group).has_value(); };
+  EXPECT_GT((Ring{.radius_m = 36, .sigma_m = 11}.share_of_epochs(1000, is_proven)), 0.85);
+  EXPECT_LT((Ring{.radius_m = 36, .sigma_m = 11, .freedom = 1}.share_of_epochs(1000, is_proven)), 0.1);
+}
+
+// Noise best mimics a layout of about its own size. The residuals of a few satellites understate harsh
+// echoes.
+TEST(RarityByResiduals, HoldsForOneAntennaWhateverItsEchoesAndSatellites) {
+  constexpr double kChance = 0.002;
+  const auto is_rare = [&](const Group& group) {
+    return log_rarity_by_residuals(group) >= std::log(2 / kChance);
+  };
+  for (const int freedom : {2, 5, 20}) {
+    for (const double sigma_m : {8, 30}) {
+      const Ring ring{.radius_m = 1.3 * sigma_m, .is_repeated = true, .sigma_m = sigma_m, .freedom = freedom};
+      EXPECT_LT(ring.share_of_epochs(20'000, is_rare), kChance) << freedom << " " << sigma_m;
+    }
+  }
+}
+
 TEST(ProveLayout, TakesAHuddleOnlyIfItsPlacesByGpsShowItsShape) {
   EXPECT_TRUE(proves_huddle(1, 18));
   EXPECT_FALSE(proves_huddle(0.5, 18));
