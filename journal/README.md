@@ -103,6 +103,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A pulse on late links](position/late-links.md)
 - [Remembering a proven shape](position/proven-shape.md)
 - [A fallback that an app can use](position/sound-bound.md)
+- [A sound bound that rests only on its own premise](position/sound-premise.md)
+- [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)
 - [A pool is not one room](position/rooms.md)

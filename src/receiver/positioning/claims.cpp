@@ -116,6 +116,8 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   if (setting.sound_geometry) {
     region("sound_lever", setting.sound_geometry->allowance, 0,
            {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kNone, .wrong_peers = 0});
+    region("sound_ride", setting.sound_geometry->allowance, setting.sound_geometry->peers_ride_m,
+           {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kSome, .wrong_peers = 0});
   }
 }
 

@@ -24,5 +24,17 @@ TEST(SoundBounds, AllowForALiarThatAFixOnTheAssistanceLeavesOut) {
   EXPECT_GT(verdict.tally.fixes, 400);
 }
 
+// Each device hears under half of its neighbours, so the census counts most of its peers as wrong.
+TEST(SoundBounds, AreNarrowInACrowdThatTheLinkCannotCarry) {
+  const world::World world(world::parse_scenario(R"(duration_s = 14
+      link = {kbit_s = 60, multicast = true, listed = false}
+      venue = [{devices = 36, cn0_dbhz = [17, 22], radius_m = 60, floors = 1, churn_per_min = 0}])"));
+  const check::Verdict verdict =
+      check::conclude(simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_GT(verdict.tally.claims.at("sound_lever").checked, 100);
+  EXPECT_GT(verdict.tally.riders.sound.value(), 0.35);
+}
+
 }  // namespace
 }  // namespace canopy::sweep

@@ -24,7 +24,7 @@ Weights without_highest(const Weights& weights, const Faults& faults, const Scor
     room[positive] = {score(slot), slot};
     positive += room[positive].score > 0 ? 1 : 0;
   }
-  if (peers == 0 && weights.strangers == 0) return weights;
+  if (faults.pool_is_sound || (peers == 0 && weights.strangers == 0)) return weights;
   const std::size_t count = std::min({static_cast<std::size_t>(std::max(faults.peers, 0)), positive,
                                       peers - (weights.strangers > 0 ? 0 : 1)});
   const std::span scores = std::span(room).first(positive);

@@ -78,6 +78,8 @@ WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& gr
       part.share = std::max(0.0, 1 - problem.lever.coefficients[kSelf]);
     }
     all_.add(part, 1);
+    // A sound pool keeps every share, whichever peers' evidence of the rotation is left out.
+    if (problem.faults.pool_is_sound) part = {.groups = part.groups};
     mean_venue_m_ += part.groups[RotationEvidence::kSky].weight * problem.evidence.venue_m[slot];
   }
   mean_venue_m_ /= std::max(all_.groups[RotationEvidence::kSky].weight, 1e-9);

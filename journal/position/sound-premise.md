@@ -1,0 +1,49 @@
+# A sound bound that rests only on its own premise
+
+## The problem
+
+In a crowd that the link cannot carry, errors were 3 m and `sound_bound_h_m` was 120 to 350 m. A trace of the bound's terms named the geometry.
+Only [a pool of ten or fewer](sound-bound.md) had a geometry of its own for the sound bounds. A larger one used the strict geometry, which doubts the own signal and counts the census's wrong peers.
+A device that hears 22 of 78 neighbours must count 16 as wrong, and nothing is then left to orient the layout.
+
+## The first trial made a false claim
+
+It trusted the own signal, and counted a fifth of the *pool* as wrong. In the regression `liars_turn_an_annex`, `sound_lever` was then false by 1.6.
+The gate leaves the annex's liars out of the pool, so the fix names only sound peers, and the sound bound is owed. But the liars' sky positions have turned the layout, and they are far more than a fifth of that small pool.
+The premise speaks of the peers that a fix *names*. The geometry rests on more peers than those.
+
+Naming them too would have made the claim true, but only by owing the sound bound less often. It was not built.
+
+## The design
+
+`bound/sound_premise.cpp` counts who can still have misled the layout:
+
+- the peers outside the pool whose sky positions the layout or its rotation has used;
+- the peers whose ranges are all too long or have lately changed, since ranges stay in use after a fault has ended.
+
+The bound allows for that many, or for a fifth of the pool if that is more, and for no more than the census does. The fifth is a margin for blocked paths and for wrong ranges that do not show.
+
+The premise also says that no peer of the pool is wrong. So none loses its weight, and the lever is the real one, where the strict bound takes the longest that the wrong peers could leave. That is one flag, `Faults::pool_is_sound`.
+The sound geometry has its own entry point, which cannot store a proof of the shape for later strict bounds. A new claim, `sound_ride`, holds its ride's reach against the truth.
+
+## Each choice by itself
+
+The share of fixes whose sound bound is within 75 m, in the last 8 s of each scenario of `scenarios/hard/`, shortened, with seed 301 on correlator signal. All columns were computed from the same epochs.
+
+| | `turnstiles` | `slow-evening` | `arcade` | `office-block` | `tall-library` | `racecourse` |
+|---|---|---|---|---|---|---|
+| The strict geometry | 1 | 21 | 55 | 59 | 24 | 7 |
+| Every placed peer outside the pool counts, and peers lose their weight | 46 | 82 | 75 | 73 | 48 | 18 |
+| The same, but the pool keeps its weights | 57 | 82 | 79 | 73 | 51 | 22 |
+| **Only outsiders with a sky position count** | 72 | 82 | 82 | 73 | 51 | 22 |
+| A fifth of the pool, which is the false claim | 77 | 82 | 83 | 73 | 51 | 24 |
+| The third row, with the own ranges trusted | 65 | 82 | 80 | 73 | 50 | 22 |
+| The third row, with doubtful ranges counted | 57 | 82 | 79 | 73 | 51 | 22 |
+| Nobody wrong, as a ceiling | 82 | 82 | 83 | 78 | 57 | 31 |
+
+Counting doubtful ranges costs nothing, so it stays. The own ranges stay in question: trusting them gains in one scenario, and the sound bound is owed again as soon as a fault of the own radio ends, while its ranges are still in use.
+An earlier trial that counted nobody broke a claim by 1.19, under blocked ranges alone.
+
+## Checks
+
+In 48 written scenarios, wrong ranging or a lie ended in mid-run, or went on among peers without grids, in a hall or an annex, and a third had a ride. No claim was false, and the worst `sound_lever` was 0.93, where the strict `lever` was 0.76.

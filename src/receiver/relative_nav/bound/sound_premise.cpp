@@ -1,0 +1,46 @@
+#include "relative_nav/bound/sound_premise.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// Peers that have no share, but whose sky positions have helped to turn or to shape the layout. The premise
+// says nothing of them, and a liar that the gate has left out of the pool is just such a peer.
+SlotSet seen_outsiders(const Weights& weights, const LayoutTracker& tracker,
+                       const RotationEvidence& evidence) {
+  SlotSet seen;
+  for (const Match& match : evidence.groups[RotationEvidence::kSky]) seen.set(match.slot);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    seen[slot] = (seen[slot] || tracker.sky()[slot]) && tracker.layout().places[slot].placed &&
+                 !(weights.peers[slot] > 0);
+  }
+  return seen;
+}
+
+// Peers whose ranges are all too long, or have lately changed. The layout keeps ranges for most of a minute,
+// so it may still hold wrong ones of a peer that is sound by now.
+SlotSet with_doubtful_ranges(const LayoutTracker& tracker) {
+  SlotSet doubtful;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = tracker.layout().places[slot];
+    doubtful[slot] = place.placed && (place.biased || tracker.quality(slot).has_changed);
+  }
+  return doubtful;
+}
+
+}  // namespace
+
+// Blocked paths can mimic a wrong peer, and wrong ranges need not show. So a fifth of the pool counts as
+// wrong even where nothing points to anyone. The own ranges stay in question for the same reason.
+Faults if_pool_is_sound(Faults faults, const Weights& weights, const LayoutTracker& tracker,
+                        const RotationEvidence& evidence) {
+  const SlotSet suspects =
+      (seen_outsiders(weights, tracker, evidence) | with_doubtful_ranges(tracker)).reset(kSelf);
+  const auto pool = 1 + std::ranges::count_if(weights.peers, [](double weight) { return weight > 0; });
+  faults.peers = std::min(
+      faults.peers, std::max(static_cast<int>(pool / kPeersPerWrong), static_cast<int>(suspects.count())));
+  faults.own_signal = false;
+  faults.pool_is_sound = true;
+  return faults;
+}
+
+}  // namespace canopy::relative_nav
