@@ -41,6 +41,7 @@ struct Observed {
   bool is_strong = false;
   // The sky has no GPS, and side peaks may have kept the place where the grid was aimed.
   bool may_echo_aim = false;
+  bool is_fresh_find = false;  // its sender has yet to confirm the lock
 
   bool can_clear() const { return signal && !is_late && !may_echo_aim; }
 };

@@ -82,6 +82,12 @@ std::size_t count_unproven(const Group& near, std::size_t on_layout, const Obser
   return peers.size() - (2 * near.size() > on_layout ? 0 : std::min(faint, fifth_of(on_layout)));
 }
 
+// A device that has just come under a repeater searches about its old place, and can lock falsely there. Its
+// grid then seems to lie on the layout, far from the antenna, until the next window fails to confirm it.
+std::size_t count_fresh_finds(const Group& peers) {
+  return those_of(peers, [](const Observed& peer) { return peer.is_strong && peer.is_fresh_find; }).size();
+}
+
 // The most such peers for an antenna at any of the `sharp` places. Its five are near it, or are among the
 // devices that are not on the layout. None if no antenna can have five.
 std::optional<std::size_t> most_near_an_antenna(const Group& all, const Group& sharp, const Group& on_layout,
@@ -91,7 +97,8 @@ std::optional<std::size_t> most_near_an_antenna(const Group& all, const Group& s
   std::optional<std::size_t> most;
   for (const Observed* centre : sharp) {
     const Group near = agreeing_with(on_layout, *centre->signal);
-    const std::size_t count = count_unproven(near, on_layout.size(), *all.front());
+    std::size_t count = count_unproven(near, on_layout.size(), *all.front());
+    if (count > 0) count += count_fresh_finds(without(on_layout, joined(near, {all.front()})));
     if ((!most || count > *most) && (others_suffice || may_hold_five(joined(near, others), unlisted)))
       most = count;
   }
