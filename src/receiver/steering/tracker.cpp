@@ -105,6 +105,7 @@ void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
 void Tracker::add_up_hidden_steps(const hal::Readings& readings, LocalNs now) {
   if (readings.fell_behind_s * 1e9 > hal::kReadingErrorNs) time_.note_slip(epoch_at(now));
   hidden_loss_s_ += readings.fell_behind_s;
+  fell_behind_s_[0] += readings.fell_behind_s;
   if (!readings.assistance) return;
   hidden_loss_s_ = std::max(hidden_loss_s_, 0.0);
   if (hidden_loss_s_ > assisted_.hidden_step_s())
@@ -114,6 +115,9 @@ void Tracker::add_up_hidden_steps(const hal::Readings& readings, LocalNs now) {
 void Tracker::follow_oscillator(const Renewal& renewal) {
   // The solver is told of a step that the assistance shows, and a host's clock that runs fast loses nothing.
   hidden_loss_s_ -= std::max(renewal.step_s.value_or(0), 0.0) + kHostDriftSPerS * std::abs(renewal.elapsed_s);
+  // The host may report a loss just after the assistance that shows it, so two renewals count.
+  const double fell_behind_s = fell_behind_s_[0] + fell_behind_s_[1];
+  fell_behind_s_ = {0, fell_behind_s_[0]};
   if (renewal.step_s) stamp_offset_.note_move();
   if (!reference_ && !held_) {
     if (renewal.jump_s != 0) time_.shift(renewal.jump_s);
@@ -122,7 +126,7 @@ void Tracker::follow_oscillator(const Renewal& renewal) {
   // After a step back the oscillator reads an epoch that is past, and signal from before the step would seem
   // to have come after it.
   const std::int64_t followed_ms =
-      renewal.step_s ? time_.note_step(*renewal.step_s, epoch_at(renewal.after_step)) : 0;
+      renewal.step_s ? time_.note_step(*renewal.step_s, epoch_at(renewal.after_step), fell_behind_s) : 0;
   const bool blind = quiet_epochs_ > 0 || renewal.elapsed_s > 2;
   for (std::optional<Reference>* each : {&reference_, &held_}) {
     if (!*each) continue;

@@ -191,8 +191,10 @@ class Tracker {
   double slept_s_ = 0;
   double held_slept_s_ = 0;  // which `held_` has not counted
   double overdue_s_ = 0;     // as in hal::Readings
-  double hidden_loss_s_ =
-      0;  // by which the count has fallen behind the host's clock, unseen by the assistance
+  // By which the count has fallen behind the host's clock, unseen by the assistance.
+  double hidden_loss_s_ = 0;
+  // The same, seen or not: since the assistance's last renewal, and in the span before it.
+  std::array<double, 2> fell_behind_s_{};
   TimestampCheck timestamps_;
   StampOffset stamp_offset_;
   bool has_peers_clock_ = false;  // the reference began as theirs

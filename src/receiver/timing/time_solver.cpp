@@ -62,12 +62,13 @@ void TimeSolver::assist(const TimeRange& range, double hidden_step_s) {
   hidden_step_s_ = hidden_step_s;
 }
 
-std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
-  // A front end that keeps losing samples steps alike each second. To follow it keeps the bit edges.
+std::int64_t TimeSolver::note_step(double step_s, Epoch epoch, double fell_behind_s) {
+  // A front end that keeps losing samples steps alike each second, and to follow it keeps the bit edges. A
+  // wall clock can step alike too, and to follow that would lose the signal. Only a loss shows on the host's
+  // steady clock.
   const auto [last_epoch, last_s] = std::exchange(last_step_, {epoch, step_s});
-  const bool repeats =
-      epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < std::abs(step_s) / 4;
-  if (!repeats) {
+  const bool repeats = epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < step_s / 4;
+  if (!repeats || fell_behind_s < step_s / 2) {
     begin_generation();
     add_step(step_s, epoch, assisted_.most_s - assisted_.least_s);
     return 0;

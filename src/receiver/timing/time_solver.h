@@ -67,8 +67,9 @@ class TimeSolver {
 
   // The assistance puts the time within `range`, and would not show a step of less than `hidden_step_s`.
   void assist(const TimeRange& range, double hidden_step_s);
-  // The assistance's time has stepped against the oscillator's during `epoch`.
-  [[nodiscard]] std::int64_t note_step(double step_s, Epoch epoch);
+  // The assistance's time has stepped against the oscillator's during `epoch`. Lately the count of the
+  // samples has fallen behind the host's steady clock by `fell_behind_s`.
+  [[nodiscard]] std::int64_t note_step(double step_s, Epoch epoch, double fell_behind_s = 0);
   // The count of the samples has broken during `epoch`, and the time may be this much later than before.
   void note_break(double step_s, Epoch epoch);
   // The host's clock shows that the count has stepped during `epoch`, by however little.

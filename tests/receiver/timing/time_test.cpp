@@ -155,6 +155,20 @@ TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
   EXPECT_TRUE(solver.is_known());
 }
 
+TEST(TimeSolver, FollowsEqualStepsOnlyWhereTheHostsSteadyClockShowsALoss) {
+  const auto followed_ms = [](double step_s, double fell_behind_s) {
+    TimeSolver solver = established();
+    EXPECT_EQ(solver.note_step(step_s, kSubframeVote + 1, fell_behind_s), 0);
+    return solver.note_step(step_s, kSubframeVote + 2, fell_behind_s);
+  };
+  EXPECT_EQ(followed_ms(0.004, 0.004), 4);
+  EXPECT_EQ(followed_ms(0.004, 0), 0);
+  EXPECT_EQ(followed_ms(18, 0.004), 0);
+  EXPECT_EQ(followed_ms(-18, 0), 0);
+  // A backlog that drains gains on both clocks, and moves no sample against GPS time.
+  EXPECT_EQ(followed_ms(-0.05, -0.05), 0);
+}
+
 TEST(TimeSolver, AStepThatAFalseClockDatedEndsWithTheFirstEvidenceOnTheTrueOne) {
   TimeSolver solver;
   EXPECT_EQ(solver.note_step(-3600, kSubframeVote + 3590), 0);

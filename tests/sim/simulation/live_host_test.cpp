@@ -508,6 +508,19 @@ TEST_P(LiveHosts, StateTrueDeadlinesThroughRepeatedSuspends) {
   }
 }
 
+// Equal steps in a row are also what a radio that keeps losing samples shows.
+TEST_P(LiveHosts, HaveFixesSoonAfterTheWallClockHasSteppedAlikeAndBack) {
+  constexpr int kSteps = 5;
+  ASSERT_TRUE(host_.recovers());
+  for (const double step_s : {18.0, -18.0, 3600.0}) {
+    for (int k = 1; k <= 2 * kSteps; ++k, host_.run(1))
+      host_.step_wall_clock(step_s * (kSteps - std::abs(k - kSteps)));
+    const int before = host_.count(hal::Reason::kNone);
+    host_.run(12);
+    ASSERT_GE(host_.count(hal::Reason::kNone) - before, 3) << step_s;
+  }
+}
+
 constexpr int kNightS = 9 * 3600;
 
 TEST(LiveHostOverNight, HasFixesAgainWithOnlyTheMorningsRecords) {
