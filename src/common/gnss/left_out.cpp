@@ -33,11 +33,14 @@ std::string describe_leap_seconds(const NavigationData& data, GpsTime time) {
 std::string describe_left_out(const NavigationData& data, GpsTime time) {
   const NavigationData sound = vetted(data);
   std::map<SatelliteId, std::string_view> faults;
-  for (const Ephemeris& record : data.ephemerides) {
-    if (std::abs(record.toe - time) > kEphemerisValidS) continue;
-    // A warning explains more than the healthy record before it.
-    const std::string_view fault = fault_of(record, time);
-    if (!fault.empty() && (!usable(record) || !faults.contains(record.id()))) faults[record.id()] = fault;
+  // Vetting drops impossible records, and adds the warnings that outlast their own toes.
+  for (const NavigationData* each : {&data, &sound}) {
+    for (const Ephemeris& record : each->ephemerides) {
+      if (std::abs(record.toe - time) > kEphemerisValidS) continue;
+      // A warning explains more than the healthy record before it.
+      const std::string_view fault = fault_of(record, time);
+      if (!fault.empty() && (!usable(record) || !faults.contains(record.id()))) faults[record.id()] = fault;
+    }
   }
   for (const Ephemeris* used : select_ephemerides(sound, time)) faults.erase(used->id());
 

@@ -124,16 +124,27 @@ bool is_contradicted(const Ephemeris& eph, std::span<const Ephemeris> records) {
   return votes.disagree > votes.agree;
 }
 
+// Stations date a message by its start or by its end.
+constexpr double kSentSlackS = 60;
+
+Ephemeris redated(Ephemeris warning, GpsTime toe) {
+  warning.toe = toe;
+  warning.sqrt_a = 0;  // It is no orbit, so it has no vote.
+  return warning;
+}
+
+void withdraw(Ephemeris& record, const Ephemeris& warning) {
+  record.health = warning.health;
+  record.accuracy_m = warning.accuracy_m;
+}
+
 // Selection counts a warning from when its toe is usually first sent. One that came sooner gets a second toe.
 void date_early_warnings(std::vector<Ephemeris>& records) {
-  constexpr double kSlackS = 60;  // stations date a message by its start or by its end
   for (std::size_t index = records.size(); index-- > 0;) {
     const Ephemeris record = records[index];
     if (usable(record) || !record.sent) continue;
     const GpsTime usual_toe = *record.sent + rules_of(record).sent_ahead_s;
-    if (record.toe - usual_toe <= kSlackS) continue;
-    records.emplace_back(record).toe = usual_toe;
-    records.back().sqrt_a = 0;  // It is no orbit, so it has no vote.
+    if (record.toe - usual_toe > kSentSlackS) records.push_back(redated(record, usual_toe));
   }
 }
 
@@ -143,19 +154,38 @@ void withdraw_overtaken(std::vector<Ephemeris>& records) {
   const Ephemeris* last_by_toe = nullptr;
   const Ephemeris* last_sent = nullptr;
   for (Ephemeris& record : records) {
-    const auto withdraw = [&](const Ephemeris& warning) {
-      record.health = warning.health;
-      record.accuracy_m = warning.accuracy_m;
-    };
     if (!usable(record)) {
       if (last_by_toe == nullptr || recency(record) > recency(*last_by_toe)) last_by_toe = &record;
       if (last_sent == nullptr || record.sent > last_sent->sent) last_sent = &record;
     } else if (last_by_toe != nullptr && recency(*last_by_toe) > recency(record)) {
-      withdraw(*last_by_toe);
+      withdraw(record, *last_by_toe);
     } else if (last_sent != nullptr && record.sent && last_sent->sent > record.sent) {
-      withdraw(*last_sent);
+      withdraw(record, *last_sent);
     }
   }
+}
+
+// Of one satellite, in order of toe. A warning lasts until a usable record is first sent, but selection turns
+// to that record halfway between their toes. So the warning gets a second toe that puts the halfway point at
+// the sending. No toe can do that for a record that was sent after its own, which is therefore withdrawn.
+void prolong_warnings(std::vector<Ephemeris>& records) {
+  const auto sent = [](const Ephemeris& record) {
+    return record.sent.value_or(record.toe - rules_of(record).sent_ahead_s);
+  };
+  std::vector<Ephemeris> added;
+  for (auto end = std::ranges::find_if_not(records, usable); end != records.end();) {
+    const auto first = std::find_if(end, records.end(), usable);
+    end = std::find_if_not(first, records.end(), usable);
+    if (first == end) break;
+    const Ephemeris& warning = *std::prev(first);
+    const GpsTime lifted = sent(*std::ranges::min_element(first, end, {}, sent));
+    auto next = first;
+    for (; next != end && lifted - next->toe > kSentSlackS; ++next) withdraw(*next, warning);
+    if (next == end) continue;
+    const GpsTime toe = next->toe - std::max(2 * (next->toe - lifted), 1.0);
+    if (toe > std::prev(next)->toe) added.push_back(redated(warning, toe));
+  }
+  records.insert(records.end(), added.begin(), added.end());
 }
 
 // One satellite's record for one instant.
@@ -224,6 +254,7 @@ NavigationData vetted(const NavigationData& data) {
   for (auto& [satellite, records] : by_satellite) {
     date_early_warnings(records);
     withdraw_overtaken(records);
+    prolong_warnings(records);
     for (Ephemeris& eph : records) eph.sent.reset();
     std::ranges::remove_copy_if(records, std::back_inserter(result.ephemerides), is_orbit);
     std::erase_if(records, std::not_fn(is_orbit));

@@ -75,8 +75,9 @@ std::int64_t recency(const Ephemeris& record);
 
 // Without copies, usable records that are no orbit of their system or that others contradict, and ionosphere
 // terms that cannot be sent. The records that are not usable stay, because they say when their satellite must
-// be left out. A record that was sent before a warning with an earlier toe becomes a warning too, so from
-// here on the toes alone decide, and no record says when it was sent.
+// be left out. A record that was sent before a warning with an earlier toe becomes a warning too, and a
+// warning lasts until the record that lifts it was sent. So from here on the toes alone decide, and no record
+// says when it was sent.
 NavigationData vetted(const NavigationData& data);
 
 // A position takes this many.

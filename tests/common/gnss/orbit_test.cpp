@@ -132,6 +132,43 @@ TEST(Selection, AWarningEndsTheRecordsThatWereSentBeforeIt) {
   EXPECT_THAT(with_warning(14400, 3000), ::testing::ElementsAre(0, -1, -1, -1, -1, -1));
 }
 
+// The first minute, from the warning's toe, in which the satellite is used. Records follow at each `step_s`.
+int first_minute_used(System system, double step_s, std::optional<double> lifted_s, int vettings = 1) {
+  Ephemeris warning = made_up();
+  warning.system = system;
+  if (system != System::kGps) warning.sqrt_a = system == System::kGalileo ? 5440.6 : 5282.6;
+  const double ahead_s = system == System::kGps ? 7200 : 0;
+  NavigationData data{{warning}, {}, 18};
+  data.ephemerides[0].health = 1;
+  data.ephemerides[0].sent = warning.toe - ahead_s;
+  for (int k = 1; k <= 3; ++k) {
+    Ephemeris& record = data.ephemerides.emplace_back(reissued(warning, k * step_s));
+    record.sent =
+        lifted_s ? std::optional(std::max(warning.toe + *lifted_s, record.toe - ahead_s)) : std::nullopt;
+  }
+  for (; vettings > 0; --vettings) data = vetted(data);
+  int minute = 0;
+  while (minute < 1000 && select_ephemeris(data, warning.id(), warning.toe + 60 * minute) == nullptr)
+    ++minute;
+  return minute;
+}
+
+// A day's file also has the records that were sent after the time in question.
+TEST(Selection, AWarningLastsUntilTheRecordThatLiftsItWasSent) {
+  for (const int vettings : {1, 2}) {
+    EXPECT_EQ(first_minute_used(System::kBeidou, 3600, 3600, vettings), 60);
+    EXPECT_EQ(first_minute_used(System::kBeidou, 3600, std::nullopt, vettings), 60);
+    EXPECT_EQ(first_minute_used(System::kBeidou, 4 * 3600, 4 * 3600, vettings), 240);
+    EXPECT_EQ(first_minute_used(System::kGps, 7200, 6030, vettings), 101);
+    // These lifting records were sent after their own toes, so a later record ends the warning.
+    EXPECT_THAT(first_minute_used(System::kBeidou, 3600, 4860, vettings),
+                ::testing::AllOf(::testing::Ge(81), ::testing::Le(120)));
+    EXPECT_EQ(first_minute_used(System::kGalileo, 600, 1380, vettings), vettings == 1 ? 26 : 30);
+  }
+  // A record that is sent as usual costs nothing: it is used from halfway between the toes.
+  EXPECT_EQ(first_minute_used(System::kGps, 7200, 0), 61);
+}
+
 TEST(Selection, APoorRecordIsUsedWithItsSigma) {
   Ephemeris record = made_up();
   EXPECT_EQ(excess_sigma_m(record), 0);
