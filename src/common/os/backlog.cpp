@@ -11,9 +11,12 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
 #include <optional>
+
+#include "os/socket_table.h"
 
 namespace canopy::os {
 namespace {
@@ -58,11 +61,28 @@ struct Request {
         body{static_cast<std::uint8_t>(family), protocol, 0, 0, ~0U, {}} {}
 };
 
-// As `ss` does.
+// As `ss` does. The answer waits in the socket that is returned, unless the kernel refuses the question.
+Descriptor put_to_kernel(const Request& request) {
+  Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  return kernel && ::send(kernel.get(), &request, sizeof request, 0) >= 0 ? std::move(kernel) : Descriptor();
+}
+
+// A kernel that was built without them answers each lookup as if there were no such socket. Only a listing
+// shows the difference, by ending in an error.
+bool has_diagnostics(std::uint8_t protocol) {
+  Request request(AF_INET, protocol, NLM_F_DUMP);
+  request.body.idiag_states = 0;
+  struct {
+    nlmsghdr header;
+    int error;
+  } reply{};
+  return ::recv(put_to_kernel(request).get(), &reply, sizeof reply, 0) > 0 &&
+         reply.header.nlmsg_type == NLMSG_DONE && reply.error == 0;
+}
+
 std::vector<inet_diag_msg> ask_kernel(const Request& request) {
-  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const Descriptor kernel = put_to_kernel(request);
   std::vector<inet_diag_msg> sockets;
-  if (!kernel || ::send(kernel.get(), &request, sizeof request, 0) < 0) return sockets;
   std::array<char, 8192> bytes;
   for (ssize_t size = 0; (size = ::recv(kernel.get(), bytes.data(), bytes.size(), 0)) > 0;) {
     struct {
@@ -77,6 +97,55 @@ std::vector<inet_diag_msg> ask_kernel(const Request& request) {
     }
   }
   return sockets;
+}
+
+// One end of a socket or a flow, with an IPv4 address in IPv6's form so that the families compare.
+struct End {
+  using Address = std::array<std::uint32_t, 4>;
+
+  End(int family, const Address& words, __be16 number) : address(words), port(number) {
+    if (family == AF_INET) address = {0, 0, htonl(0xffff), words[0]};
+  }
+  explicit End(const sockaddr_storage& end) {
+    copy_end(end, port, address.data());
+    *this = End(end.ss_family, address, port);
+  }
+  bool operator==(const End&) const = default;
+
+  Address address{};
+  __be16 port = 0;
+};
+
+End local_end(const inet_diag_msg& socket) {
+  return {socket.idiag_family, std::to_array(socket.id.idiag_src), socket.id.idiag_sport};
+}
+
+End remote_end(const inet_diag_msg& socket) {
+  return {socket.idiag_family, std::to_array(socket.id.idiag_dst), socket.id.idiag_dport};
+}
+
+// Whether an unconnected socket on the port of `to` is bound to that address, or to every address.
+bool takes_any_sender(const inet_diag_msg& socket, const sockaddr_storage& to) {
+  const bool has_family = socket.idiag_family == AF_INET6 || to.ss_family == AF_INET;
+  const bool is_wildcard = has_family && std::to_array(socket.id.idiag_src) == End::Address{};
+  return socket.id.idiag_dport == 0 && (is_wildcard || local_end(socket) == End(to));
+}
+
+// Without diagnostics, the sockets that may get a flow are those that fit it most closely, as the kernel
+// chooses. Which of several that share a port it takes cannot be seen.
+std::vector<inet_diag_msg> listed_ends(const Flow& flow) {
+  const End from(flow.from);
+  const End to(flow.to);
+  const auto fit = [&](const inet_diag_msg& socket) {
+    if (local_end(socket) == to && remote_end(socket) == from) return 3;
+    if (flow.protocol == IPPROTO_TCP || !takes_any_sender(socket, flow.to)) return 0;
+    return local_end(socket) == to ? 2 : 1;
+  };
+  auto ends = listed_sockets(flow.protocol, to.port).value_or(std::vector<inet_diag_msg>{});
+  int best = 1;
+  for (const inet_diag_msg& end : ends) best = std::max(best, fit(end));
+  std::erase_if(ends, [&](const inet_diag_msg& end) { return fit(end) < best; });
+  return ends;
 }
 
 // The socket that gets the flow. If there is none, the kernel may answer with a listener on that port.
@@ -94,15 +163,16 @@ std::optional<inet_diag_msg> far_end_on(const Flow& flow, unsigned interface) {
 }
 
 // A socket that is bound to an interface, as every link-local one is, is found only under that interface.
-std::optional<inet_diag_msg> far_end(const Flow& flow) {
+std::vector<inet_diag_msg> far_ends(const Flow& flow) {
   std::optional<inet_diag_msg> end = far_end_on(flow, 0);
-  if (end) return end;
+  if (end) return {*end};
+  if (!has_diagnostics(flow.protocol)) return listed_ends(flow);
   const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(::if_nameindex(),
                                                                               if_freenameindex);
-  for (const auto* interface = all.get(); !end && interface != nullptr && interface->if_index != 0;
-       ++interface)
-    end = far_end_on(flow, interface->if_index);
-  return end;
+  for (const auto* interface = all.get(); interface != nullptr && interface->if_index != 0; ++interface) {
+    if (end = far_end_on(flow, interface->if_index); end) return {*end};
+  }
+  return {};
 }
 
 std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
@@ -111,7 +181,8 @@ std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
   if (flow.from.ss_family == AF_UNIX ||
       ::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&flow.to), &size) != 0)
     return {};
-  return far_end(flow);
+  const std::vector<inet_diag_msg> ends = far_ends(flow);
+  return ends.empty() ? std::nullopt : std::optional(ends.front());
 }
 
 // Only such an address can be bound. A broadcast's is one.
@@ -148,22 +219,15 @@ bool is_for_many(const SocketAddress& address) {
 
 // Those that are bound to the address's port, and to it or to every address.
 std::vector<inet_diag_msg> all_ends(const sockaddr_storage& to) {
-  using Address = std::array<std::uint32_t, 4>;
-  Address wanted{};
-  __be16 port = 0;
-  copy_end(to, port, wanted.data());
-  const Address mapped{0, 0, htonl(0xffff), wanted[0]};
+  const __be16 port = End(to).port;
   std::vector<inet_diag_msg> ends;
   for (const int family : {AF_INET, AF_INET6}) {
-    if (family == AF_INET && to.ss_family != AF_INET) continue;
     Request request(family, IPPROTO_UDP, NLM_F_DUMP);
     request.body.id.idiag_sport = port;
-    for (const inet_diag_msg& end : ask_kernel(request)) {
-      const Address bound = std::to_array(end.id.idiag_src);
-      const bool is_its = bound == (family == to.ss_family ? wanted : mapped);
-      if (end.id.idiag_dport == 0 && (bound == Address{} || is_its)) ends.push_back(end);
-    }
+    std::ranges::copy(ask_kernel(request), std::back_inserter(ends));
   }
+  if (ends.empty() && !has_diagnostics(IPPROTO_UDP)) ends = listed_sockets(IPPROTO_UDP, port).value_or(ends);
+  std::erase_if(ends, [&](const inet_diag_msg& end) { return !takes_any_sender(end, to); });
   return ends;
 }
 
@@ -184,6 +248,10 @@ std::optional<Reader> unix_reader(const Descriptor& socket) {
 
 }  // namespace
 
+bool can_see_readers(int protocol) {
+  return has_diagnostics(static_cast<std::uint8_t>(protocol)) || listed_sockets(protocol, 0);
+}
+
 bool has_unread_bytes(const Descriptor& socket) {
   const std::optional<inet_diag_msg> end = far_end(socket);
   return (end ? end->idiag_rqueue + queued_bytes(socket, SIOCOUTQNSD) : queued_bytes(socket, SIOCOUTQ)) > 0;
@@ -195,11 +263,8 @@ DatagramQueues datagram_queues(const Descriptor& socket, const SocketAddress& re
   std::memcpy(&flow.to, reader.get(), reader.size());
   DatagramQueues queues;
   if (!reaches_this_machine(reader)) return queues;
-  if (is_for_many(reader)) {
-    for (const inet_diag_msg& end : all_ends(flow.to)) queues.emplace(end.idiag_inode, end.idiag_rqueue);
-  } else if (const std::optional<inet_diag_msg> end = far_end(routed(flow))) {
-    queues.emplace(end->idiag_inode, end->idiag_rqueue);
-  }
+  for (const inet_diag_msg& end : is_for_many(reader) ? all_ends(flow.to) : far_ends(routed(flow)))
+    queues.emplace(end.idiag_inode, end.idiag_rqueue);
   return queues;
 }
 

@@ -11,6 +11,10 @@
 
 namespace canopy::os {
 
+// Whether the kernel shows this machine's sockets of IPPROTO_TCP or IPPROTO_UDP, by its socket diagnostics or
+// in /proc. If not, a reader here looks like one on another machine.
+bool can_see_readers(int protocol);
+
 // Whether anything written to `socket` has yet to be taken by its reader. Of a TCP reader on another machine,
 // or in another network namespace, only what its kernel has not acknowledged can be seen.
 bool has_unread_bytes(const Descriptor& socket);

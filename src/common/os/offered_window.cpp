@@ -4,18 +4,31 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <cstddef>
+
 namespace canopy::os {
 namespace {
 
 // A receiver rounds its window, and by RFC 1122 opens it only by a whole segment.
 constexpr std::int64_t kSegmentBytes = 1460;
 
+// An older kernel fills less of the structure.
+bool read_info(const Descriptor& socket, tcp_info& info) {
+  socklen_t size = sizeof info;
+  return ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         size >= offsetof(tcp_info, tcpi_snd_wnd) + sizeof info.tcpi_snd_wnd;
+}
+
 }  // namespace
+
+bool OfferedWindow::can_be_seen() {
+  tcp_info info{};
+  return read_info(Descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)), info);
+}
 
 int OfferedWindow::count_backlog(const Descriptor& socket) {
   tcp_info info{};
-  socklen_t size = sizeof info;
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
+  if (!read_info(socket, info)) return 0;
   const std::int64_t arrived = static_cast<std::int64_t>(info.tcpi_bytes_acked) - acknowledged_;
   const std::int64_t fall = window_ - info.tcpi_snd_wnd;
   const bool had_backlog = backlog_calls_ > 0;

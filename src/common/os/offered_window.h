@@ -11,6 +11,9 @@ namespace canopy::os {
 // does so only once it has no spare room left, which short texts take long to fill.
 class OfferedWindow {
  public:
+  // Whether the kernel shows the window at all, which Linux does from 5.4.
+  static bool can_be_seen();
+
   // Call before each sending. For how many calls the window has shown a backlog, or zero. A backlog begins
   // when a text finds an earlier one unread, and ends when the room that they took is back.
   int count_backlog(const Descriptor& socket);

@@ -42,7 +42,8 @@ std::optional<inet_diag_msg> parse(std::string line, int family) {
 }  // namespace
 
 std::optional<std::vector<inet_diag_msg>> listed_sockets(int protocol, std::uint16_t port) {
-  const std::string path = protocol == IPPROTO_TCP ? "/proc/thread-self/net/tcp" : "/proc/thread-self/net/udp";
+  const std::string path =
+      protocol == IPPROTO_TCP ? "/proc/thread-self/net/tcp" : "/proc/thread-self/net/udp";
   std::vector<inet_diag_msg> sockets;
   for (const int family : {AF_INET, AF_INET6}) {
     std::ifstream table(family == AF_INET ? path : path + "6");

@@ -13,6 +13,7 @@
 #include "daemon/keys/key_watcher.h"
 #include "daemon/keys/roles.h"
 #include "daemon/note.h"
+#include "daemon/ports/kernel_lacks.h"
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
@@ -158,6 +159,8 @@ Host::Host(const Options& options)
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
   }
+  for (const std::string& address : {options.listen, options.nmea})
+    std::ranges::for_each(kernel_lacks(address), note);
   if (const std::size_t damaged = log_.damaged_bytes_at_open(); damaged > 0)
     note("passed over " + std::to_string(damaged) + " damaged bytes of the log");
   recording_address_ = std::async(std::launch::async, [&options] {

@@ -24,12 +24,14 @@ constexpr const char* kAddressFile = "nmea.address";
 // The port's process turns at least once a second.
 constexpr std::int64_t kFrozenNs = 1500 * kNsPerMs;
 
-// Above all the lock on the data folder, which must end with the daemon.
+// Above all the lock on the data folder, which must end with the daemon. Linux before 5.9 has no close_range,
+// and closefrom() does without it.
 void close_all_but(int first, int second) {
-  const auto [low, high] = std::minmax({static_cast<unsigned>(first), static_cast<unsigned>(second)});
-  if (low > 0) ::close_range(0, low - 1, 0);
-  ::close_range(low + 1, high - 1, 0);
-  ::close_range(high + 1, ~0U, 0);
+  const auto [low, high] = std::minmax(first, second);
+  for (int file = 0; file < high; ++file) {
+    if (file != low) ::close(file);
+  }
+  ::closefrom(high + 1);
 }
 
 std::string undated_sentences(Epoch count) {
