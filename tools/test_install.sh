@@ -4,6 +4,7 @@
 set -euo pipefail
 root=$(dirname "$(dirname "$(realpath "$0")")")
 source "$root/tools/prepare.sh"
+source "$root/tools/own_cores.sh"
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
@@ -67,16 +68,18 @@ try_installation() {
     python3 -c 'import json, sys; rate = json.load(sys.stdin)["good_fix_rate"]; print("good-fix rate", rate); sys.exit(rate < 0.5)'
 }
 
-installations=(from-git from-deb/usr)
-pids=()
-for k in "${!installations[@]}"; do
-  try_installation "${installations[k]}" >"$k.log" 2>&1 &
-  pids+=($!)
-  # Two stations at once need about four cores.
-  ((jobs >= 8)) || wait $! || true
-done
-status=0
-for k in "${!installations[@]}"; do
-  if wait "${pids[k]}"; then echo "${installations[k]}: $(tail -n 1 "$k.log")"; else cat "$k.log"; status=1; fi
-done
-exit "$status"
+try_installations() {
+  local installations=(from-git from-deb/usr) pids=() status=0 k
+  for k in "${!installations[@]}"; do
+    try_installation "${installations[k]}" >"$k.log" 2>&1 &
+    pids+=($!)
+    # Two stations at once need about four cores.
+    ((jobs >= 8)) || wait $! || true
+  done
+  for k in "${!installations[@]}"; do
+    if wait "${pids[k]}"; then echo "${installations[k]}: $(tail -n 1 "$k.log")"; else cat "$k.log"; status=1; fi
+  done
+  return "$status"
+}
+
+on_own_cores 6 try_installations
