@@ -393,14 +393,15 @@ TEST(NearAntenna, AStrongMinorityCountsOnTopOfTheFifth) {
 // Two far peers have only just found a lock, which may be a false one at their old places.
 TEST(NearAntenna, FreshFindsCountTooWhereAnAntennaIsSuspected) {
   Devices crowd = disc(60, 120, 5);
-  for (const int i : {20, 40}) crowd[i].is_strong = crowd[i].is_fresh_find = true;
-  EXPECT_EQ(test_for_repeater(with_silent(crowd, 5)).near_antenna, 0);
+  for (const int i : {20, 40}) crowd[i].is_strong = true;
   for (DeviceId id = 61; id <= 66; ++id) {
     crowd.push_back({.ranged = {id, Vec2(300, id - 61.0)},
                      .may_expose = true,
                      .signal = SignalPlace{{300, 2}, 5},
                      .is_strong = true});
   }
+  EXPECT_EQ(test_for_repeater(with_silent(crowd, 5)).near_antenna, 6);
+  for (const int i : {20, 40}) crowd[i].is_fresh_find = true;
   EXPECT_EQ(test_for_repeater(with_silent(crowd, 5)).near_antenna, 8);
 }
 
