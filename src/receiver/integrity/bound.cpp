@@ -1,6 +1,7 @@
 #include "integrity/bound.h"
 
 #include "base/safeguard.h"
+#include "integrity/beside_storm.h"
 
 namespace canopy::integrity {
 namespace {
@@ -30,11 +31,65 @@ void name_for_geometry(const Source& source, ProtectionLevel& horizontal) {
 
 // The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry. The
 // sets of wrong peers cover the higher rungs, all but their rides.
-ProtectionLevels bound_whole(const Source& source, const Views& views, const Evidence& evidence) {
-  ProtectionLevels levels = separate(views, question_for(source, source.margins.front(), evidence)).levels;
-  name_for_geometry(source, levels.horizontal);
-  levels.cover(ride_levels(source, &Margin::ride_m, evidence));
-  return levels;
+Separation bound_whole(const Source& source, const Views& views, const Evidence& evidence) {
+  Separation whole = separate(views, question_for(source, source.margins.front(), evidence));
+  name_for_geometry(source, whole.levels.horizontal);
+  const ProtectionLevels ride = ride_levels(source, &Margin::ride_m, evidence);
+  whole.levels.cover(ride);
+  whole.if_calm.cover(ride.horizontal);
+  return whole;
+}
+
+// The own grid's horizontal level beside the storm that its peers leave open, whichever `wrong` of them are
+// wrong, which is 0 or 1. It needs no geometry. `if_calm` is its level under all other threats. Unbounded
+// unless it is narrower than `to_beat_m`.
+ProtectionLevel level_beside_peers(const Evidence& evidence, const ProtectionLevel& if_calm,
+                                   std::size_t wrong, double to_beat_m) {
+  // A narrower level leaves room under a good fix's 75 m, and is not worth the search.
+  constexpr double kNarrowM = 60;
+  constexpr ProtectionLevel kNone{kUnbounded, Threat::kIonosphere};
+  to_beat_m = std::min(to_beat_m, kLinearM);
+  if (!evidence.own || !evidence.pool || to_beat_m <= kNarrowM || !(if_calm.metres < to_beat_m)) return kNone;
+  // Without the own grid, the peers' fit shares no noise and no echo with the own solution.
+  const std::vector<Influence::Device>& devices = evidence.influence.devices;
+  Eigen::VectorXd peers(devices.size());
+  std::ranges::transform(devices, peers.begin(),
+                         [](const Influence::Device& device) { return device.is_summed && !device.is_self; });
+  if (peers.sum() <= static_cast<double>(wrong)) return kNone;
+
+  const Source& own = *evidence.own;
+  ProtectionLevel level = if_calm;
+  const auto cover = [&](const Eigen::VectorXd& sound) {
+    const std::optional<PooledStorm> storm = pooled_storm(evidence.pool->ranges, evidence.influence, sound,
+                                                          question_for(*evidence.pool, {}, evidence));
+    const SeparationInput question = question_for(own, own.margins.front(), evidence);
+    level.cover({storm ? level_beside_storm(*storm, own.ranges, question, to_beat_m) : kUnbounded,
+                 Threat::kIonosphere});
+  };
+  if (wrong == 0) cover(peers);
+  for (Eigen::Index i = 0; wrong > 0 && i < peers.size() && level.metres < to_beat_m; ++i) {
+    if (peers[i] != 0) cover(peers - Eigen::VectorXd::Unit(peers.size(), i));
+  }
+  return level.metres < to_beat_m ? level : kNone;
+}
+
+// Lets the peers limit the storm that sets the own grid's level, for the sound bound and then for the strict
+// one. `displaced_m` is the level of a moved signal, which the strict bound covers too.
+void narrow_by_peers(const Evidence& evidence, const ProtectionLevel& if_calm, double displaced_m,
+                     Bound& bound) {
+  ProtectionLevel& by_all = bound.parts.beside_all_peers;
+  by_all = level_beside_peers(evidence, if_calm, 0, bound.if_sound.horizontal.metres);
+  bound.if_sound.horizontal.narrow(by_all);
+  if (!evidence.pool) return;
+  // More may be wrong only in a crowd, where the level of a moved signal needs the geometry anyway.
+  const std::size_t wrong = evidence.pool->margins.back().wrong.count;
+  const double strict_m = bound.levels.horizontal.metres;
+  if (wrong > 1 || displaced_m >= strict_m) return;
+  ProtectionLevel& by_sound = bound.parts.beside_sound_peers;
+  const bool is_known =
+      wrong == 0 && (by_all.metres < kUnbounded || strict_m <= bound.if_sound.horizontal.metres);
+  by_sound = is_known ? by_all : level_beside_peers(evidence, if_calm, wrong, strict_m);
+  bound.levels.horizontal.narrow(by_sound);
 }
 
 // A level beside wrong peers is named for them. One that a storm's hypothesis sets keeps that name, unless
@@ -74,12 +129,13 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
 
 Bound bound(const Evidence& evidence) {
   const ProtectionLevels none = ProtectionLevels::unbounded(Threat::kPeers);
-  const ProtectionLevels alone =
-      evidence.own ? bound_whole(*evidence.own, {evidence.own->ranges}, evidence) : none;
+  const Separation own =
+      evidence.own ? bound_whole(*evidence.own, {evidence.own->ranges}, evidence) : Separation{none};
+  const ProtectionLevels& alone = own.levels;
   const Views pooled = evidence.pool ? views_of(evidence.pool->ranges, evidence.influence.shares_in_sum(),
                                                 evidence.wrong_satellites)
                                      : Views{};
-  const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, pooled, evidence) : none;
+  const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, pooled, evidence).levels : none;
   const OwnDoubt& doubt = evidence.doubt;
 
   const Separation by_peers = doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true})
@@ -95,10 +151,16 @@ Bound bound(const Evidence& evidence) {
   result.if_sound = all;
   result.if_sound.narrow(alone);
   if (evidence.pool && evidence.sound_margin)
-    result.if_sound.narrow(bound_whole(
-        {evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier}, pooled, evidence));
+    result.if_sound.narrow(
+        bound_whole({evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier}, pooled,
+                    evidence)
+            .levels);
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
+  // The levels if the own signal is a repeater's.
+  ProtectionLevels displaced = by_peers.levels;
+  displaced.narrow(remembered);
+  narrow_by_peers(evidence, own.if_calm, doubt.is_open ? displaced.horizontal.metres : 0, result);
   if (!doubt.is_open) return result;
 
   // Rooms can leave too few satellites for a level, though the own grid bears the signal out. The remembered
@@ -109,9 +171,6 @@ Bound bound(const Evidence& evidence) {
                                 std::ssize(evidence.own->ranges) > kTime;
   if (lacks_satellites) result.levels = remembered;
 
-  // It is a repeater's.
-  ProtectionLevels displaced = by_peers.levels;
-  displaced.narrow(result.parts.remembered);
   result.levels.cover(displaced);
   result.by_peers_m = by_peers.centre_m;
   result.by_peers_level_m = by_peers.about_centre.horizontal.metres;

@@ -48,6 +48,10 @@ struct Bound {
     ProtectionLevels pool;        // likewise
     ProtectionLevels by_peers;    // if it is not
     ProtectionLevels remembered;  // likewise
+    // The own grid's horizontal level beside the storm that its peers leave open: if all of them are sound,
+    // and whichever are wrong.
+    ProtectionLevel beside_all_peers{kUnbounded};
+    ProtectionLevel beside_sound_peers{kUnbounded};
   } parts{};
   // The levels if the own signal and every pooled grid are sound.
   ProtectionLevels if_sound{};

@@ -21,45 +21,6 @@ constexpr double kPresenceSigmas = 6;
 // So that one or two strong satellites cannot stand for the rest.
 constexpr double kMostDeflection = 4.5;
 
-// The ranges that the devices with a weight of 1 would give without the others. None if they show no signal.
-Views ranges_of(std::span<const Pseudorange> ranges, const Influence& influence, const Eigen::VectorXd& kept,
-                int wrong_in_a_room) {
-  const Eigen::ArrayXd power = influence.power.matrix() * kept;
-  const Eigen::ArrayXd pull_m = influence.pull_m.matrix() * kept;
-  const Eigen::ArrayXd noise = influence.noise.matrix() * kept;
-  const Eigen::ArrayXd variance = influence.variance.matrix() * kept;
-  std::vector<Pseudorange> rest;
-  rest.reserve(ranges.size());
-  std::vector<Eigen::Index> rows;
-  double presence = 0;
-  for (Eigen::Index s = 0; s < power.size(); ++s) {
-    if (!(noise[s] > 0)) continue;
-    const double deflection = influence.deflection[s] * power[s] / std::sqrt(noise[s]);
-    presence += std::min(deflection, kMostDeflection);
-    const double step_m = pull_m[s] / power[s];
-    // A peak that the whole sum only just shows is not lost for leaving a few devices out.
-    const double least = std::min(kLeastDeflection, 0.6 * influence.deflection[s]);
-    if (!(deflection >= least && std::abs(step_m) <= kMostStepM)) continue;
-    Pseudorange& range = rest.emplace_back(ranges[static_cast<std::size_t>(s)]);
-    rows.push_back(s);
-    const double growth = variance[s] / square(power[s]);
-    const double weaker = weak_peak_factor(deflection) / weak_peak_factor(influence.deflection[s]);
-    range.advance_m += step_m;
-    range.deflection = deflection;
-    range.own_m2.expected *= growth;
-    range.noise_m2 *= growth;
-    range.echo_margin_m2 *= growth;
-    // The step's own error grows as the cube of its length.
-    range.own_m2.overbound = range.own_m2.overbound * growth * square(std::max(weaker, 1.0)) +
-                             square(step_m * square(step_m / kMostStepM));
-  }
-  if (!(presence > kPresenceSigmas * std::sqrt(static_cast<double>(ranges.size())))) return {};
-  // Those who are left out may have been all that two rooms had in common.
-  const PeakShares shares = influence.shares(kept, rows);
-  allow_for_clocks(rest, shares);
-  return views_of(rest, shares, wrong_in_a_room);
-}
-
 // What each device does to the position.
 struct Pulls {
   Eigen::Matrix3Xd position_m;
@@ -163,6 +124,44 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 
 }  // namespace
 
+Views views_by(std::span<const Pseudorange> ranges, const Influence& influence, const Eigen::VectorXd& kept,
+               int wrong_in_a_room) {
+  const Eigen::ArrayXd power = influence.power.matrix() * kept;
+  const Eigen::ArrayXd pull_m = influence.pull_m.matrix() * kept;
+  const Eigen::ArrayXd noise = influence.noise.matrix() * kept;
+  const Eigen::ArrayXd variance = influence.variance.matrix() * kept;
+  std::vector<Pseudorange> rest;
+  rest.reserve(ranges.size());
+  std::vector<Eigen::Index> rows;
+  double presence = 0;
+  for (Eigen::Index s = 0; s < power.size(); ++s) {
+    if (!(noise[s] > 0)) continue;
+    const double deflection = influence.deflection[s] * power[s] / std::sqrt(noise[s]);
+    presence += std::min(deflection, kMostDeflection);
+    const double step_m = pull_m[s] / power[s];
+    // A peak that the whole sum only just shows is not lost for leaving a few devices out.
+    const double least = std::min(kLeastDeflection, 0.6 * influence.deflection[s]);
+    if (!(deflection >= least && std::abs(step_m) <= kMostStepM)) continue;
+    Pseudorange& range = rest.emplace_back(ranges[static_cast<std::size_t>(s)]);
+    rows.push_back(s);
+    const double growth = variance[s] / square(power[s]);
+    const double weaker = weak_peak_factor(deflection) / weak_peak_factor(influence.deflection[s]);
+    range.advance_m += step_m;
+    range.deflection = deflection;
+    range.own_m2.expected *= growth;
+    range.noise_m2 *= growth;
+    range.echo_margin_m2 *= growth;
+    // The step's own error grows as the cube of its length.
+    range.own_m2.overbound = range.own_m2.overbound * growth * square(std::max(weaker, 1.0)) +
+                             square(step_m * square(step_m / kMostStepM));
+  }
+  if (!(presence > kPresenceSigmas * std::sqrt(static_cast<double>(ranges.size())))) return {};
+  // Those who are left out may have been all that two rooms had in common.
+  const PeakShares shares = influence.shares(kept, rows);
+  allow_for_clocks(rest, shares);
+  return views_of(rest, shares, wrong_in_a_room);
+}
+
 PeakShares Influence::shares(const Eigen::VectorXd& kept, const std::vector<Eigen::Index>& rows) const {
   PeakShares shares;
   std::vector<Eigen::Index> columns;
@@ -225,7 +224,7 @@ Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& 
     const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
     if (std::ranges::find(tried, kept) != tried.end()) continue;
     tried.push_back(kept);
-    separator.add(ranges_of(ranges, influence, kept, question.wrong_satellites));
+    separator.add(views_by(ranges, influence, kept, question.wrong_satellites));
     if (!separator.result().levels.is_bounded()) break;
   }
   Separation worst = separator.result();

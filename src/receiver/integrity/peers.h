@@ -28,6 +28,10 @@ struct Influence {
   PeakShares shares_in_sum() const;
 };
 
+// The ranges that the devices with a weight of 1 would give without the others. None if they show no signal.
+Views views_by(std::span<const Pseudorange> ranges, const Influence& influence, const Eigen::VectorXd& kept,
+               int wrong_in_a_room);
+
 // Which devices may be wrong together.
 struct Suspects {
   std::size_t peers = 0;

@@ -142,4 +142,9 @@ Quantiles VenueQuantiles::at(double chi2) const {
           std::max(lasting.plane + certain * known_.plane, least.plane)};
 }
 
+double VenueQuantiles::share_at(double chi2) const {
+  const Quantiles measured = at(chi2);
+  return std::max(measured.line / known_.line, measured.plane / known_.plane);
+}
+
 }  // namespace canopy::integrity

@@ -82,6 +82,8 @@ class VenueQuantiles {
   // In the deviations of Pseudorange::fit_m2(), for a solution with this chi-square. They never fall as that
   // grows.
   Quantiles at(double chi2) const;
+  // The share of those variances at which the known quantiles give a region that is no smaller.
+  double share_at(double chi2) const;
 
  private:
   Venue venue_;

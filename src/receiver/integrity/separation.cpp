@@ -10,9 +10,7 @@
 namespace canopy::integrity {
 namespace {
 
-// A level that is wider than this lets the true peaks lie outside the images in which they were sought. Any
-// number of those that were read may then be noise or echoes, anywhere across their images.
-constexpr double kLinearM = 0.85 * gnss::kChipM;
+// Past kLinearM, the peaks that were read may lie anywhere across images of this width.
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this, peaks that may be noise say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
@@ -163,11 +161,8 @@ class Regions {
   bool has_ionosphere_bias_ = !question_.allowance.ionosphere_sigmas.isZero(0);
 };
 
-// A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
 double chance_of(Threat threat, const Subset& subset, const Subset& rival, const Venue& venue) {
-  const double scale = std::max(venue.expected_share, subset.chi2 / std::max(subset.freedom, 1));
-  const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
-  return std::min(row_of(threat).prior * (evidence > 0 ? std::exp(evidence) : 1), 1.0);
+  return chance_of(threat, rare_evidence(misfit_of(subset), misfit_of(rival), venue));
 }
 
 void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const SeparationInput& question,
@@ -177,12 +172,6 @@ void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const 
   if (risk >= 1) return;
   Regions(question, venue, subset.freedom, risk, threat).cover(subset, separation);
 }
-
-// A storm's deviations, in those of the usual storm.
-struct StormSize {
-  double slopes = 1;
-  double level = 1;
-};
 
 // The fit that estimates a storm of this size, and weighs the ranges
 // against it as if they had this share of their variances.
@@ -225,15 +214,10 @@ void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const
                   const Venue& venue, Separation& separation) {
   cover_storm(ranges, {}, calm, question, venue, separation);
   cover_storm(ranges, {kMostSteepness}, calm, question, venue, separation);
-  const double beyond_plain =
-      (question.earlier.storm - kPlainStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
-  // The bend only adds delay, so it raises the level of the plane that fits.
-  const double bent = std::min(std::max(kHiddenBend, beyond_plain), 1.0);
+  const StormSize widest = widest_storm(question.earlier.storm, question.wrong_satellites);
   std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
-  const double hidden = question.wrong_satellites > 1 ? kHiddenBendOfSeveral : kHiddenBend;
-  add_bend(off_plane, std::min(std::max(hidden, beyond_plain), 1.0) * kBendMDeg, venue.expected_share);
-  cover_storm(off_plane, {kMostSteepness, std::lerp(1, kMostSteepness, bent)}, calm, question, venue,
-              separation);
+  add_bend(off_plane, widest.bend_m_deg, venue.expected_share);
+  cover_storm(off_plane, widest, calm, question, venue, separation);
 }
 
 bool is_all_clear(const Earlier& earlier) {
@@ -261,6 +245,24 @@ void grow_beyond_images(ProtectionLevels& levels, const Allowance& allowance, do
 }
 
 }  // namespace
+
+double rare_evidence(const Misfit& fit, const Misfit& rival, const Venue& venue) {
+  const double scale = std::max(venue.expected_share, fit.chi2 / std::max(fit.freedom, 1.0));
+  return (rival.chi2 - fit.chi2) / scale / 2 - (rival.freedom - fit.freedom);
+}
+
+double chance_of(Threat threat, double evidence) {
+  return std::min(row_of(threat).prior * (evidence > 0 ? std::exp(evidence) : 1), 1.0);
+}
+
+StormSize widest_storm(double evidence, int wrong_satellites) {
+  const double beyond_plain = (evidence - kPlainStormEvidence) / (kPlainStormEvidence - kLeastStormEvidence);
+  // The bend only adds delay, so it raises the level of the plane that fits.
+  const double bent = std::min(std::max(kHiddenBend, beyond_plain), 1.0);
+  const double hidden = wrong_satellites > 1 ? kHiddenBendOfSeveral : kHiddenBend;
+  return {kMostSteepness, std::lerp(1, kMostSteepness, bent),
+          std::min(std::max(hidden, beyond_plain), 1.0) * kBendMDeg};
+}
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
   const Subset all = NormalEquations(ranges, time_limit_s).solve().subset;
@@ -309,6 +311,7 @@ void Separator::add(const Views& views) {
   const int wrong = question_.wrong_satellites * static_cast<int>(1 + views.further.size());
   if (std::ssize(ranges) < kTime + wrong) {
     widest_.levels = widest_.about_centre = ProtectionLevels::unbounded(Threat::kSatellites);
+    widest_.if_calm = widest_.levels.horizontal;
     return;
   }
   // Any four peaks fit some place, even a strong signal's cross-correlations.
@@ -338,8 +341,6 @@ void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosph
           measured != nullptr && !measured->is_clear ? Threat::kIonosphere : Threat::kSatellites)
       .cover_each(fit, separation);
 
-  if (measured == nullptr) cover_storms(ranges, fit.all(), question, venue, separation);
-
   const Subset stepped = fit.without(fit.time());
   // One system has no hypothesis of a wrong system, and tells the time least well, so the time takes that
   // risk.
@@ -356,6 +357,9 @@ void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosph
     if (equations.count(system) == 0 || std::ssize(ranges) - equations.count(system) <= kTime + 1) continue;
     cover_rare(equations.solve(system).subset, fit.all(), Threat::kSystem, question, venue, separation);
   }
+
+  separation.if_calm = separation.levels.horizontal;
+  if (measured == nullptr) cover_storms(ranges, fit.all(), question, venue, separation);
 }
 
 Separation Separator::result() const {

@@ -35,7 +35,27 @@ struct Separation {
   ProtectionLevels levels;          // about the fix
   Vec3 centre_m = Vec3::Zero();     // the question's, or else the solution that fits best
   ProtectionLevels about_centre{};  // the levels about that
+  // The horizontal level about the fix without the last set's storm. It holds only while under kLinearM.
+  ProtectionLevel if_calm{kUnbounded};
 };
+
+// A level that is wider than this lets the true peaks lie outside the images in which they were sought. Any
+// number of those that were read may then be noise or echoes.
+inline constexpr double kLinearM = 0.85 * gnss::kChipM;
+
+// The logarithm of Akaike's weight for a fit that allows for a rare threat, against one that does without it.
+double rare_evidence(const Misfit& fit, const Misfit& rival, const Venue& venue);
+// A rare threat is as likely as its prior times that weight, and never less than its prior.
+double chance_of(Threat threat, double evidence);
+
+// A storm's deviations, in those of the usual storm, and how far it lies off its plane.
+struct StormSize {
+  double slopes = 1;
+  double level = 1;
+  double bend_m_deg = 0;
+};
+// The widest that a bound covers beside this much of storm_evidence().
+StormSize widest_storm(double evidence, int wrong_satellites);
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 

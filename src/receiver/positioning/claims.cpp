@@ -26,6 +26,11 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
                 {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = 0});
   state("pool", parts.pool,
         {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = setting.wrong_peers.most()});
+  for (const auto& [level, wrong] : {std::pair(parts.beside_all_peers, std::size_t{0}),
+                                     std::pair(parts.beside_sound_peers, setting.wrong_peers.most())}) {
+    claims.region("pooled_storm", fix, level.metres, hal::kNoLimit,
+                  {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = wrong});
+  }
   state("by_peers", parts.by_peers, {.own_signal = Premise::OwnSignal::kMoved});
   state("remembered_place", parts.remembered,
         {.own_signal = verdict.bound.is_supported && (counts_peers || setting.doubts_all_peers)

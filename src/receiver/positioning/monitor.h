@@ -83,8 +83,8 @@ class Monitor {
   // By beacons, the bound of a sound signal rests on its own check of the pool, and on no count of wrong
   // peers.
   hal::Premise premise_of_count() const {
-    using Own = hal::Premise::OwnSignal;
-    return {.own_signal = witnesses_.is_discovered ? Own::kMoved : Own::kAny};
+    using Signal = hal::Premise::OwnSignal;
+    return {.own_signal = witnesses_.is_discovered ? Signal::kMoved : Signal::kAny};
   }
   // Whether a peer's grid must stay out of a pool that the bound rests on.
   bool sets_aside(DeviceId peer) const { return peer != self_ && repeater_.leaves_out(peer); }
