@@ -125,7 +125,9 @@ std::optional<PooledStorm> pooled_storm(std::span<const Pseudorange> ranges, con
   const int wrong = question.wrong_satellites;
   // Each further view would multiply the subsets, and adds little: its devices have other clocks and places.
   Views views = views_by(ranges, influence, kept, wrong);
-  PooledStorm storm{.ranges = std::move(views.ranges), .wrong_satellites = wrong};
+  PooledStorm storm;
+  storm.wrong_satellites = wrong;
+  storm.ranges = std::move(views.ranges);
   storm.ranges.resize(storm.ranges.size() -
                       std::reduce(views.further.begin(), views.further.end(), std::size_t{0}));
   const int freedom = static_cast<int>(storm.ranges.size()) - kTime - wrong - kPlaneTerms;
