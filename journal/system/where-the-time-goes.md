@@ -4,3 +4,223 @@
 
 One machine cannot show what a machine of two cores loses to its network, its kernel and its own queue of answers. So: **at 2a8cfd6a, where does a team of
 two-core machines spend its time on the metro's lines, at the knee and at the brief's 20 devices a core, and who is last?** The smallest cluster that answers it is one team of 32.
+
+## Method
+
+`scenarios/lines.toml` ran in real time on samples for 180 s, without `--stagger`, on 32 virtual AMD EPYC machines of two cores, joined by tunnels with an MTU of 1500. Such machines differ in speed by up to a factor of 2.
+Each size is one seed under one sky. This is one team, and not the full 1,000 machines: teams of ordinary lines do not talk, so a larger run repeats it.
+
+```sh
+bench/sim/realtime/metro_share.py canopy KEPT --perf perf --out DIR scenarios/lines.toml --scale 0.0034 --seed 5801 --hosts ... --host-index I --start-at T
+bench/sim/realtime/time_table.py build KEPT...
+```
+
+`perf` samples both cores 499 times a second, and each sample goes to the phase that its device was in during that second. The kernel's `schedstat` gives each thread's time on a core and waiting for one.
+A cold start and a return from a tunnel each last until the next fix. "Other programs" are mostly the machines' tunnels.
+
+**The limit.** The job runs in real time, so its limit is CPU for each device-second, and the time to an answer.
+
+| Part | How its roofline is counted | ms |
+|---|---|---|
+| Filters and correlators | A millisecond needs 2,050 vector products for the filters, 320 for each of 17 pilots and 360 for each of 9 GPS satellites, at the 6.1 G a second that a Zen 5 core gives | 1.8 |
+| Scans | 3,900 vector operations a transform, for the scans that the metro needs if a train searches in turns | 0.6 |
+| Geometry, integrity, fusion | 4 to 5 Mflop each with 57 peers, at 8 flops a cycle | 0.49 |
+| Signatures | 1,000 field products each, in eight lanes | 0.16 |
+| Link, kernel, log and output | 20 µs a wakeup, and one sync | 0.56 |
+| Generator and relay | One pass over the samples, and 3 µs a relayed datagram | 0.95 |
+| **All** | That is 219 devices a core | **4.56** |
+
+The rows below the second are estimates.
+
+## What the first table says
+
+| Devices a core | Good fixes from 30 s | Any-age, sound over the whole run | CPU, and times the limit | Idle | A daemon waits for a core, ms a second |
+|---|---|---|---|---|---|
+| 4.8 | 37.8% | 35.4%, 85.1% | 46.6 ms, 10.2 | 68% | 27 |
+| 10, the knee | 21.5% | 17.9%, 81.5% | 43.5 ms, 9.5 | 46% | 63 |
+| 21, the brief's | 0.2% | 0.1%, 59.1% | 36.4 ms, 8.0 | 12% | 271 |
+
+No promise broke in these 284,727 fixes.
+
+- **Machines compute or idle, and hardly send or wait for a disk.** So the cure is less work for each device. The signal path is 21 of the daemon's 37 ms, and the 22% of seconds that search take half of its CPU.
+- **Good fixes go long before the CPU does.** Two thirds of the cores are idle at 38%. Those seconds are lost to wide bounds, which [the ledger](../testing/ledger-of-lost-seconds.md) charges mostly to the ride.
+- **The last answers waited for a core.** The slowest 1% took 1.3 to 1.6 times the usual CPU, and waited 2 to 2.7 times as long. The worst tenth of the machines had only a fifth to a quarter of them, so it is the queue at each second's end, and no slow machine.
+- **The last to start are starved of searches.** At the brief's load a cold device gets 43 ms a second, where it takes 136 when it can, and the median wait for a first fix goes from 8 to 24 s.
+- **A wrong guess:** that early answers explain why real machines have 38% where virtual time has 60% on that seed. Fixes that came after 180 to 210 ms had 41% with a narrow bound, and they are 61% of all fixes.
+
+## 2a8cfd6a at 4.8 devices a core (scale 0.0034, seed 5801)
+
+Devices: 310, for 180 s.
+From 30 s on, 37.8% of the seconds with signal had a good fix, and 1.1% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 5% | 78% | 16% | 1% |  |  |  |
+| Scans and steering | 45.32 | 0.54 | 20.47 | 52.59 | 6.38 | 0.60 | 10.6 |
+| Filters, correlators, time | 61.78 | 8.23 | 29.89 | 77.28 | 14.91 | 1.80 | 8.3 |
+| Signatures | 3.30 | 2.98 | 2.70 | 3.38 | 2.96 | 0.16 | 18.5 |
+| Geometry | 1.37 | 2.69 | 2.05 | 3.94 | 2.53 | 0.20 | 12.6 |
+| Integrity | 0.31 | 1.90 | 0.30 | 0.37 | 1.55 | 0.17 | 9.1 |
+| Fusion | 0.26 | 1.63 | 0.28 | 0.48 | 1.34 | 0.12 | 11.1 |
+| Link | 0.69 | 0.75 | 0.74 | 0.80 | 0.75 | 0.06 | 12.5 |
+| Allocation | 1.24 | 0.79 | 0.75 | 1.33 | 0.81 | 0.00 |  |
+| Kernel and log | 12.49 | 2.26 | 3.45 | 7.36 | 3.01 | 0.40 | 7.5 |
+| libm, libc, main loop, output | 8.80 | 2.68 | 4.09 | 7.41 | 3.25 | 0.10 | 32.5 |
+| **canopyd** | 135.56 | 24.46 | 64.72 | 154.94 | 37.48 | 3.61 | 10.4 |
+| Generator and recorder |  |  |  |  | 6.55 | 0.60 | 10.9 |
+| Relay |  |  |  |  | 2.59 | 0.35 | 7.4 |
+| **together** |  |  |  |  | 46.62 | 4.56 | 10.2 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 15.9 | 18.6 | 21.7 | 30.9 |
+| sending | 1 | 1.5 | 1.7 | 2.3 |
+| disk | 0 | 0 | 0 | 0.1 |
+| other kernel | 1.1 | 1.7 | 2.7 | 4.5 |
+| other programs | 2.5 | 3.6 | 4.6 | 5.7 |
+| idle, with a disk busy | 0.1 | 0.2 | 0.3 | 0.5 |
+| idle | 40.8 | 67.6 | 73.9 | 75.9 |
+| stolen | 0.8 | 3.9 | 14.2 | 29.5 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 359 | 3 | 8, 14, never | 8, 10, 12 | green-deep 25%, red-hall 19% | missed 100%, finding_time 0% |
+| cold start, to a good fix | 359 | 3 | 16, 75, never | 16, 19, 28 | red-hall 28%, blue-quiet 25% | wide 90%, missed 10% |
+| return, to a fix | 176 | 2 | 3, 4, 25 | 3, 3, 4 | green-train 56%, red-train 22% | finding_time 42%, missed 25% |
+| return, to a good fix | 176 | 2 | 10, never, never | 11, 17, never | red-train 56%, green-train 44% | wide 88%, missed 5% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 90 | 187 | 248 | 34.96 | 32.30 | 0 | 19% |
+| tracking | 43463 | 186 | 215 | 23.30 | 27.04 | 38 | 13% |
+| tunnel | 8880 | 182 | 213 | 64.23 | 27.26 | 1 | 11% |
+| return | 323 | 182 | 213 | 143.04 | 42.02 | 0 | 13% |
+| all | 52756 | 185 | 215 | 30.94 | 27.18 | 32 | 13% |
+| the slowest 1% | 528 | 221 | 248 | 50.33 | 74.26 | 31 | 24% |
+| missed while tracking | 100 | 251 | 384 | 35.73 | 172.51 | 0 | 23% |
+
+## 2a8cfd6a at 10 devices a core (scale 0.0067, seed 5802)
+
+Devices: 642, for 180 s.
+From 30 s on, 21.5% of the seconds with signal had a good fix, and 2.2% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 8% | 79% | 12% | 1% |  |  |  |
+| Scans and steering | 29.71 | 0.52 | 18.45 | 34.90 | 5.31 | 0.60 | 8.8 |
+| Filters, correlators, time | 42.87 | 8.10 | 27.87 | 55.38 | 13.66 | 1.80 | 7.6 |
+| Signatures | 3.64 | 3.36 | 2.50 | 3.42 | 3.28 | 0.16 | 20.5 |
+| Geometry | 2.22 | 3.18 | 2.04 | 3.71 | 2.97 | 0.20 | 14.9 |
+| Integrity | 0.55 | 1.98 | 0.29 | 0.53 | 1.65 | 0.17 | 9.7 |
+| Fusion | 0.46 | 1.76 | 0.30 | 0.63 | 1.47 | 0.12 | 12.3 |
+| Link | 0.71 | 0.77 | 0.73 | 0.93 | 0.76 | 0.06 | 12.7 |
+| Allocation | 1.19 | 0.86 | 0.74 | 1.23 | 0.87 | 0.00 |  |
+| Kernel and log | 9.05 | 2.17 | 3.52 | 5.11 | 2.92 | 0.40 | 7.3 |
+| libm, libc, main loop, output | 6.57 | 2.66 | 3.71 | 5.68 | 3.13 | 0.10 | 31.3 |
+| **canopyd** | 96.97 | 25.37 | 60.16 | 111.53 | 36.02 | 3.61 | 10.0 |
+| Generator and recorder |  |  |  |  | 5.50 | 0.60 | 9.2 |
+| Relay |  |  |  |  | 1.94 | 0.35 | 5.5 |
+| **together** |  |  |  |  | 43.46 | 4.56 | 9.5 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 34.3 | 37.2 | 40.8 | 58.5 |
+| sending | 1.7 | 2.2 | 2.6 | 3.9 |
+| disk | 0.1 | 0.1 | 0.1 | 0.2 |
+| other kernel | 2.2 | 3.3 | 4.4 | 6 |
+| other programs | 3.5 | 5.2 | 6.3 | 8 |
+| idle, with a disk busy | 0.2 | 0.3 | 0.4 | 0.4 |
+| idle | 21.9 | 45.8 | 52.1 | 54.8 |
+| stolen | 0.6 | 3.6 | 11.5 | 17.4 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 777 | 3 | 11, 23, never | 11, 13, 17 | green-deep 35%, red-hall 28% | missed 100%, absent 0% |
+| cold start, to a good fix | 777 | 3 | 49, never, never | 50, 78, 129 | red-train 46%, red-hall 14% | wide 76%, missed 23% |
+| return, to a fix | 294 | 2 | 3, 6, never | 3, 4, 5 | red-train 73%, green-train 27% | missed 52%, finding_time 24% |
+| return, to a good fix | 294 | 2 | 20, never, never | 24, never, never | red-train 80%, green-train 17% | wide 79%, missed 12% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 226 | 137 | 246 | 37.03 | 122.56 | 0 | 15% |
+| tracking | 91150 | 154 | 217 | 24.33 | 60.76 | 44 | 13% |
+| tunnel | 13641 | 159 | 213 | 59.39 | 71.04 | 1 | 11% |
+| return | 658 | 170 | 218 | 118.55 | 111.40 | 0 | 11% |
+| all | 105675 | 155 | 216 | 29.47 | 62.53 | 38 | 13% |
+| the slowest 1% | 1057 | 223 | 247 | 43.07 | 145.66 | 40 | 20% |
+| missed while tracking | 247 | 250 | 282 | 32.20 | 390.70 | 0 | 18% |
+
+## 2a8cfd6a at 21 devices a core (scale 0.0134, seed 5803)
+
+Devices: 1344, for 180 s.
+From 30 s on, 0.2% of the seconds with signal had a good fix, and 16.0% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 21% | 63% | 13% | 2% |  |  |  |
+| Scans and steering | 10.31 | 0.40 | 9.61 | 13.21 | 4.03 | 0.60 | 6.7 |
+| Filters, correlators, time | 15.50 | 6.48 | 15.10 | 21.74 | 9.91 | 1.80 | 5.5 |
+| Signatures | 3.42 | 3.42 | 2.54 | 3.73 | 3.31 | 0.16 | 20.7 |
+| Geometry | 3.23 | 3.37 | 2.12 | 2.86 | 3.16 | 0.20 | 15.8 |
+| Integrity | 0.79 | 1.93 | 0.24 | 0.44 | 1.43 | 0.17 | 8.4 |
+| Fusion | 0.61 | 1.71 | 0.24 | 0.52 | 1.25 | 0.12 | 10.5 |
+| Link | 0.65 | 0.75 | 0.69 | 0.86 | 0.72 | 0.06 | 12.0 |
+| Allocation | 1.03 | 0.94 | 0.69 | 0.96 | 0.93 | 0.00 |  |
+| Kernel and log | 4.43 | 2.15 | 2.81 | 3.48 | 2.75 | 0.40 | 6.9 |
+| libm, libc, main loop, output | 3.48 | 2.56 | 2.61 | 3.25 | 2.77 | 0.10 | 27.7 |
+| **canopyd** | 43.45 | 23.71 | 36.65 | 51.05 | 30.27 | 3.61 | 8.4 |
+| Generator and recorder |  |  |  |  | 4.40 | 0.60 | 7.3 |
+| Relay |  |  |  |  | 1.68 | 0.35 | 4.8 |
+| **together** |  |  |  |  | 36.35 | 4.56 | 8.0 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 63.2 | 67.5 | 70.2 | 73.6 |
+| sending | 3.4 | 4.2 | 4.6 | 6.1 |
+| disk | 0.1 | 0.2 | 0.2 | 0.3 |
+| other kernel | 5 | 6.2 | 7.5 | 8.7 |
+| other programs | 5 | 6.6 | 8.2 | 9.7 |
+| idle, with a disk busy | 0 | 0.1 | 0.1 | 0.2 |
+| idle | 0.6 | 12.1 | 17.8 | 20.3 |
+| stolen | 1.2 | 2.8 | 5.3 | 8.8 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 1612 | 3 | 24, never, never | 24, 46, never | red-train 28%, green-train 26% | missed 100%, absent 0% |
+| cold start, to a good fix | 1612 | 3 | never, never, never | never, never, never | red-hall 27%, red-train 12% | wide 71%, missed 28% |
+| return, to a fix | 673 | 2 | 5, 33, never | 5, 10, never | red-train 56%, green-train 37% | missed 98%, searching 1% |
+| return, to a good fix | 673 | 2 | never, never, never | never, never, never | red-train 49%, green-train 46% | wide 68%, missed 24% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 432 | 101 | 246 | 32.30 | 428.53 | 0 | 9% |
+| tracking | 149324 | 105 | 230 | 22.60 | 276.54 | 40 | 11% |
+| tunnel | 24254 | 75 | 229 | 33.84 | 231.56 | 1 | 10% |
+| return | 1970 | 121 | 236 | 68.15 | 332.45 | 0 | 11% |
+| all | 175980 | 101 | 230 | 24.68 | 271.34 | 34 | 11% |
+| the slowest 1% | 1760 | 238 | 249 | 32.50 | 533.12 | 38 | 23% |
+| missed while tracking | 3279 | 250 | 268 | 27.28 | 661.40 | 0 | 32% |

@@ -75,6 +75,8 @@ Loss& Ledger::entry(std::string cause) {
 }
 
 std::string_view remedy_for(std::string_view cause) {
+  // A device that has not yet found the time names no epoch, so its client can only call it silent.
+  if (cause.starts_with("wait ") && cause.ends_with(" silent")) cause = "searching";
   // By the cause's last word, which is its most precise.
   static const std::map<std::string_view, std::string_view> remedies = {
       {"ride", "accelerometers, or ranging that reaches further"},
