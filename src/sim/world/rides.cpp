@@ -13,6 +13,7 @@ double rise_s(const Event& carry) {
 
 // The angle counts from east, so that the default heading has no rounding.
 Vec3 heading_of(const Event& carry) {
+  if (carry.vertical) return Vec3::UnitZ();
   const double angle = (kEastDeg - carry.heading_deg.value_or(kEastDeg)) * kRadPerDeg;
   return {std::cos(angle), std::sin(angle), 0};
 }

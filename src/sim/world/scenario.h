@@ -151,6 +151,7 @@ struct Venue {
   Interval sky_blocked_deg{0, 0};  // clockwise from `low` to `high`, which may be the smaller
   double walking = 0.6;
   double churn_per_min = 0.1;
+  double barometers = 1;  // the share of the devices that enter here with one
   // It broadcasts the reading of a surveyed barometer, which takes the right floor from 64% of fixes to 98.
   // It is off because an operator must install one. Turn it on where floors matter. See
   // journal/position/likely-floor.md.
@@ -228,7 +229,8 @@ struct Event {
   double jump_ppm = 0;                     // clock_jump
   double db = 0;                           // fade, repeater
   double gap_ms = 0;                       // sample_gap
-  bool silent = false;                     // sample_gap
+  bool silent = false;                     // sample_gap, bad_barometer
+  bool stuck = false;                      // bad_barometer
   int satellites = 1;                      // strong_satellite, reflection
   double cn0_dbhz = 45;                    // strong_satellite
   double excess_m = 0;                     // reflection, bad_ranging
@@ -239,6 +241,7 @@ struct Event {
   double offset_m = 0;                     // bad_barometer, liar, repeater, bad_anchor
   double speed_m_s = 0;                    // carry
   std::optional<double> accel_m_s2;        // carry; if not set, the speed changes at once
+  bool vertical = false;                   // carry: up, as in a lift, whatever its heading
   std::optional<double> heading_deg{};     // carry, bad_assist, liar, repeater, bad_anchor
   std::string to{};                        // transfer
   int devices = 0;                         // crowd

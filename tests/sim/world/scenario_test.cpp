@@ -34,7 +34,7 @@ TEST(Scenario, DefaultsAreTheDocumentedOnes) {
                "height_m": 0, "reference_pressure": false,
                "navigation": {"sigma_m": 0, "wrong_m": 0, "ionosphere": true, "from_s": 0},
                "copies": 1, "spacing_m": 1000, "cn0_dbhz": [15, 20], "rician_k_db": 3, "echo_delay_m": 15,
-               "shared_excess_m": 3, "sky_blocked_deg": [0, 0], "walking": 0.6, "churn_per_min": 0.1, "guests": 0,
+               "shared_excess_m": 3, "sky_blocked_deg": [0, 0], "walking": 0.6, "churn_per_min": 0.1, "barometers": 1, "guests": 0,
                "anchors": 0, "anchor_layout": "rim", "anchors_wrong": 1}],
     "event": [{"at_s": 60, "for_s": 10, "kind": "kill", "share": 1, "disk": "keep", "clock_step_s": 0, "among": "all"}]})");
   EXPECT_EQ(to_json(parse_scenario("[[venue]]\n[[event]]")), expected);

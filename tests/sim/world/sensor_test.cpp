@@ -66,6 +66,51 @@ TEST(Assistance, OneThatDoesNotFollowKeepsItsFirstPlaceAndSaysSo) {
   }
 }
 
+// The readings of a device's barometer in the second before `time_s`.
+std::vector<hal::BarometerSample> barometer_readings(const World& world, DeviceId id, double time_s) {
+  LinkEnd link(world, id);
+  SensorFeed feed(world, id, link);
+  feed.poll(time_s - 1);
+  return feed.poll(time_s).barometer;
+}
+
+TEST(Sensors, AShareOfTheDevicesHaveBarometersWhichReadAsTheyWouldAmongAll) {
+  const World all(steady(200, ""));
+  const World some(steady(200, "barometers = 0.3"));
+  int fitted = 0;
+  for (DeviceId id = 1; id <= some.device_count(); ++id) {
+    const auto readings = barometer_readings(some, id, 5);
+    EXPECT_EQ(barometer_readings(some, id, 9).size(), readings.size());
+    if (readings.empty()) continue;
+    ++fitted;
+    EXPECT_EQ(readings.front().height_m, barometer_readings(all, id, 5).at(0).height_m);
+  }
+  EXPECT_NEAR(fitted, 60, 20);
+}
+
+TEST(Sensors, ALiftRaisesADeviceAndItsBarometerUnlessThatIsStuckOrSilent) {
+  const std::string lift =
+      "[[event]]\nkind = 'carry'\nat_s = 5\nfor_s = 10\nspeed_m_s = 6\nvertical = true\n";
+  const auto with_barometer = [&](const std::string& fault) {
+    return World(
+        steady(1, "\n" + lift + "[[event]]\nkind = 'bad_barometer'\nat_s = 4\nfor_s = 16\n" + fault));
+  };
+  const auto rise_m = [](const World& world, double time_s) {
+    return barometer_readings(world, 1, time_s).at(0).height_m -
+           barometer_readings(world, 1, 3).at(0).height_m;
+  };
+  const World sound = with_barometer("offset_m = 0");
+  EXPECT_TRUE(
+      (sound.device(1).motion(18).position - sound.device(1).walk(18).position).isApprox(Vec3(0, 0, 60)));
+  EXPECT_NEAR(rise_m(sound, 18), 60, 2);
+  const World stuck = with_barometer("stuck = true");
+  EXPECT_NEAR(rise_m(stuck, 18), 0, 2);
+  EXPECT_NEAR(rise_m(stuck, 22), 60, 2);
+  const World silent = with_barometer("silent = true");
+  EXPECT_TRUE(barometer_readings(silent, 1, 18).empty());
+  EXPECT_NEAR(rise_m(silent, 22), 60, 2);
+}
+
 TEST(Sensors, MotionAndBarometerHaveTheirErrorsAndMissACarry) {
   const World world(steady(2, "copies = 500\nwalking = 1" + event("carry", "at_s = 0\nspeed_m_s = 15")));
   Moments along;

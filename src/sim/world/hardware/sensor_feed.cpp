@@ -83,9 +83,8 @@ void SensorFeed::read_sensors(double time_s, hal::Readings& readings) {
     readings.motion.push_back(read_motion(world_, device_, tick_s, noise));
     if (world_.scenario().device.accelerometer)
       readings.acceleration.push_back(read_acceleration(world_, device_, tick_s, noise));
-    if ((next_tick_ - first_tick_) % kTicksPerBarometer == 0) {
+    if ((next_tick_ - first_tick_) % kTicksPerBarometer == 0 && has_barometer(world_, device_, tick_s))
       readings.barometer.push_back(read_barometer(world_, device_, tick_s, noise));
-    }
   }
 }
 

@@ -186,6 +186,16 @@ Eigen::Rotation2Dd heading_error(const World& world, const Device& device, doubl
   return Eigen::Rotation2Dd(kHeadingSigmaRad * wander(key, time_s, kHeadingWanderS));
 }
 
+// The instant whose height the device's barometer reads at `time_s`.
+double barometer_stuck_at_s(const World& world, const Device& device, double time_s) {
+  double at_s = time_s;
+  for (const int index : device.member().events) {
+    const Event& event = world.scenario().events[index];
+    if (event.stuck && event.active(time_s)) at_s = std::min(at_s, event.at_s);
+  }
+  return at_s;
+}
+
 }  // namespace
 
 double assisted_frequency_ppm(const World& world, const Device& device, double time_s) {
@@ -246,13 +256,23 @@ hal::AccelerationSample read_acceleration(const World& world, const Device& devi
   return {device.oscillator().local_ns(time_s), read_m_s2(0), read_m_s2(1)};
 }
 
+bool has_barometer(const World& world, const Device& device, double time_s) {
+  const auto silences = [](const Event& event) {
+    return event.kind == EventKind::kBadBarometer && event.silent;
+  };
+  return world.key("has barometer").with(device.id()).chance(device.venue().barometers) &&
+         !device.latest_event(time_s, silences);
+}
+
+// A stuck barometer keeps its noise, as one whose vent is blocked does, so no device can tell it by that.
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise) {
   const Key key = world.key("barometer");
   const Key site = key.with("venue").with(device.site_at(time_s).index);
   const double weather_m = kBarometerVenueSigmaM * site.normal();
   const double bias_m = weather_m + kBarometerDeviceSigmaM * key.with(device.id()).normal() +
                         device.sum_of(EventKind::kBadBarometer, &Event::offset_m, time_s);
-  const double height_m = gnss::to_geodetic(device.ecef(time_s)).height_m;
+  const double height_m =
+      gnss::to_geodetic(device.ecef(barometer_stuck_at_s(world, device, time_s))).height_m;
   hal::BarometerSample sample{device.oscillator().local_ns(time_s),
                               height_m + bias_m + kBarometerNoiseM * noise.normal()};
   if (device.venue_at(time_s).reference_pressure) {

@@ -11,6 +11,8 @@ inline constexpr double kMotionPeriodS = 0.1;
 double assisted_frequency_ppm(const World& world, const Device& device, double time_s);
 hal::Assistance read_assistance(const World& world, const Device& device, double time_s);
 
+// Whether it has one that gives readings at this time.
+bool has_barometer(const World& world, const Device& device, double time_s);
 // `noise` must be a new key for each reading.
 hal::MotionSample read_motion(const World& world, const Device& device, double time_s, Key noise);
 hal::AccelerationSample read_acceleration(const World& world, const Device& device, double time_s, Key noise);

@@ -137,7 +137,10 @@ void visit_extra_keys(Table& table, Event& event) {
                  table.wants("time_s", true) ? kOptional : kRequired);
       break;
     case EventKind::kBadBarometer:
-      table.real("offset_m", event.offset_m, {-1e5, 1e5}, kRequired);
+      table.flag("stuck", event.stuck);
+      table.flag("silent", event.silent);
+      table.real("offset_m", event.offset_m, {-1e5, 1e5},
+                 event.stuck || event.silent ? kOptional : kRequired);
       break;
     case EventKind::kRepeater:
       table.real("offset_m", event.offset_m, {0, 1e5}, kRequired);
@@ -151,6 +154,7 @@ void visit_extra_keys(Table& table, Event& event) {
     case EventKind::kCarry:
       table.real("speed_m_s", event.speed_m_s, {-300, 300}, kRequired);
       visit_optional(table, "accel_m_s2", event.accel_m_s2, {1e-4, 1e4});
+      table.flag("vertical", event.vertical);
       break;
     case EventKind::kTransfer:
       table.text("to", event.to);
@@ -266,6 +270,7 @@ void visit_venue(Table& table, Venue& venue) {
   table.real("shared_excess_m", venue.shared_excess_m, {0, 1000}, kOptional);
   table.sector("sky_blocked_deg", venue.sky_blocked_deg);
   table.real("walking", venue.walking, kShare, kOptional);
+  table.real("barometers", venue.barometers, kShare, kOptional);
   table.flag("reference_pressure", venue.reference_pressure);
   table.real("churn_per_min", venue.churn_per_min, {0, 60}, kOptional);
   table.whole("anchors", venue.anchors, {0, kMaxAnchorsInVenue}, kOptional);
