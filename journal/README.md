@@ -116,6 +116,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 ## The link, the daemon and the source
 
 - [Direct sharing, against relayed sums and all-to-all](system/sharing.md)
+- [Where the time goes](system/where-the-time-goes.md)
 - [Peers and the byte budget](system/peer-link.md)
 - [Multicast](system/multicast.md)
 - [Half again as many peers, by smaller messages](system/smaller-messages.md)
@@ -158,6 +159,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 ## The simulator and the checks
 
 - [The baseline](testing/baseline.md)
+- [A ledger of lost seconds](testing/ledger-of-lost-seconds.md)
 - [The world as a function of a key](testing/world-as-a-function.md)
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
