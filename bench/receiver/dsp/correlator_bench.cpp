@@ -143,5 +143,24 @@ void scan_block(benchmark::State& state) {
 }
 BENCHMARK(scan_block)->DenseRange(0, 3)->Unit(benchmark::kMicrosecond);
 
+// As a cold search calls it: six blocks at a time, at so many carriers whole kilohertz apart.
+void scan_comb(benchmark::State& state) {
+  choose_instructions(state);
+  Loop source(noise(1000 * hal::kSamplesPerMs, 1), hal::kSamplesPerMs);
+  dsp::SampleCorrelator correlator(source);
+  correlator.end_sample();
+  std::vector<hal::LagProfile> profiles(state.range(1));
+  std::array<hal::Replica, 6> replicas;
+  for (std::int64_t count = 0; state.KeepRunningBatch(std::ssize(replicas) * state.range(1)); ++count) {
+    for (int block = 0; hal::Replica & replica : replicas)
+      replica = replica_of(1 + count % kSatellites, (count / 120 * 6 + block++) * 20);
+    for (hal::LagProfile& profile : profiles) {
+      correlator.scan(replicas, profile);
+      for (hal::Replica& replica : replicas) replica.doppler_hz += 1000;
+    }
+  }
+}
+BENCHMARK(scan_comb)->ArgsProduct({{0, 2, 3}, {1, 4, 9}})->Unit(benchmark::kMicrosecond);
+
 }  // namespace
 }  // namespace canopy::synthetic

@@ -6,7 +6,8 @@
 #include <numeric>
 #include <thread>
 
-#include "dsp/gps_correlator.h"
+#include "dsp/code_scanner.h"
+#include "hal/shared_spectrum.h"
 
 namespace canopy::snapshot {
 namespace {
@@ -51,7 +52,7 @@ std::optional<Measurement> if_above_noise(const Snapshot& snapshot, Measurement 
 
 }  // namespace
 
-// The device's GPS correlator, on whichever snapshot is open.
+// The device's GPS scanner, on whichever snapshot is open.
 class Searcher::Scanner final : public hal::SampleSource {
  public:
   int samples_per_frame() const override { return hal::kSamplesPerMs; }
@@ -59,7 +60,7 @@ class Searcher::Scanner final : public hal::SampleSource {
   std::span<const hal::Sample> frame(std::int64_t index) override { return frames->frame(index); }
 
   hal::SampleSource* frames = nullptr;
-  dsp::GpsCorrelator correlator{*this};
+  dsp::CodeScanner codes{*this};
 };
 
 Searcher::Searcher(gnss::CodeBook book) : book_(std::move(book)), scanner_(std::make_unique<Scanner>()) {}
@@ -69,7 +70,7 @@ Searcher::~Searcher() = default;
 void Searcher::open(Snapshot& snapshot) {
   snapshot_ = &snapshot;
   scanner_->frames = &snapshot.narrow();
-  scanner_->correlator.forget_frames();
+  scanner_->codes.forget_spectra();
   pilot_searches_.clear();
 }
 
@@ -94,11 +95,18 @@ std::optional<Signal> Searcher::scan_gps(gnss::SatelliteId satellite, double cen
   Lags highest = Lags::Zero();  // over all Dopplers
   Signal best;
   float best_power = 0;
-  for (int bin = -reach; bin <= reach; ++bin) {
+  // Bins that are whole kilohertz apart come one after another, so that they share the blocks' spectra.
+  std::vector<int> bins(2 * reach + 1);
+  std::iota(bins.begin(), bins.end(), -reach);
+  const long period = std::max(std::lround(hal::kBinHz / bin_hz), 1L);
+  std::ranges::stable_sort(bins, {}, [&](int bin) { return (bin + reach) % period; });
+  std::vector<hal::Replica> replicas(blocks);
+  for (const int bin : bins) {
     const Signal signal{satellite, 0, centre_hz + bin * bin_hz};
     hal::LagProfile profile{};
     for (int block = 0; block < blocks; ++block)
-      scanner_->correlator.scan(signal.replica(block * hal::kSamplesPerBlock), profile);
+      replicas[block] = signal.replica(block * hal::kSamplesPerBlock);
+    scanner_->codes.scan(replicas, profile);
     const auto gain =
         static_cast<float>(snapshot_->noise_gain(signal.doppler_hz, coherent_s(*snapshot_, satellite)));
     highest = highest.max(Lags::Map(profile.data()) / gain);

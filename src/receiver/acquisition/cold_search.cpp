@@ -36,9 +36,12 @@ SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& pla
     likely_.emplace(sky_, kLikelyM, lattice_step_m(kWholeWindow), limits_.clock_m, *limits_.likely_m);
   const auto count = static_cast<double>(plan.guesses.size());
   const double span_s = std::min((plan.blocks + 1) * gnss::kBitS, to_s - from_s);
+  double start_s = from_s;
+  trials_.reserve(plan.guesses.size());
   for (const Guess& guess : plan.guesses) {
-    // Staggered, so that the work is spread over the second.
-    const double start_s = from_s + (to_s - from_s - span_s) * static_cast<double>(trials_.size()) / count;
+    // Combs are staggered, so that the work is spread over the second.
+    if (!trials_.empty() && !is_same_comb(trials_.back().guess, guess))
+      start_s = from_s + (to_s - from_s - span_s) * static_cast<double>(trials_.size()) / count;
     trials_.push_back({guess,
                        start_s + span_s / 2 - kMiddleS,
                        {corrected(centre, guess, {}), sky_, start_s, start_s + span_s},
@@ -56,11 +59,22 @@ double SearchRound::sums_of_guess(const SearchLimits& limits) {
          whole_vectors(Lattice::clocks_within(limits.clock_m));
 }
 
+// A comb scans one satellite at all its guesses before the next, so that the correlator can share the
+// spectra.
 void SearchRound::advance(hal::Correlator& correlator) {
-  for (Trial& trial : trials_) {
-    trial.scan.advance(correlator, trial.profiles);
-    // A bank takes its scans in order, and they may not end in order.
-    if (trial.scan.is_done() && limits_.velocities_m_s.empty()) judge(trial);
+  for (std::span<Trial> rest = trials_; !rest.empty();) {
+    std::size_t teeth = 1;
+    while (teeth < rest.size() && is_same_comb(rest[teeth - 1].guess, rest[teeth].guess)) ++teeth;
+    const std::span<Trial> comb = rest.first(teeth);
+    rest = rest.subspan(teeth);
+    const std::int64_t end_sample = correlator.end_sample();
+    for (std::size_t s = 0; s < sky_.size(); ++s) {
+      for (Trial& trial : comb) trial.scan.advance_satellite(s, end_sample, correlator, trial.profiles);
+    }
+    for (Trial& trial : comb) {
+      // A bank takes its scans in order, and they may not end in order.
+      if (trial.scan.is_done() && limits_.velocities_m_s.empty()) judge(trial);
+    }
   }
 }
 

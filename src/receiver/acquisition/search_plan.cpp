@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gnss/signal.h"
+#include "hal/shared_spectrum.h"
 
 namespace canopy::device {
 namespace {
@@ -19,6 +20,10 @@ constexpr std::size_t kMostDecks = 4;
 // For each satellite: in a whole quick round, and in one of its guesses.
 constexpr int kQuickBlocks = 300;
 constexpr int kMostQuickBlocks = 20;
+// The steps in a kilohertz. The last is a short one.
+constexpr int kCombs = (hal::kBinHz + kGuessStepHz - 1) / kGuessStepHz;
+// A comb that reaches further than this is dealt in two parts, so that the likelier teeth can come first.
+constexpr int kWholeCombHz = 3 * hal::kBinHz;
 
 int steps_within(double limit_hz) {
   return static_cast<int>(std::clamp(std::ceil(2 * limit_hz / kGuessStepHz - 0.1), 1.0, double{kMostSteps}));
@@ -28,7 +33,21 @@ Guess guess_at(int step, int steps, int edge_ms) {
   return {(2 * step - steps + 1) * kGuessStepHz / 2, edge_ms};
 }
 
+// Those of the guesses whole kilohertz from `guess` that lie between two frequencies.
+std::vector<Guess> comb_of(Guess guess, int least_hz, int most_hz) {
+  std::vector<Guess> teeth;
+  for (guess.oscillator_hz -= (guess.oscillator_hz - least_hz) / hal::kBinHz * hal::kBinHz;
+       guess.oscillator_hz <= most_hz; guess.oscillator_hz += hal::kBinHz)
+    teeth.push_back(guess);
+  return teeth;
+}
+
 }  // namespace
+
+bool is_same_comb(const Guess& a, const Guess& b) {
+  return a.edge_ms == b.edge_ms && a.is_tuners == b.is_tuners && a.oscillator_hz != b.oscillator_hz &&
+         (a.oscillator_hz - b.oscillator_hz) % hal::kBinHz == 0;
+}
 
 bool SearchPlanner::is_too_wide_for_deep(double limit_hz) { return steps_within(limit_hz) > kMostQuickSteps; }
 
@@ -42,7 +61,11 @@ SearchPlan SearchPlanner::quick(double limit_hz) {
   const int first = std::clamp((steps - count) / 2 + strides * kStride, 0, steps - count);
   const auto edge_ms = static_cast<int>(random_() % kBitMs) - kBitMs / 2;
   SearchPlan plan{{}, std::clamp(kQuickBlocks / count, 1, kMostQuickBlocks), true};
-  for (int step = first; step < first + count; ++step) plan.guesses.push_back(guess_at(step, steps, edge_ms));
+  const int most_hz = guess_at(first + count - 1, steps, 0).oscillator_hz + kGuessStepHz / 2;
+  for (int step = first; step < first + std::min(count, kCombs); ++step) {
+    const Guess lowest = guess_at(step, steps, edge_ms);
+    std::ranges::copy(comb_of(lowest, lowest.oscillator_hz, most_hz), std::back_inserter(plan.guesses));
+  }
   return plan;
 }
 
@@ -72,13 +95,28 @@ SearchPlan SearchPlanner::bank(double limit_hz) {
 // The error is the sum of several, so its density falls about linearly towards the limit. Searchers that do
 // not coordinate find it soonest if each draws by the root of that density.
 std::vector<Guess> SearchPlanner::shuffled(double limit_hz) {
-  std::multimap<double, Guess, std::greater<>> order;
-  for (const Guess& guess : every_guess(limit_hz, static_cast<int>(random_() % (kBitMs / 2)))) {
-    const double density = 1 - std::abs(guess.oscillator_hz) / (limit_hz + 2 * kGuessStepHz);
-    order.emplace(std::exponential_distribution<>(std::sqrt(density))(random_), guess);
+  const int most_hz = (guesses_within(limit_hz) / 2 + 1) * kGuessStepHz / 2 - kGuessStepHz / 4;
+  const auto is_inner = [&](const Guess& tooth) {
+    return most_hz < kWholeCombHz || 2 * std::abs(tooth.oscillator_hz) < most_hz;
+  };
+  std::multimap<double, std::vector<Guess>, std::greater<>> order;
+  const auto add = [&](std::span<const Guess> teeth) {
+    double density = 0;
+    for (const Guess& tooth : teeth)
+      density += 1 - std::abs(tooth.oscillator_hz) / (limit_hz + 2 * kGuessStepHz);
+    if (teeth.empty()) return;
+    const double rate = std::sqrt(density / static_cast<double>(teeth.size()));
+    order.emplace(std::exponential_distribution<>(rate)(random_), std::vector(teeth.begin(), teeth.end()));
+  };
+  const auto edge_ms = static_cast<int>(random_() % (kBitMs / 2));
+  for (const Guess& guess : every_guess(std::min(limit_hz, hal::kBinHz / 2.0), edge_ms)) {
+    std::vector<Guess> teeth = comb_of(guess, -most_hz, most_hz);
+    const auto outer = std::stable_partition(teeth.begin(), teeth.end(), is_inner);
+    add({teeth.begin(), outer});
+    add({outer, teeth.end()});
   }
-  std::vector<Guess> guesses(order.size());
-  std::ranges::transform(order, guesses.begin(), [](const auto& each) { return each.second; });
+  std::vector<Guess> guesses;
+  for (const auto& [draw, teeth] : order) guesses.insert(guesses.end(), teeth.begin(), teeth.end());
   return guesses;
 }
 

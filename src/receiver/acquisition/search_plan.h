@@ -13,6 +13,9 @@ struct Guess {
   bool is_tuners = false;  // the tuner moves the carrier as much, and the clock's rate is right
 };
 
+// A *comb* is a run of guesses that are whole kilohertz apart. They can share the spectra of their blocks.
+bool is_same_comb(const Guess& a, const Guess& b);
+
 // A 20 ms sum loses 0.6 dB on average between guesses this far apart.
 inline constexpr int kGuessStepHz = 35;
 
@@ -36,7 +39,7 @@ class SearchPlanner {
   // `limit_hz` is the doubt in the centre's frequency. A range that is too wide for one quick round is swept
   // from its middle outwards.
   SearchPlan quick(double limit_hz);
-  // Guesses near the middle tend to be dealt first.
+  // Guesses near the middle tend to be dealt first. Like the quick round's, they come comb by comb.
   SearchPlan deep(double limit_hz, std::size_t guesses, int blocks = kWholeWindow);
   // Starts every pass anew.
   void reshuffle() { decks_.clear(); }

@@ -2,8 +2,6 @@
 
 #include "dsp/chip_filter.h"
 #include "dsp/code_replica.h"
-#include "dsp/kernels/fft.h"
-#include "dsp/kernels/float_kernels.h"
 #include "dsp/normalise.h"
 #include "dsp/tap_interpolator.h"
 
@@ -58,32 +56,6 @@ hal::BlockGrid GpsCorrelator::correlate(const hal::Replica& replica) {
                  code.peak_share_of_noise());
   }
   return grid;
-}
-
-void GpsCorrelator::scan(const hal::Replica& replica, hal::LagProfile& sum) {
-  const CodeReplica& code = CodeReplica::of(replica.prn);
-  folder_.begin_block(replica);
-  lags_.re.fill(0);
-  lags_.im.fill(0);
-  CodeFolder::Coverage block;
-  for (int quarter = 0; quarter < hal::kQuarters; ++quarter) {
-    const CodeFolder::Coverage coverage = folder_.fold_quarter(quarter);
-    if (coverage.samples == 0) continue;
-    accumulate(folder_.signal(), lags_);
-    block.samples += coverage.samples;
-    block.centre += coverage.samples * coverage.centre;
-  }
-  if (block.samples == 0) return;
-  fft(lags_, spectrum_);
-  fill_advance(code_advance(replica, block.centre / block.samples), lags_);
-  multiply(spectrum_, lags_);
-  multiply(spectrum_, code.conjugate_spectrum());
-  fft(spectrum_, lags_);
-
-  const PowerSummary power = summarise_power(lags_);
-  if (power.mean <= 0) return;
-  const float fill = static_cast<float>(block.samples) / hal::kSamplesPerBlock;
-  add_power(lags_, fill / noise_without_peak(power.mean, power.peak, code.peak_share_of_lags()), -fill, sum);
 }
 
 }  // namespace canopy::dsp

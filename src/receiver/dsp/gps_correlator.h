@@ -13,12 +13,9 @@ class GpsCorrelator {
   // Views of the source's frames are kept from block to block. Call this before they may have lapsed.
   void forget_frames() { folder_.forget_frames(); }
   hal::BlockGrid correlate(const hal::Replica& replica);
-  void scan(const hal::Replica& replica, hal::LagProfile& sum);
 
  private:
   CodeFolder folder_;
-  FloatFrame lags_;
-  FloatFrame spectrum_;
 };
 
 }  // namespace canopy::dsp

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dsp/code_scanner.h"
 #include "dsp/conditioning/decimator.h"
 #include "dsp/conditioning/jammer_filter.h"
 #include "dsp/conditioning/resampler.h"
@@ -34,6 +35,7 @@ struct SampleCorrelator::Stages {
         scan_frames(clean),
         gps_blocks(narrow(block_frames)),
         gps_scans(narrow(scan_frames)),
+        scanner(narrow(scan_frames)),
         pilots(clean, capabilities.band, codes) {}
 
   hal::SampleSource& narrow(Decimator& decimator) {
@@ -90,6 +92,7 @@ struct SampleCorrelator::Stages {
   Decimator scan_frames;
   GpsCorrelator gps_blocks;
   GpsCorrelator gps_scans;
+  CodeScanner scanner;
   PilotCorrelator pilots;
 };
 
@@ -100,7 +103,10 @@ SampleCorrelator::~SampleCorrelator() = default;
 
 hal::Capabilities SampleCorrelator::capabilities() const { return stages_->capabilities; }
 
-std::int64_t SampleCorrelator::end_sample() { return stages_->clean.end_frame() * kFrame; }
+std::int64_t SampleCorrelator::end_sample() {
+  stages_->scanner.forget_spectra();
+  return stages_->clean.end_frame() * kFrame;
+}
 
 // A few frames are kept at each end, for the resampler's filter and a pilot's block that is moved back.
 void SampleCorrelator::allow_sleep(const hal::SleepPlan& samples) {
@@ -132,8 +138,7 @@ void SampleCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProf
   stages_->validate(replicas);
   if (std::ranges::any_of(replicas, has_pilot))
     throw std::invalid_argument("a pilot is scanned with scan_shifts");
-  stages_->gps_scans.forget_frames();
-  for (const hal::Replica& replica : replicas) stages_->gps_scans.scan(replica, sum);
+  stages_->scanner.scan(replicas, sum);
 }
 
 void SampleCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {

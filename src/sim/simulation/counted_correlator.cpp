@@ -1,6 +1,9 @@
 #include "simulation/counted_correlator.h"
 
+#include <algorithm>
+
 #include "base/work.h"
+#include "hal/shared_spectrum.h"
 
 namespace canopy::simulation {
 namespace {
@@ -8,7 +11,8 @@ namespace {
 // For one block of one satellite, with its share of the samples' conditioning and of the reading of its
 // result. They are about twice what dsp_bench measures, because a daemon's caches are cold.
 constexpr double kBlockUs = 5.5;
-constexpr double kScanUs = 15;
+constexpr double kScanUs = 7;
+constexpr double kSharedScanUs = 3;  // of a block whose spectrum the last scan has made
 // The same for each shift of a pilot's code.
 constexpr double kShiftUs = 0.08;
 constexpr double kScanShiftUs = 70;
@@ -22,6 +26,7 @@ void CountedCorrelator::begin(double each_us, std::size_t items) {
 
 std::int64_t CountedCorrelator::end_sample() {
   catch_up_();
+  spectra_.clear();
   return inner_.end_sample();
 }
 
@@ -37,7 +42,11 @@ void CountedCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, i
 }
 
 void CountedCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
-  begin(kScanUs, replicas.size());
+  const bool shares = !replicas.empty() && std::ranges::any_of(spectra_, [&](const hal::Replica& made) {
+    return hal::bins_apart(made, replicas.front()).has_value();
+  });
+  if (!shares) spectra_.assign(replicas.begin(), replicas.end());
+  begin(shares ? kSharedScanUs : kScanUs, replicas.size());
   inner_.scan(replicas, sum);
 }
 

@@ -27,6 +27,7 @@ class CountedCorrelator final : public hal::Correlator {
 
   hal::Correlator& inner_;
   std::function<void()> catch_up_;
+  std::vector<hal::Replica> spectra_;  // the blocks whose spectra a real correlator would still hold
 };
 
 }  // namespace canopy::simulation

@@ -8,9 +8,9 @@ namespace canopy::dsp {
 // Frame m covers the same millisecond as the source's, with no delay. An old frame is filtered again.
 class Decimator final : public hal::SampleSource {
  public:
-  // A search reads all of a step's frames once for each guess and satellite. An epoch's first step is 280 ms
-  // long, and a ring that held less would filter them again each time.
-  static constexpr int kRingFrames = 320;
+  // A search reads all of a step's frames once for each guess and satellite. The step of a device that is
+  // late covers all that its source holds, and a ring that held less would filter them again each time.
+  static constexpr int kRingFrames = kHeldFrames + 2 * hal::kMsPerBlock;
 
   // The source's frames have kWideFrame samples. A view lasts for only `frames` more.
   explicit Decimator(hal::SampleSource& source, int frames = kRingFrames)

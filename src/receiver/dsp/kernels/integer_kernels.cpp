@@ -112,14 +112,6 @@ void autocorrelate(const Folded& signal, float* lags) {
   for (int k = 0; k < kNoiseLags; ++k) lags[k] = total(hn::Add(re[k], im[k]));
 }
 
-void accumulate_plane(const std::int16_t* plane, float* sum) {
-  const Floats d;
-  for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
-    const auto value = hn::ConvertTo(d, hn::PromoteTo(Ints(), hn::Load(HalfShorts(), plane + n)));
-    hn::Store(hn::Add(hn::Load(d, sum + n), value), d, sum + n);
-  }
-}
-
 void round_plane(const float* plane, std::int16_t* out) {
   const Floats d;
   for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
@@ -138,7 +130,6 @@ HWY_EXPORT(fold);
 HWY_EXPORT(wipe);
 HWY_EXPORT(correlate_taps);
 HWY_EXPORT(autocorrelate);
-HWY_EXPORT(accumulate_plane);
 HWY_EXPORT(round_plane);
 
 void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
@@ -160,11 +151,6 @@ std::array<float, kNoiseLags> autocorrelate(const Folded& signal) {
   std::array<float, kNoiseLags> lags{};
   HWY_DYNAMIC_DISPATCH(autocorrelate)(signal, lags.data());
   return lags;
-}
-
-void accumulate(const Folded& signal, FloatFrame& sum) {
-  HWY_DYNAMIC_DISPATCH(accumulate_plane)(signal.re.data(), sum.re.data());
-  HWY_DYNAMIC_DISPATCH(accumulate_plane)(signal.im.data(), sum.im.data());
 }
 
 void to_carrier(const FloatFrame& phasors, Carrier& out) {

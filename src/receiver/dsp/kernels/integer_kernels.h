@@ -42,8 +42,6 @@ FoldedSums correlate_taps(const Folded& signal,
 // Element k is the real part of the sum of signal[n] * conj(signal[n + k]).
 std::array<float, kNoiseLags> autocorrelate(const Folded& signal);
 
-void accumulate(const Folded& signal, FloatFrame& sum);
-
 // Rounds each value times kCarrierScale.
 void to_carrier(const FloatFrame& phasors, Carrier& out);
 

@@ -1,0 +1,48 @@
+// The inner loops of a scan over all lags of a GPS code, on 16-bit integers, with the vector width chosen at
+// run time.
+#pragma once
+
+#include "dsp/kernels/float_kernels.h"
+
+namespace canopy::dsp {
+
+// Only samples that are near full scale, and add up in phase, can overflow a fold at this scale.
+inline constexpr int kBlockPhasorScale = 16;
+// A factor of one, in a product of fractions.
+inline constexpr double kUnit = 32767;
+// The RMS of a code's spectrum, in such fractions. No correlation with it can overflow.
+inline constexpr double kCodeSpectrumRms = 0.15;
+inline constexpr int kMostBinShift = kChunk;
+
+using ShortFrame = Planes<std::int16_t>;
+// Each end has a copy of the other end beside it, so that a shifted read needs no wrap.
+using WrappedFrame = Planes<std::int16_t, kFrame + 2 * kMostBinShift>;
+
+struct BlockTerm {
+  const hal::Sample* frame = nullptr;
+  int cos = 0;  // times kBlockPhasorScale
+  int sin = 0;
+};
+
+// out[n] = the sum of frame[n] * (cos - i sin), for n in [from, to). Both are multiples of kChunk. Returns
+// the energy of those values.
+float fold_block(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to, ShortFrame& out);
+
+// out[n] = phasor(n * step_cycles), in fractions, and a hundredth short so that rounding cannot overflow.
+void fill_carrier(double step_cycles, ShortFrame& out);
+
+// The Fourier transform of folded[n] * carrier[n], scaled by the fold's `energy` to the level that
+// correlate_lags() needs. It uses `folded` as working space.
+void fill_spectrum(ShortFrame& folded, float energy, const ShortFrame& carrier, WrappedFrame& spectrum);
+
+// `lags` becomes an eighth of the Fourier transform of spectrum[k + bins] * code[k] * advance[k]. Returns its
+// mean power.
+float correlate_lags(const WrappedFrame& spectrum, int bins, const ShortFrame& code,
+                     const ShortFrame& advance, ShortFrame& work, WrappedFrame& lags);
+
+// sum[n] += scale * |lags[n + first]|^2 + offset, round the frame. Returns the highest of those powers,
+// unscaled.
+float add_lag_powers(const WrappedFrame& lags, int first, float scale, float offset,
+                     std::span<float, kFrame> sum);
+
+}  // namespace canopy::dsp
