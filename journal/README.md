@@ -103,6 +103,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A pulse on late links](position/late-links.md)
 - [Remembering a proven shape](position/proven-shape.md)
 - [A fallback that an app can use](position/sound-bound.md)
+- [A sound bound that rests only on its own premise](position/sound-premise.md)
+- [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)
 - [A pool is not one room](position/rooms.md)
@@ -116,6 +118,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 ## The link, the daemon and the source
 
 - [Direct sharing, against relayed sums and all-to-all](system/sharing.md)
+- [Where the time goes](system/where-the-time-goes.md)
 - [Peers and the byte budget](system/peer-link.md)
 - [Multicast](system/multicast.md)
 - [Half again as many peers, by smaller messages](system/smaller-messages.md)
@@ -158,6 +161,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 ## The simulator and the checks
 
 - [The baseline](testing/baseline.md)
+- [A ledger of lost seconds](testing/ledger-of-lost-seconds.md)
 - [The world as a function of a key](testing/world-as-a-function.md)
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
