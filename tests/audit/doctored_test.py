@@ -19,6 +19,7 @@ from unittest import mock
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 import audit_promises  # noqa: E402
 from audit import claims, clients, faults, geodesy, outputs, provenance, records, witness  # noqa: E402
+from audit import nmea  # noqa: E402
 from audit.documents import status_names  # noqa: E402
 from audit.status import public_bound_m  # noqa: E402
 from audit.verdict import Verdict  # noqa: E402
@@ -275,6 +276,15 @@ class Doctored(unittest.TestCase):
             ("nmea_tells_of_a_pause", pause_unseen),
             ("stalled_reader_is_dropped", lambda: self.deaf["lines"].append(self.socket["lines"][10])),
         )
+
+    def test_an_undated_sentence_tells_of_a_pause_only_if_it_is_invalid_and_comes_during_it(self):
+        self.add_event({"kind": "pause", "at_s": 20.5, "for_s": 4})
+        fix, undated = "$GNGGA,080002.00,4736.0,N,12220.4,W,1,", "$GNGGA,000000.00,,,,,0,"
+        for read_s, sentence, tells in (22, undated, True), (25, undated, False), (22, fix, False):
+            verdict = Verdict()
+            lines = [(20.2, fix), (read_s, sentence), (26, fix)]
+            nmea.check_pauses(self.records, {"device": self.sound, "lines": lines}, verdict)
+            self.assertEqual(set(verdict.broken), set() if tells else {"nmea_tells_of_a_pause"}, read_s)
 
     def test_wrong_time_excuses_only_what_precedes_the_first_fix(self):
         self.lines.insert(0, self.line_at(self.killed, 12) | {"device": self.sound})

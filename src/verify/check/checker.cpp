@@ -85,11 +85,11 @@ class Checker::State {
       std::erase_if(event.devices, [&](DeviceId device) { return !devices_.contains(device); });
     }
     require_all_truth();
+    provenance_.finish(summary_);
     // They have served, and a summary must stay small.
     summary_.run.silences.clear();
     summary_.run.stays.clear();
     summary_.run.lag_ns.clear();
-    provenance_.finish(summary_);
     return std::move(summary_);
   }
 

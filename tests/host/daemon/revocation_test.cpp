@@ -6,6 +6,7 @@
 
 #include "daemon/keys/succession.h"
 #include "keys_fixture.h"
+#include "support/expected_failure.h"
 
 namespace canopy::daemon {
 namespace {
@@ -378,20 +379,20 @@ class Simulation {
   }
 
   // Beside any other list, a device's spare copy is of an earlier one.
-  static bool is_self_contained(const link::Membership& list) {
-    return !list.generations.front().is_lost && list.disputed.empty();
-  }
+  static bool is_self_contained(const link::Membership& list) { return !list.generations.front().is_lost; }
 
   // Whether the device takes it. One that was in order is not left without keys until the list's roll.
   bool give(Device& device, const Edition& edition, bool with_key_file) {
     const bool was_in_order = !device.watcher->is_list_old() &&
                               has_keys_at(device.watcher->keyring(), now_) &&
                               is_self_contained(device.list) && device.has_spare_files;
+    const bool was_disputed = !device.list.disputed.empty();
     put(device, edition, with_key_file);
     const bool is_restarted = chance(2);
     const bool is_taken = is_restarted ? restart(device) : reread(device);
     if (is_taken && was_in_order && with_key_file && !has_wrong_clocks_) {
       EXPECT_TRUE(has_keys_at(device.watcher->keyring(), now_));
+      reached_["a list follows a disputed one"] += was_disputed ? 1 : 0;
       reached_["a restart while the key in force is lost"] +=
           is_restarted && device.list.generations.front().is_lost ? 1 : 0;
     }
@@ -626,6 +627,25 @@ TEST(Revocation, IsFinalAndListsKeepOneOrderInAnyHistory) {
                            "a new key has forgotten a revocation", "a rival key is refused",
                            "a list has forgotten a roll", "an id has had two roles", "a roll is disputed"})
     EXPECT_GT(reached[rare], 0) << rare;
+}
+
+// Returns how often a device that was in order took a list after one that disputes a generation. Few
+// histories come to that, and none of the first sixteen.
+int lists_after_a_dispute(std::uint64_t history, int steps) {
+  Reached reached;
+  Simulation simulation(history, reached);
+  for (int step = 0; step < steps; ++step) simulation.step();
+  return reached["a list follows a disputed one"];
+}
+
+TEST(Revocation, ADeviceWithADisputedListKeepsItsKeys) {
+  for (const std::uint64_t history : {218, 242, 510, 634})
+    EXPECT_GT(lists_after_a_dispute(history, 99), 0) << history;
+}
+
+// It then takes a thief's list, and the operator recovers from an old backup.
+TEST(Revocation, OpenADeviceWithADisputedListKeepsItsKeysThroughATheftAndARestore) {
+  testing::expect_failure("has_keys_at", [] { EXPECT_GT(lists_after_a_dispute(450, 61), 0); });
 }
 
 }  // namespace

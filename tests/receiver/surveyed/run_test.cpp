@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/statistics.h"
+#include "support/seeds.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 #include "world/envelope.h"
@@ -52,6 +53,22 @@ TEST(AllClear, NarrowsTheBoundsWhichAllowForAnyStormHalfAMinuteAfterItsReceiverD
       EXPECT_NEAR(with.median_of(figure, 46, 50) / without->median_of(figure, 46, 50), 1, 0.07);
     }
   }
+}
+
+// The noise of one run moves the bounds of four seconds by over 5%.
+TEST(AllClear, LeavesNoNarrowerBoundInTheFirstSecondsAfterItsLastStatementEnds) {
+  const testing::Figures apart = testing::over_seeds(1, [](int seed) {
+    const std::string scenario = kGroup + fmt::format("seed = {}\nduration_s = 50\n", seed);
+    const Checked with(scenario + "bulletin = {reach = 1, all_clear = true, until_s = 16}");
+    const Checked unwarned(scenario + "bulletin.all_clear = true");
+    EXPECT_EQ(with.tally.breaches() + unwarned.tally.breaches(), 0U);
+    double most = 0;
+    for (const auto figure : {&check::Second::bound_h_m, &check::Second::bound_v_m})
+      most =
+          std::max(most, std::abs(with.median_of(figure, 46, 50) / unwarned.median_of(figure, 46, 50) - 1));
+    return most;
+  });
+  testing::expect_at_most(apart, {.mean = 0.05, .each = 0.15});
 }
 
 TEST(AllClear, AMeasuredStormIsTakenOutOfTheFixesAndNamesTheirBounds) {

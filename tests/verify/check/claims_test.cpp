@@ -179,6 +179,18 @@ TEST(Claims, ReflectionsAtAFewPeersCountAgainstTheWrongPeers) {
             Outcome::kFalse);
 }
 
+// The one has ten neighbours, whose datagrams also wait for a crowd that is out of its reach.
+TEST(Claims, AMovedSignalHasAsManyWitnessesAsTheEnvelopeCounts) {
+  const world::World world(world::parse_scenario(R"(
+    link = {range_m = 100, delay_ms = [50, 300], air_mbit_s = 0.6}
+    venue = [{name = "one", devices = 1, radius_m = 2, floors = 1, churn_per_min = 0},
+             {name = "ten", devices = 10, radius_m = 2, floors = 1, east_m = 70, churn_per_min = 0},
+             {name = "crowd", devices = 40, radius_m = 2, floors = 1, east_m = 140, churn_per_min = 0}]
+    event = [{kind = "liar", venue = "one", at_s = 60, for_s = 10, share = 1, offset_m = 100}])"));
+  EXPECT_EQ(of_limit(world, 1, kBefore, Quantity::kWitnesses, 9.9), Outcome::kTrue);
+  EXPECT_EQ(of_limit(world, 1, kDuring, Quantity::kWitnesses, 9.9), Outcome::kFalse);
+}
+
 TEST(Claims, ALowerLimitTripsToo) {
   const world::World world = world_with(kLiar);
   const auto at_least = [&](double least) {

@@ -134,6 +134,22 @@ TEST_F(Machines, OneThatIsNamedAsEmptiedOwesItsLogOnlyFromItsReturn) {
   EXPECT_THAT(conclude(all, {}, failed).tally.broken, ElementsAre(Key(promise::kLogged)));
 }
 
+TEST_F(Machines, OneThatWasEmptiedExcusesTheGridsOfItsOwnDevicesAlone) {
+  // The others use device 1's grids. It has left before its machine comes back, or was never on any.
+  MadeRun emptied = run.share(1, 3);
+  const Epoch end = emptied.devices[1].truth.back().epoch + 1;
+  emptied.info.down = {{kStart, end}};
+  emptied.devices.erase(1);
+  const auto broken = [&] {
+    std::vector<Summary> all = summaries();
+    all[1] = through_file(emptied);
+    return conclude(all, {}, {.hindered = {}, .emptied = {1}}).tally.broken;
+  };
+  EXPECT_THAT(broken(), ElementsAre(Key(promise::kLogged)));
+  emptied.info.stays = {{.device = 1, .first_s = 0, .end_s = end - kStart}};
+  EXPECT_THAT(broken(), ::testing::IsEmpty());
+}
+
 TEST_F(Machines, GiveFiguresOutsideFaultsAndOfThoseThatDidNotFail) {
   run.add_venue("crowd", 11, 12);
   for (DeviceId id = 11; id < 23; ++id) {

@@ -189,6 +189,19 @@ TEST(UnheardTwins, AreSoundAndGiveTheMisledDeviceTheSameInputs) {
   }
 }
 
+// Sound riders at 80 and 95 m/s have the inputs of the eleven whom a liar moves in a short tunnel.
+using FastTwin = ::testing::TestWithParam<std::string>;
+
+TEST_P(FastTwin, IsSoundAndGivesAMisledDeviceTheSameInputs) {
+  const World faulty(load("regressions/liars/" + GetParam()));
+  EXPECT_THAT(objections(faulty, World(load("twins/" + GetParam())), false, 1), ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sweep, FastTwin,
+                         ::testing::Values("ten_under_a_liar_meet_a_larger_crowd",
+                                           "ten_under_a_liar_by_beacons"),
+                         [](const auto& name) { return name.param; });
+
 TEST(SoloTwin, IsSoundAndGivesTheMisledDeviceTheSameInputs) {
   EXPECT_THAT(objections(World(load("twins/solo_under_a_liar")), World(load("twins/solo_rider")), true, 12),
               ::testing::IsEmpty());

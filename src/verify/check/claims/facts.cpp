@@ -257,7 +257,10 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
     case Quantity::kHiddenNeighbours:
       return hidden_neighbours(limit, time_s);
     case Quantity::kWitnesses:
-      return world::count_prompt_witnesses(world_, device_, time_s);
+      // Witnesses decide whether the envelope covers a moved signal, so there the claim must hold by its
+      // count.
+      return world::sound(device_, time_s) ? world::count_prompt_witnesses(world_, device_, time_s)
+                                           : world::count_witnesses(world_, device_, time_s);
     case Quantity::kReflectedSatellites:
       return reflected_satellites(limit, time_s);
     case Quantity::kIonosphereErrorM:

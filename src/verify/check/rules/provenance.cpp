@@ -232,16 +232,18 @@ void Provenance::finish(Summary& summary) {
     }
     if (shared) summary.logged[device] = evidence(sender);
   }
+  // A machine that came back emptied has no record of its devices that had left by then. It names them, so
+  // that its loss excuses their grids and no other sender's.
+  if (shared && !run_.logs_lag && !run_.down.empty() && run_.down.front().from <= run_.start_epoch) {
+    for (const auto& stay : run_.stays) summary.logged.try_emplace(stay.device);
+  }
 }
 
 void verify_across_machines(std::span<const Summary> machines, const FailedMachines& failed, Tally& tally) {
   std::unordered_map<DeviceId, std::pair<const SenderLog*, Epoch>>
       logs;  // with the epoch before which it is lost
-  // An emptied machine knows nothing of its devices that had left before it came back.
-  Epoch last_emptied = 0;
   for (const Summary& machine : machines) {
     const Epoch lost_before = logs_lost_before(machine, failed);
-    last_emptied = std::max(last_emptied, lost_before);
     for (const auto& [device, log] : machine.logged) {
       if (!logs.try_emplace(device, &log, lost_before).second)
         throw InputError(fmt::format("device {} is on two machines", device));
@@ -254,7 +256,7 @@ void verify_across_machines(std::span<const Summary> machines, const FailedMachi
     const std::string name = fmt::format("machine {}", machine.run.host_index);
     for (const auto& [sender, parts] : machine.used) {
       const auto found = logs.find(sender);
-      const auto [log, lost_before] = found == logs.end() ? std::pair(&unknown, last_emptied) : found->second;
+      const auto [log, lost_before] = found == logs.end() ? std::pair(&unknown, Epoch{0}) : found->second;
       for (const auto& [part, used] : parts) {
         verify_part(sender, part, used, *log, lost_before, name, tally);
       }
