@@ -137,7 +137,9 @@ link::Message Publisher::durable_message() {
   (is_provisional_ ? message.provisional_grid : message.grid) = writer_.durable();
   // Only the log marks a provisional grid by its part. A message has a section for it.
   if (message.provisional_grid) message.provisional_grid->part = hal::kFirstPart;
-  message.report = context_.neighbourhood.make_report(now());
+  const LocalNs present = now();
+  message.report = context_.neighbourhood.make_report(present);
+  message.calm = context_.neighbourhood.make_calm(present);
   message.datum = context_.neighbourhood.make_datum();
   message.requests.predictions = context_.navigator.records().needs_predictions();
   message.requests.searches = context_.navigator.has_new_find();

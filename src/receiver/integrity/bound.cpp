@@ -10,14 +10,23 @@ SeparationInput question_for(const Source& source, const Margin& margin, const E
           margin.allowance, source.earlier,        margin.wrong.share / margin.wrong.chance};
 }
 
-// The vehicle may be a lift, so its reach counts upwards too.
-ProtectionLevels ride_levels(const Source& source, double Margin::*reach_m, const Evidence& evidence) {
+// The vehicle may be a lift, so its reach counts upwards too. No accelerometer is taken to feel one. Gentle
+// rides are more common than the worst abrupt one, so a calm reach needs more deviations beside it.
+ProtectionLevels ride_levels(const Source& source, double Margin::*reach_m, double Margin::*calm_m,
+                             const Evidence& evidence) {
   ProtectionLevels levels{{0, Threat::kRide}, {0, Threat::kRide}};
   for (const Margin& margin : source.margins) {
-    if (const auto beside = levels_beside_ride(source.ranges, question_for(source, margin, evidence))) {
-      levels.horizontal.cover({margin.*reach_m + beside->horizontal.metres, Threat::kRide});
-      levels.vertical.cover({margin.*reach_m + beside->vertical.metres, Threat::kRide});
+    SeparationInput question = question_for(source, margin, evidence);
+    const std::optional<ProtectionLevels> beside = levels_beside_ride(source.ranges, question);
+    if (!beside) continue;
+    double horizontal_m = margin.*reach_m + beside->horizontal.metres;
+    if (margin.*calm_m < margin.*reach_m) {
+      question.risk_factor *= kGentleRide.risk_factor();
+      if (const auto gentle = levels_beside_ride(source.ranges, question))
+        horizontal_m = std::min(horizontal_m, margin.*calm_m + gentle->horizontal.metres);
     }
+    levels.horizontal.cover({horizontal_m, Threat::kRide});
+    levels.vertical.cover({margin.*reach_m + beside->vertical.metres, Threat::kRide});
   }
   return levels;
 }
@@ -33,7 +42,7 @@ void name_for_geometry(const Source& source, ProtectionLevel& horizontal) {
 ProtectionLevels bound_whole(const Source& source, const Views& views, const Evidence& evidence) {
   ProtectionLevels levels = separate(views, question_for(source, source.margins.front(), evidence)).levels;
   name_for_geometry(source, levels.horizontal);
-  levels.cover(ride_levels(source, &Margin::ride_m, evidence));
+  levels.cover(ride_levels(source, &Margin::ride_m, &Margin::calm_ride_m, evidence));
   return levels;
 }
 
@@ -53,7 +62,7 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
   if (!evidence.pool || !all.is_bounded()) return {all, evidence.fix_m, all};
   const Source& pool = *evidence.pool;
   Separation worst{all};
-  worst.levels.cover(ride_levels(pool, &Margin::suspects_ride_m, evidence));
+  worst.levels.cover(ride_levels(pool, &Margin::suspects_ride_m, &Margin::calm_suspects_ride_m, evidence));
   for (const Margin& margin : pool.margins) {
     suspects.peers = std::max(suspects.peers, margin.wrong.count);
     if (!CANOPY_SAFEGUARD(allow_for_wrong_peers, suspects.peers != 0 || suspects.self)) continue;

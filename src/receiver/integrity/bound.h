@@ -13,6 +13,9 @@ struct Margin {
   Allowance allowance{};
   double ride_m = 0;           // how far a ride can have taken the device unseen
   double suspects_ride_m = 0;  // the same without the signals that may be a repeater's
+  // Those two reaches on the level, by calm accelerometers. A gentle ride can attain them.
+  double calm_ride_m = kUnbounded;
+  double calm_suspects_ride_m = kUnbounded;
 };
 
 // The ranges of one sum of grids.

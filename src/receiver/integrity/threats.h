@@ -135,6 +135,24 @@ static_assert(
 
 constexpr const ThreatRow& row_of(Threat threat) { return kThreats[static_cast<std::size_t>(threat)]; }
 
+// Calm accelerometers exclude the worst ride, but a gentle one can attain the reach that they leave. A level
+// that rests on them spends the risk of `ride` on these two events instead.
+struct GentleRide {
+  // A gentle ride is under way that the layout has not yet followed: for a second in every three hours.
+  double prior = 1e-4;
+  double risk = 0.9 * row_of(Threat::kRide).risk;
+  // A ride has begun or ended within the last ten seconds, and accelerometers err by enough to hide it.
+  double hidden_prior = 1e-3;
+  double hidden_risk = 0.1 * row_of(Threat::kRide).risk;
+
+  // By which the risk that is left to the errors beside a ride shrinks. The worst ride may still happen too.
+  constexpr double risk_factor() const {
+    const ThreatRow& ride = row_of(Threat::kRide);
+    return risk / (prior + ride.prior) / (ride.risk / ride.prior);
+  }
+};
+inline constexpr GentleRide kGentleRide;
+
 // How many of the peers that are heard can be wrong, as a ladder of counts. A high count is rare, so the
 // errors beside it need fewer deviations for the same risk.
 struct WrongPeers {

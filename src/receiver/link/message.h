@@ -45,7 +45,8 @@ struct Message {
   std::optional<std::uint8_t> rangings{};
   // For guests: how far a ride can have taken the sender unseen by the window of its grid.
   std::optional<std::uint8_t> ride_reach_m{};
-  std::optional<Bytes> datum{};  // of the height in the report, with which it goes. It may be empty
+  std::optional<Bytes> datum{};        // of the height in the report, with which it goes. It may be empty
+  std::optional<std::uint8_t> calm{};  // for how long before the report the accelerometer has felt no jolt
 };
 
 struct Received {

@@ -428,7 +428,8 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
                            .report = message.report_for_guests,
                            .time_vote = message.time_vote,
                            .ride_reach_m = message.ride_reach_m,
-                           .datum = message.datum};
+                           .datum = message.datum,
+                           .calm = message.calm};
   state.desk.publish(encode_message(for_guests, stamp(now)), now);
   state.end.network.flush();
 }

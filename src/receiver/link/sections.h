@@ -21,6 +21,7 @@ enum class SectionType : std::uint32_t {
   kRideReach = 10,
   kDatum = 11,
   kThronged = 12,
+  kCalm = 13,
   // In bulk datagrams.
   kNoticeToOne = 16,
   kNoticeToAll = 17,

@@ -133,6 +133,9 @@ bool take_section(Message& message, const Section& section, std::uint32_t second
     case SectionType::kDatum:
       if (section.content.size() <= kMaxFieldBytes) message.datum = get_field(section.content);
       return false;
+    case SectionType::kCalm:
+      if (!section.content.empty()) message.calm = section.content.front();
+      return false;
     default:
       return false;
   }
@@ -199,6 +202,7 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   if (message.rangings) put_section(body, kRangings, {&*message.rangings, 1});
   if (message.grid && message.ride_reach_m) put_section(body, kRideReach, {&*message.ride_reach_m, 1});
   if (!message.report.empty() && message.datum) put_section(body, kDatum, within_limit(*message.datum));
+  if (!message.report.empty() && message.calm) put_section(body, kCalm, {&*message.calm, 1});
   return body;
 }
 

@@ -103,16 +103,20 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
     lever.of_offsets = true;
     return lever;
   };
-  const auto state = [&](const char* kind, std::size_t rung, Premise::Ride ride, double reach_m) {
+  const auto state = [&](const char* kind, std::size_t rung, Premise::Ride ride, double reach_m) -> auto& {
     const Premise premise{
         .own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
         .ride = ride,
         .wrong_peers = setting.wrong_peers.rungs[rung].count};
-    region(kind, setting.geometries[rung].allowance, reach_m, premise).peers = heard_peers(input);
+    hal::Region& lever = region(kind, setting.geometries[rung].allowance, reach_m, premise);
+    lever.peers = heard_peers(input);
+    return lever;
   };
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung)
     state("lever", rung, Premise::Ride::kNone, 0);
   state("ride", 0, Premise::Ride::kSome, setting.geometry().peers_ride_m);
+  if (const Geometry& geometry = setting.geometry(); geometry.calm_peers_ride_m < geometry.peers_ride_m)
+    state("calm_lever", 0, Premise::Ride::kSome, geometry.calm_peers_ride_m).vertical_m = hal::kNoLimit;
   if (setting.sound_geometry) {
     region("sound_lever", setting.sound_geometry->allowance, 0,
            {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kNone, .wrong_peers = 0});
@@ -148,7 +152,15 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
   state_pools(ride_reach_m(setting.own_ride, pool_ride_m(*sums.pool, setting), geometry),
               Premise::OwnSignal::kSound);
   if (verdict.bound.parts.by_peers.is_bounded())
-    state_pools(suspects_ride_m(*sums.pool, setting, 0), Premise::OwnSignal::kMoved);
+    state_pools(suspects_ride_m(*sums.pool, setting, 0, geometry), Premise::OwnSignal::kMoved);
+  // Unlike those, this reach is checked beside wrong peers too, since they may forge their calm.
+  if (const std::optional<Geometry> calm = if_calm(geometry)) {
+    state("calm_ride", way_m,
+          suspects_ride_m(*sums.pool, setting, 0, *calm) + integrity::horizontal_level_m(geometry.allowance),
+          {.own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
+           .ride = Premise::Ride::kSome,
+           .wrong_peers = setting.wrong_peers.rungs[0].count}) = places;
+  }
 }
 
 // The mean velocities of the two halves of the felt time differ by no more than any two velocities in it.

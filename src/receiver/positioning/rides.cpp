@@ -1,5 +1,7 @@
 #include "positioning/rides.h"
 
+#include "relative_nav/layout/steadiness.h"
+
 namespace canopy::device {
 namespace {
 
@@ -180,14 +182,23 @@ double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geom
   return std::max(std::min(own.reach_m, by_peers_m), geometry.peers_ride_m + own.apart_m);
 }
 
-double suspects_ride_m(const Sum& pool, const Setting& setting, std::size_t rung) {
+double suspects_ride_m(const Sum& pool, const Setting& setting, std::size_t rung, const Geometry& geometry) {
   const integrity::OwnDoubt& doubt = setting.doubt;
   const integrity::Suspects suspects{
       std::max(setting.wrong_peers.rungs[rung].count, doubt.is_open ? doubt.wrong_peers : 0), doubt.is_open};
-  const Geometry& geometry = setting.geometries[rung];
   OwnReach own = setting.own_ride;
   own.reach_m = std::max(own.reach_m, geometry.repeated_ride_m);
   return ride_reach_m(own, pool_ride_m(pool, setting, suspects), geometry);
+}
+
+std::optional<Geometry> if_calm(Geometry geometry) {
+  static_assert(integrity::kGentleRide.hidden_prior * relative_nav::kCalmPairsRisk <=
+                integrity::kGentleRide.hidden_risk);
+  if (!(geometry.calm_ride_m < geometry.ride_m || geometry.calm_peers_ride_m < geometry.peers_ride_m))
+    return std::nullopt;
+  geometry.ride_m = std::min(geometry.ride_m, geometry.calm_ride_m);
+  geometry.peers_ride_m = std::min(geometry.peers_ride_m, geometry.calm_peers_ride_m);
+  return geometry;
 }
 
 double signal_to_fix_s(const Sum& sum) {

@@ -27,7 +27,9 @@ double pool_ride_m(const Sum& pool, const Setting& setting, const integrity::Sus
 // The most that a ride adds to the way from the pool's signal to this device at the fix's instant.
 double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry);
 // The same without the signals that this rung of wrong peers, or a doubt of the own, lets be a repeater's.
-double suspects_ride_m(const Sum& pool, const Setting& setting, std::size_t rung);
+double suspects_ride_m(const Sum& pool, const Setting& setting, std::size_t rung, const Geometry& geometry);
+// The geometry with the reaches that calm accelerometers leave to a level ride, if any is shorter.
+std::optional<Geometry> if_calm(Geometry geometry);
 
 // From the mean time of a sum's signal to the fix's instant.
 double signal_to_fix_s(const Sum& sum);

@@ -144,6 +144,9 @@ struct GeometryError {
   double peers_ride_m = 0;
   // What becomes of Faults::own_ride_m if the own signal may be a repeater's. Zero if it may not.
   double repeated_ride_m = 0;
+  // What becomes of `ride_m` and `peers_ride_m` on the level, between devices whose accelerometers are calm.
+  double calm_ride_m = std::numeric_limits<double>::infinity();
+  double calm_peers_ride_m = std::numeric_limits<double>::infinity();
   GeometryCause cause = GeometryCause::kRanges;
   // The rotation's error, if the mirror image is ruled out so firmly that later epochs may rest
   // on that. Only the last of a ladder has it.
@@ -176,8 +179,11 @@ class Neighbourhood {
   Bytes make_report(LocalNs now);
   // What the height in that report counts from. Nothing without a barometer.
   std::optional<Bytes> make_datum() const;
+  // For how long before that report the accelerometer has been calm. `now` is the report's.
+  std::optional<std::uint8_t> make_calm(LocalNs now) const;
   // False if the report is malformed. Reports can be lost, late and out of order.
-  bool add_report(DeviceId from, ByteView report, LocalNs now, std::optional<ByteView> datum = ByteView());
+  bool add_report(DeviceId from, ByteView report, LocalNs now, std::optional<ByteView> datum = ByteView(),
+                  std::optional<std::uint8_t> calm = {});
 
   // Work that need not wait for the deadline. Called once a second, between two calls of solve().
   void prepare(LocalNs now);

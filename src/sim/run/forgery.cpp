@@ -169,6 +169,9 @@ link::Message forge(const Lie& lie, link::Message message) {
   if (!message.report.empty() && event.reports != Forgery::kHonest) {
     message.report = forge_report(lie, std::move(message.report));
   }
+  // Every forger says that it has felt nothing for as long as can be said.
+  if (lie.world.scenario().device.accelerometer)
+    message.calm = relative_nav::pack_calm({-relative_nav::Calm::kLongestNs, 0, 0}, 0);
   if (event.grids == Forgery::kNoise || event.grids == Forgery::kGarbage)
     fill_with_garbage(lie, message.shortlist);
   return message;

@@ -95,9 +95,11 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   std::optional<LayoutBound> by_layout;
   if (has_lever && tracker.fits() && !is_untested(tracker) && !effort.is_out_of_time())
     by_layout.emplace(whole);
-  const UnseenRide ride = has_lever ? unseen_ride(problem_of(weights, beside_a_ride(ladder, tracker)),
-                                                  estimates.if_repeated, link_range_m, effort)
-                                    : UnseenRide{};
+  const UnseenRide ride = has_lever
+                              ? unseen_ride(problem_of(weights, beside_a_ride(ladder, tracker)),
+                                            estimates.if_repeated, estimates.steadiness, link_range_m, effort)
+                              : UnseenRide{};
+  if (estimates.is_first && ride.calm.parted_m) estimates.steadiness.note(*ride.calm.parted_m);
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
   const double ride_m =
       has_lever
@@ -156,6 +158,8 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .ride_m = ride_m,
         .peers_ride_m = ride.by_signal_m,
         .repeated_ride_m = ride.repeated_m,
+        .calm_ride_m = ride.calm.by_fix_m,
+        .calm_peers_ride_m = ride.calm.by_signal_m,
         .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause,
         .proven_angle = estimates.wants_proof && by_layout && rung + 1 == ladder.size()
                             ? by_layout->proven_angle(longest)

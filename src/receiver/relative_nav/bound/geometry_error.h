@@ -3,6 +3,7 @@
 
 #include "relative_nav/bound/weights.h"
 #include "relative_nav/clocks/own_delay.h"
+#include "relative_nav/layout/steadiness.h"
 
 namespace canopy::relative_nav {
 
@@ -14,7 +15,10 @@ struct Estimates {
   const Survey& survey;
   double link_range_m;  // no device that is heard is further off
   bool wants_proof;     // of the shape, as GeometryError::proven_angle
-  IfRepeated if_repeated{};
+  IfRepeated if_repeated;
+  Steadiness& steadiness;
+  bool is_first;  // of the epoch's questions. It allows for all that can be wrong, so `steadiness` notes its
+                  // ties
 };
 
 // One error for each of `ladder`, whose members differ only in their rising counts of peers.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "hal/hardware.h"
+#include "relative_nav/measurements/calm.h"
 #include "relative_nav/measurements/datum.h"
 
 namespace canopy::relative_nav {
@@ -31,6 +32,7 @@ struct Report {
   bool foreign_timestamps = false;  // the sender's timestamps are not on its oscillator, whoever asks
   // Of the height. It is packed by itself, and an old daemon states none.
   std::optional<Datum> datum = Datum();
+  std::optional<Calm> calm{};  // packed by itself too
 };
 
 // The peer's reading minus this device's.

@@ -81,6 +81,7 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
     if (motion_gate_.trusts(sample))
       self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
   }
+  for (const hal::AccelerationSample& sample : readings.acceleration) calm_watch_.add(sample);
   for (const hal::BarometerSample& sample : readings.barometer) {
     if (!std::isfinite(sample.height_m)) continue;
     self.reading_m = sample.height_m;
@@ -190,6 +191,7 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
   if (report.at < node.last_reports.back()) return;
   if (report.at > node.last_reports.front()) {
     node.track.add(report.at, report.velocity_m_s, 1);
+    node.calm = report.calm;
     node.reading_m = report.height_m;
     node.reading_at = report.at;
     node.datum = report.height_m ? report.datum : std::nullopt;
@@ -224,7 +226,15 @@ Report Survey::take_report(LocalNs now) {
   return report;
 }
 
+// Where samples are dated by their arrival, a reading may be dated early by their delay.
+std::optional<Calm> Survey::own_calm() const {
+  std::optional<Calm> calm = calm_watch_.calm(nodes_[kSelf].track);
+  if (calm) calm->from += sample_delay_ns_;
+  return calm;
+}
+
 Survey::Renewed Survey::advance(LocalNs instant) {
+  nodes_[kSelf].calm = own_calm();
   for (int slot = 1; slot < kSlots; ++slot) {
     if (nodes_[slot].id != 0 && std::abs(instant - nodes_[slot].heard_at) > kSilenceNs) forget(slot);
   }

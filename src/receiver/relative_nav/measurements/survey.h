@@ -30,6 +30,7 @@ struct Node {
   bool foreign_timestamps = false;  // by its own report
   bool refuted_timestamps = false;  // by the satellite signal
   DeadReckoning track;              // on its own oscillator
+  std::optional<Calm> calm;         // likewise, and by its own word
   std::optional<double> reading_m;  // of its barometer
   LocalNs reading_at = 0;           // on its own oscillator
   std::optional<Datum> datum;
@@ -76,6 +77,9 @@ class Survey {
   void add_report(DeviceId from, const Report& report, LocalNs now);
   // This device's measurements of the last second, and any older ones that no report has carried yet.
   Report take_report(LocalNs now);
+
+  // Up to the accelerometer's newest reading.
+  std::optional<Calm> own_calm() const;
 
   // Since the last advance().
   struct Renewed {
@@ -146,6 +150,7 @@ class Survey {
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
   bool known_foreign_ = false;   // as the last readings said of this device's timestamps
   MotionGate motion_gate_;
+  CalmWatch calm_watch_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
   std::vector<StrangerRange> stranger_ranges_;

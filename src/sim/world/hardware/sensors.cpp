@@ -234,6 +234,10 @@ hal::AccelerationSample read_acceleration(const World& world, const Device& devi
   const Key key = world.key("accelerometer").with(device.id());
   const Vec3 change_m_s = device.motion(time_s).velocity - device.motion(time_s - kMotionPeriodS).velocity;
   const Vec2 felt_m_s2 = heading_error(world, device, time_s) * Vec2(change_m_s.head<2>() / kMotionPeriodS);
+  // A start and a stop between two readings cancel in the mean, but the sensor has reached its full scale.
+  if (felt_m_s2.norm() < 2 * kGravityMS2 &&
+      device.is_jolted({time_s - kMotionPeriodS, time_s}, kAccelerometerFullScaleMS2))
+    return {device.oscillator().local_ns(time_s), kAccelerometerFullScaleMS2, 0};
   const auto read_m_s2 = [&](int axis) {
     const Key own = key.with(axis);
     const double tilt_rad = kTiltSigmaRad * wander(own.with("tilt"), time_s, kTiltWanderS);
