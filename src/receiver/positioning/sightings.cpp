@@ -74,8 +74,10 @@ std::optional<integrity::SignalPlace> place_in(std::span<const relative_nav::Sky
   if (found == positions.end()) return std::nullopt;
   integrity::SignalPlace place{found->position_m, found->sigma_m};
   // A grid that has lost its signal in some direction confirms wherever it is aimed.
-  if (found->error && found->is_confirmed && !found->error->has_lost_signal)
+  if (found->error && found->is_confirmed && !found->error->has_lost_signal) {
     place.level_m = relative_nav::kSigmas * found->error->overbound_m;
+    place.freedom = found->freedom;
+  }
   return place;
 }
 
@@ -249,6 +251,7 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     if (device == devices.end()) continue;
     device->is_late = named->id.epoch < origin.epoch;
     device->is_strong = is_strong(*named);
+    device->is_fresh_find = named->grid.lock_state != LockState::kConfirmed;
     device->signal = place_in(of_further, id);
     if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
     if (!device->signal) continue;

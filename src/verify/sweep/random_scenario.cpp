@@ -240,6 +240,8 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   if (Dice rooms_dice(world::Key(seed).with("rooms")); focus.empty() && rooms_dice.chance(kRoomsShare))
     divide_into_rooms(rooms_dice, scenario);
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
+  if (Dice hop_dice(world::Key(seed).with("hops")); scenario.device.accelerometer && focus.empty())
+    draw_short_hops(hop_dice, scenario);
   return scenario;
 }
 

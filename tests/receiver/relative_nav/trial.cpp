@@ -6,6 +6,7 @@
 #include "hal/claims.h"
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/planar.h"
+#include "relative_nav/measurements/calm.h"
 #include "relative_nav/neighbourhood.h"
 #include "run/ranging_sessions.h"
 #include "world/envelope.h"
@@ -38,6 +39,7 @@ struct Letter {
   DeviceId from;
   double arrival_s;
   Bytes report;
+  std::optional<std::uint8_t> calm;
 };
 
 struct Phone {
@@ -140,10 +142,12 @@ class Run {
 
   void report(Phone& phone, double time_s) {
     const Bytes report = phone.process->make_report(phone.device.oscillator().local_ns(time_s));
+    std::optional<std::uint8_t> calm = phone.process->make_calm(phone.device.oscillator().local_ns(time_s));
+    if (trial_.forges_calm && phone.device.id() % 5 == 0) calm = pack_calm({-Calm::kLongestNs, 0, 0}, 0);
     for (const DeviceId peer : phone.peers) {
       const world::Transit transit = phone.link.send(peer, report.size(), time_s);
       for (const double arrival_s : std::span(transit.arrival_s).first(transit.copies)) {
-        phones_[peer - 1]->letters.push_back({phone.device.id(), arrival_s, report});
+        phones_[peer - 1]->letters.push_back({phone.device.id(), arrival_s, report, calm});
       }
     }
   }
@@ -209,7 +213,8 @@ class Run {
     const double before_s = cpu_now_s();
     for (const Letter& letter : phone.letters) {
       if (letter.arrival_s >= second + kSolveS) break;
-      phone.process->add_report(letter.from, letter.report, oscillator.local_ns(letter.arrival_s));
+      phone.process->add_report(letter.from, letter.report, oscillator.local_ns(letter.arrival_s), ByteView(),
+                                letter.calm);
       if (letter.arrival_s > second + kReportS && std::ranges::count(heard, letter.from) == 0)
         heard.push_back(letter.from);
     }
@@ -294,6 +299,7 @@ class Run {
     outcome.vertical_bound_m = kBoundSigmas * stated.vertical_sigma_m + stated.vertical_bias_m;
     outcome.ride_m = stated.ride_m;
     outcome.peers_ride_m = stated.peers_ride_m;
+    outcome.calm_ride_m = std::min(stated.calm_ride_m, stated.ride_m);
     outcome.cause = stated.cause;
     outcome.rides = std::ranges::any_of(world_.scenario().events, [&](const world::Event& event) {
       const double ramp_s = event.accel_m_s2 ? std::abs(event.speed_m_s) / *event.accel_m_s2 : 0;

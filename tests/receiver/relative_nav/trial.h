@@ -25,6 +25,7 @@ struct Trial {
   // Whether every device with a moved signal solves, and no other pools it, as in the lever's claim.
   bool knows_moved_signals = false;
   double unwatched_s = 0;       // as in Faults
+  bool forges_calm = false;     // every fifth device says that it is calm, whatever it feels
   bool pools_one_peer = false;  // all others dissent, and have a token share on top of its whole one
 };
 
@@ -57,7 +58,8 @@ struct Outcome {
   double vertical_bound_m = 0;
   double ride_m = 0;
   double peers_ride_m = 0;
-  bool rides = false;  // whether the lever's claim does not yet hold again after a ride
+  double calm_ride_m = 0;  // no more than `ride_m`
+  bool rides = false;      // whether the lever's claim does not yet hold again after a ride
   GeometryCause cause = GeometryCause::kRanges;
   double cpu_s = 0;
 
