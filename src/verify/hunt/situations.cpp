@@ -145,10 +145,11 @@ void Faults::calm_ride() {
   if (std::ranges::count(scenario_.events, EventKind::kCarry, &Event::kind) > 0) return;
   scenario_.device.accelerometer = true;
   scenario_.ranging.timestamps = genome_.chance("calm has timestamps", 0.3);
-  scenario_.ranging.range_m = genome_.scale("calm ranging", 35, 150);
+  const double range_m = genome_.scale("calm ranging", 35, 150);
+  scenario_.ranging.range_m = range_m;
   // Calm narrows only the bounds of a compact crowd with a fair signal.
   Venue& hall = scenario_.venues.front();
-  hall.radius_m = std::min(hall.radius_m, std::round(1.3 * scenario_.ranging.range_m));
+  hall.radius_m = std::min(hall.radius_m, std::round(1.3 * range_m));
   const double level_dbhz = genome_.integer("calm level", 16, 24);
   for (Venue& venue : scenario_.venues) venue.cn0_dbhz = {level_dbhz, level_dbhz + 5};
   scenario_.duration_s = std::max(scenario_.duration_s, 2 * kSettledS);
