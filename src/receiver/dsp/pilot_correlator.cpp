@@ -4,7 +4,6 @@
 
 #include "dsp/chip_filter.h"
 #include "dsp/kernels/float_kernels.h"
-#include "dsp/normalise.h"
 #include "dsp/pilot_scan.h"
 #include "dsp/tap_interpolator.h"
 
@@ -15,8 +14,6 @@ using Complex = std::complex<float>;
 
 constexpr gnss::Modulation kModulation = gnss::Modulation::kBoc11;
 constexpr double kFrameS = 1e-3;
-// Five quarter chips span the five taps at any code phase, and give them to 0.5% of the peak.
-constexpr int kLattice = hal::kPilotTaps;
 // Between calls, carriers are kept until there are more than this: two for each satellite of a full sky.
 constexpr std::size_t kMostCarriers = 64;
 // A block reaches into this many primary periods more than its length, as it starts within one, is shifted by
@@ -25,10 +22,10 @@ constexpr int kSparePeriods = 3;
 constexpr int kMostPeriods =
     hal::kMsPerBlock / gnss::signal_of(gnss::System::kGalileo).code_period_ms() + kSparePeriods;
 
-template <int Lattice, int Taps>
-const TapInterpolator<Lattice, Taps>& interpolator(hal::Band band) {
+// Two quarter chips give the prompt between them.
+const TapInterpolator<2, 1>& interpolator(hal::Band band) {
   const auto make = [](hal::Band of) {
-    return TapInterpolator<Lattice, Taps>(quarter_chip_geometry(kModulation, of, hal::kPilotTapChips));
+    return TapInterpolator<2, 1>(quarter_chip_geometry(kModulation, of, hal::kPilotTapChips));
   };
   static const std::array both = {make(hal::Band::kNarrow), make(hal::Band::kWide)};
   return both[band == hal::Band::kWide ? 1 : 0];
@@ -50,14 +47,10 @@ struct PilotCorrelator::Block {
   std::complex<double> unturn_step;
 
   ChipPlace place;  // in the present frame
-  int first_tap = 0;
-  float sign = 1;  // of its period
 
   // Over the frames that were delivered.
-  ChipSums lattice{};
   float noise = 0;
   int frames = 0;
-  int ms_sum = 0;
 
   // For each shift within a primary period, the prompt's part in each period from the first, without its
   // sign.
@@ -85,11 +78,9 @@ struct PilotCorrelator::Block {
     if (ms % hal::kMsPerQuarter == 0) {
       place = ChipPlace::at(
           first_chips + ms * gnss::kChipsPerMs + (ms + hal::kMsPerQuarter / 2.0) * slip_chips, *code);
-      first_tap = place.lattice(kLattice).first;
-      sign = code->sign(place.period);
     } else if ((place.chip += gnss::kChipsPerMs) >= code->primary_chips()) {
       place.chip -= code->primary_chips();
-      sign = code->sign(++place.period);
+      ++place.period;
     }
   }
 };
@@ -97,7 +88,6 @@ struct PilotCorrelator::Block {
 PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book)
     : source_(source),
       band_(band),
-      peak_share_(static_cast<float>(peak_share(kModulation, band))),
       book_(std::move(book)) {}
 
 const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
@@ -130,7 +120,6 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
   for (std::size_t r = 0; r < replicas.size(); ++r) {
     const hal::Replica& replica = replicas[r];
     const gnss::Signal& signal = gnss::signal_of(replica.system);
-    if (!signal.has_pilot()) continue;
     Block& block = blocks.emplace_back();
     block.index = r;
     const std::int64_t into_frame = replica.first_sample & (kFrame - 1);
@@ -155,8 +144,8 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
 }
 
 // Calls visit(block, ms, delivered) for each millisecond of each block, with that frame in `filtered_`.
-template <typename Visit, typename AfterFrame>
-void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit, const AfterFrame& after_frame) {
+template <typename Visit>
+void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
   const ChipTaps& taps = chip_taps(kModulation, band_);
   for (std::int64_t frame = std::numeric_limits<std::int64_t>::min(); !blocks.empty(); ++frame) {
     frame = std::max(frame, blocks.front().first_frame);
@@ -172,51 +161,9 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit, const A
       block.begin_frame(ms);
       visit(block, ms, arrived && filtered_.energy > 0);
     }
-    after_frame(frame);
     while (!blocks.empty() && frame - blocks.front().first_frame == hal::kMsPerBlock - 1)
       blocks = blocks.subspan(1);
   }
-}
-
-void PilotCorrelator::add_frame(Block& block, int ms) const {
-  const ChipCode& code = *block.code;
-  const bool flipped = code.wraps(block.place.chip) && code.sign(block.place.period + 1) != block.sign;
-  correlate_chips(filtered_, block.first_tap, kLattice, code.from(block.place.chip, flipped),
-                  block.carrier->values, block.sign * Complex(block.unturn), block.lattice);
-  // A long code is as good as random, so the noise in a correlation is the energy of the values in it.
-  block.noise += filtered_.energy;
-  ++block.frames;
-  block.ms_sum += ms % hal::kMsPerQuarter;
-}
-
-void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& grid) const {
-  if (block.frames == 0) return;
-  auto [first, offset] = block.place.lattice(kLattice);
-  // A gap moves the middle of the signal, where the code has slipped a little more or less.
-  const double moved_ms = static_cast<double>(block.ms_sum) / block.frames - (hal::kMsPerQuarter - 1) / 2.0;
-  offset -= kChipPhases * moved_ms * block.slip_chips;
-  std::array<Complex, kLattice> lattice;
-  for (int k = 0; k < kLattice; ++k)
-    lattice[k] = product(block.lattice[k], unturn_to(first + k, block.carrier_hz));
-  auto taps = interpolator<kLattice, hal::kPilotTaps>(band_)(lattice, offset);
-  std::ranges::reverse(taps);
-  fill_quarter(grid, quarter, taps, static_cast<float>(block.frames) / hal::kMsPerQuarter, block.noise,
-               peak_share_ / static_cast<float>(block.frames * gnss::kChipsPerMs));
-  block.lattice = {};
-  block.noise = 0;
-  block.frames = block.ms_sum = 0;
-}
-
-void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids,
-                                const std::function<void(std::int64_t)>& after_frame) {
-  std::vector<Block> blocks = begin_blocks(replicas);
-  for (const Block& block : blocks) grids[block.index] = {};
-  const auto visit = [&](Block& block, int ms, bool delivered) {
-    if (delivered) add_frame(block, ms);
-    if ((ms + 1) % hal::kMsPerQuarter == 0)
-      finish_quarter(block, ms / hal::kMsPerQuarter, grids[block.index]);
-  };
-  sweep(blocks, visit, after_frame);
 }
 
 // Shifts that are a primary period apart meet the same chips, and differ only in the secondary code's signs.
@@ -226,7 +173,7 @@ void PilotCorrelator::add_shifts(Block& block) const {
   const auto prompt = [&](int chip, bool flipped) {
     auto taps = correlate_chips<2>(filtered_, place.first, code.from(chip, flipped), block.carrier->values);
     for (int k = 0; k < 2; ++k) taps[k] = product(taps[k], unturn_to(place.first + k, block.carrier_hz));
-    return product(interpolator<2, 1>(band_)(taps, place.second)[0], Complex(block.unturn));
+    return product(interpolator(band_)(taps, place.second)[0], Complex(block.unturn));
   };
   for (std::size_t first = 0; first < block.by_period.size(); ++first) {
     const int chips = block.place.chip + static_cast<int>(first) * gnss::kChipsPerMs;
@@ -256,7 +203,7 @@ void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int
     const float scale = block.frames > 0 ? std::sqrt(fill / block.noise) : 0;
     block.apply_signs(prompts.subspan(block.index * shifts, shifts), scale);
   };
-  sweep(blocks, visit, [](std::int64_t) {});
+  sweep(blocks, visit);
 }
 
 void PilotCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {

@@ -6,14 +6,11 @@
 #include "dsp/conditioning/jammer_filter.h"
 #include "dsp/conditioning/resampler.h"
 #include "dsp/gps_correlator.h"
+#include "dsp/lane_correlator.h"
 #include "dsp/pilot_correlator.h"
 
 namespace canopy::dsp {
 namespace {
-
-// A block touches no more. Blocks come in order of time, so a ring of this size serves them, and stays in the
-// cache.
-constexpr int kBlockFrames = hal::kMsPerBlock + 1;
 
 bool has_pilot(const hal::Replica& replica) { return gnss::signal_of(replica.system).has_pilot(); }
 
@@ -30,42 +27,21 @@ struct SampleCorrelator::Stages {
         capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
         resampler(resampler_if_needed(source, capabilities.band)),
         clean(resampler ? *resampler : source),
-        block_frames(clean, kBlockFrames),
         scan_frames(clean),
-        gps_blocks(narrow(block_frames)),
         gps_scans(narrow(scan_frames)),
-        pilots(clean, capabilities.band, codes) {}
+        pilots(clean, capabilities.band, codes),
+        lanes(clean, capabilities.band, codes) {}
 
   hal::SampleSource& narrow(Decimator& decimator) {
     return capabilities.band == hal::Band::kWide ? static_cast<hal::SampleSource&>(decimator) : clean;
   }
 
-  // One pass through the frames, so that each comes from far memory only once.
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
-    std::vector<const hal::Replica*> gps;
-    gps.reserve(replicas.size());
-    for (const hal::Replica& replica : replicas) {
-      if (!has_pilot(replica)) gps.push_back(&replica);
+    lanes.correlate(replicas, grids);
+    gps_scans.forget_frames();
+    for (std::size_t r = 0; r < replicas.size(); ++r) {
+      if (!lanes.serves(replicas[r])) grids[r] = gps_scans.correlate(replicas[r]);
     }
-    if (!std::ranges::is_sorted(gps, {}, &hal::Replica::first_sample))
-      std::ranges::sort(gps, {}, &hal::Replica::first_sample);
-    // A search asks for one satellite after another over the same frames, and only the long ring spares it
-    // filtering them again for each.
-    const auto is_of_first = [&](const hal::Replica& replica) { return replica.id() == replicas[0].id(); };
-    const bool is_search = gps.size() == replicas.size() && std::ranges::all_of(replicas, is_of_first);
-    GpsCorrelator& correlator = is_search ? gps_scans : gps_blocks;
-    correlator.forget_frames();
-    auto next = gps.begin();
-    const auto correlate_gps_until = [&](std::int64_t last_start) {
-      for (; next != gps.end() && (*next)->first_sample <= last_start; ++next)
-        grids[*next - replicas.data()] = correlator.correlate(**next);
-    };
-    pilots.correlate(replicas, grids, [&](std::int64_t frame) {
-      const std::int64_t end_sample = (frame + 1) * kFrame;
-      correlate_gps_until(end_sample - hal::kSamplesPerBlock);
-      if (next != gps.end() && (*next)->first_sample < end_sample) narrow(block_frames).frame(frame);
-    });
-    correlate_gps_until(std::numeric_limits<std::int64_t>::max());
   }
 
   void validate(std::span<const hal::Replica> replicas) const {
@@ -86,11 +62,10 @@ struct SampleCorrelator::Stages {
   hal::Capabilities capabilities;
   std::unique_ptr<Resampler> resampler;
   JammerFilter clean;
-  Decimator block_frames;
   Decimator scan_frames;
-  GpsCorrelator gps_blocks;
   GpsCorrelator gps_scans;
   PilotCorrelator pilots;
+  LaneCorrelator lanes;
 };
 
 SampleCorrelator::SampleCorrelator(hal::SampleSource& source, const gnss::CodeBook& codes)

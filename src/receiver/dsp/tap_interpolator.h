@@ -17,6 +17,8 @@ struct TapGeometry {
   double tap_chips = 0;
   double rounding =
       0;  // the power of the noise that each lattice tap has to itself, against that of the rest
+  // The response of the filter that made the lattice, if that was not the chip's own.
+  std::function<double(double)> lattice_spectrum = {};
 };
 
 // The weights are the least-squares ones for anything with the chip's spectrum, as both signal and noise
@@ -28,17 +30,18 @@ class TapInterpolator {
     constexpr int kLines = 64;
     Eigen::ArrayXd frequencies = (Eigen::ArrayXd::LinSpaced(kLines, 0, kLines - 1) + 0.5) / kLines;
     frequencies *= geometry.band_edge;
-    const Eigen::ArrayXd power = frequencies.unaryExpr(geometry.spectrum).square();
+    const Eigen::ArrayXd wanted = frequencies.unaryExpr(geometry.spectrum);
+    const Eigen::ArrayXd given =
+        geometry.lattice_spectrum ? frequencies.unaryExpr(geometry.lattice_spectrum).eval() : wanted;
     // A tap's spectrum, as a vector whose dot product with another's is their correlation.
-    const auto spectrum_at = [&](double chips) {
+    const auto spectrum_at = [&](const Eigen::ArrayXd& size, double chips) {
       const Eigen::ArrayXd angles = 2 * kPi * chips * frequencies;
-      const Eigen::ArrayXd size = (power / power.sum()).sqrt();
       return Eigen::VectorXd(
           (Eigen::VectorXd(2 * kLines) << size * angles.cos(), size * angles.sin()).finished());
     };
     Eigen::MatrixXd lattice(2 * kLines, Lattice);
     for (int i = 0; i < Lattice; ++i)
-      lattice.col(i) = spectrum_at((i - (Lattice - 1) / 2.0) * geometry.lattice_chips);
+      lattice.col(i) = spectrum_at(given, (i - (Lattice - 1) / 2.0) * geometry.lattice_chips);
     Eigen::MatrixXd among = lattice.transpose() * lattice;
     among.diagonal() *= 1 + geometry.rounding;
     const Eigen::LLT<Eigen::MatrixXd> solver(among);
@@ -46,7 +49,7 @@ class TapInterpolator {
       const double prompt_chips = (2.0 * step / kSteps - 1) * kReach * geometry.lattice_chips;
       for (int tap = 0; tap < Taps; ++tap) {
         const Eigen::VectorXd with =
-            lattice.transpose() * spectrum_at(prompt_chips + (tap - (Taps - 1) / 2.0) * geometry.tap_chips);
+            lattice.transpose() * spectrum_at(wanted, prompt_chips + (tap - (Taps - 1) / 2.0) * geometry.tap_chips);
         const Eigen::VectorXd row = solver.solve(with);
         weights_[step].row(tap) = (row * std::sqrt(among(0, 0) / row.dot(with))).cast<float>();
       }
@@ -70,6 +73,14 @@ class TapInterpolator {
     std::array<std::complex<float>, Taps> taps;
     for (int tap = 0; tap < Taps; ++tap) taps[tap] = {re(tap), im(tap)};
     return taps;
+  }
+
+  // The noise of a tap, on average, is the sum of this times the lattice's covariance at each lag either way.
+  float lag_weight(int lag) const {
+    float sum = 0;
+    for (const Weights& weights : weights_)
+      sum += weights.leftCols(Lattice - lag).cwiseProduct(weights.rightCols(Lattice - lag)).sum();
+    return sum / (Taps * (kSteps + 1));
   }
 
  private:

@@ -1,0 +1,100 @@
+#include "dsp/lane_correlator.h"
+
+namespace canopy::dsp {
+namespace {
+
+// The carrier is held still for the 16 chips of a lane. That loses 0.03 dB at 3 kHz and 0.22 dB at this
+// frequency, so the samples are shifted towards replicas that lie further out.
+constexpr double kMostCarrierHz = 8000;
+// Those that share a shift lie within this of one another.
+constexpr double kMostSpreadHz = 12000;
+// A quarter has this power at 53 dB-Hz. At the highest level of noise, lanes start to overflow at 54.
+constexpr float kLoudPower = 1000;
+// A search may have thousands of blocks under way, and a window has one for each satellite.
+constexpr std::size_t kKeptBlocks = 64;
+
+// An overflowing lane still leaves a large sum, but not always in the tap that has the peak.
+bool is_loud(const hal::BlockGrid& grid) {
+  // A quarter with a gap shows less of its signal. Below this fill, noise alone would pass the limit.
+  constexpr float kLeastFill = 0.2F;
+  for (int quarter = 0; quarter < hal::kQuarters; ++quarter) {
+    const Eigen::Map<const Eigen::Array<float, 2, hal::kTaps>> parts(
+        reinterpret_cast<const float*>(grid.cells[quarter].data()));
+    const float limit = kLoudPower * square(std::max(grid.fill[quarter], kLeastFill));
+    if (parts.reshaped().square().sum() > limit && parts.square().colwise().sum().maxCoeff() > limit) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+const LaneCode& LaneCorrelator::code_of(const hal::Replica& replica) {
+  const gnss::SatelliteId satellite = replica.id();
+  const bool is_sync = replica.channel == hal::Channel::kPageSync;
+  std::unique_ptr<LaneCode>& code = codes_[satellite.index()][is_sync ? 1 : 0];
+  if (!code) {
+    const bool is_data = is_sync || !gnss::signal_of(satellite).has_pilot();
+    code = std::make_unique<LaneCode>(
+        book_.primary(satellite, is_data ? gnss::Component::kData : gnss::Component::kPilot),
+        is_sync ? gnss::page_sync_code() : book_.secondary(satellite));
+  }
+  return *code;
+}
+
+void LaneCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+  std::vector<Job> jobs;
+  jobs.reserve(replicas.size());
+  for (std::size_t r = 0; r < replicas.size(); ++r) {
+    if (serves(replicas[r]))
+      jobs.push_back({&replicas[r], &grids[r], (LaneBlock::first_lane(replicas[r]) & -kLanes) / kLanes});
+  }
+  const auto hz = [](const Job& job) { return job.replica->doppler_hz; };
+  if (std::ranges::all_of(jobs, [&](const Job& job) { return std::abs(hz(job)) <= kMostCarrierHz; }))
+    return correlate_around(0, jobs);
+  std::ranges::sort(jobs, {}, hz);
+  for (auto first = jobs.begin(); first != jobs.end();) {
+    const auto end = std::ranges::upper_bound(first, jobs.end(), hz(*first) + kMostSpreadHz, {}, hz);
+    correlate_around(static_cast<int>(std::lround((hz(*first) + hz(end[-1])) / 2000)), {first, end});
+    first = end;
+  }
+}
+
+// A signal that is strong enough to overflow a lane is correlated again, at a lower level.
+void LaneCorrelator::correlate_around(int shift_khz, std::span<Job> jobs) {
+  if (!std::ranges::is_sorted(jobs, {}, &Job::first_frame)) std::ranges::sort(jobs, {}, &Job::first_frame);
+  sweep({shift_khz, false}, jobs);
+  std::vector<Job> loud;
+  std::ranges::copy_if(jobs, std::back_inserter(loud), [](const Job& job) { return is_loud(*job.grid); });
+  sweep({shift_khz, true}, loud);
+  if (blocks_.size() > kKeptBlocks) blocks_.resize(kKeptBlocks);
+}
+
+void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs) {
+  std::size_t active = 0;
+  std::size_t gps = 0;
+  std::int64_t end_frame = 0;  // of the blocks under way, but for the last part of one of GPS
+  for (std::int64_t frame = 0; active > 0 || !jobs.empty(); ++frame) {
+    if (active == 0) frame = jobs.front().first_frame;
+    for (; !jobs.empty() && jobs.front().first_frame == frame; jobs = jobs.subspan(1)) {
+      const Job& job = jobs.front();
+      if (active == blocks_.size()) blocks_.push_back(std::make_unique<LaneBlock>());
+      LaneBlock& block = *blocks_[active++];
+      *job.grid = {};
+      block.begin(*job.replica, code_of(*job.replica), filter_, band_, tuning.shift_khz, *job.grid);
+      gps += block.is_gps() ? 1 : 0;
+      end_frame = frame + hal::kMsPerBlock;
+    }
+    filter_.filter(frame, tuning, gps < active, gps > 0, frame + 1 < end_frame);
+    std::size_t kept = 0;
+    for (std::size_t b = 0; b < active; ++b) {
+      if (blocks_[b]->add_frame()) {
+        blocks_[kept++].swap(blocks_[b]);
+      } else {
+        gps -= blocks_[b]->is_gps() ? 1 : 0;
+      }
+    }
+    active = kept;
+  }
+}
+
+}  // namespace canopy::dsp

@@ -1,0 +1,81 @@
+#include "dsp/lane_filter.h"
+
+#include <utility>
+
+#include "dsp/chip_filter.h"
+#include "dsp/kernels/float_kernels.h"
+
+namespace canopy::dsp {
+namespace {
+
+// The RMS of I or Q in the rows.
+struct Levels {
+  float least;
+  float best;
+  float most;
+};
+// White noise at hal::kSampleRms gives 7. At the least, rounding loses 0.05 dB more. At the most, half of a
+// lane's sum overflows at six times its RMS.
+constexpr Levels kUsual{4, 7, 10.5};
+// Half of a lane's sum is at most 17 times the RMS, for a pilot alone that lies wholly in I or in Q.
+constexpr Levels kQuiet{4, 5, 6};
+// A frame that is clipped, or under a step of the converter, misleads the first guess of its gain.
+constexpr int kMostTries = 3;
+
+// Averages round up. With a random sign in each lane that is a little noise, and otherwise it would be a
+// carrier at the centre of the band, which correlates with the lines of a C/A code.
+std::uint64_t random_lanes(std::int64_t frame) {
+  std::uint64_t bits = static_cast<std::uint64_t>(frame + 1) * 0x9E3779B97F4A7C15;
+  bits = (bits ^ bits >> 31) * 0xBF58476D1CE4E5B9;
+  return bits ^ bits >> 29;
+}
+
+}  // namespace
+
+std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samples, int shift_khz,
+                                               float gain) {
+  if (shift_khz == 0 && gain == 1) return samples;
+  if (!mixer_) mixer_ = std::make_unique<Mixer>();
+  const bool is_tuned = std::exchange(mixer_->shift_khz, shift_khz) == shift_khz;
+  const double step_cycles = -shift_khz / static_cast<double>(samples.size());
+  FloatFrame values;
+  for (std::size_t at = 0; at < samples.size(); at += kFrame) {
+    FloatFrame& unturn = mixer_->unturn[at / kFrame];
+    if (!is_tuned) fill_phasors(static_cast<double>(at) * step_cycles, step_cycles, unturn);
+    to_floats(samples.subspan(at).first<kFrame>(), values);
+    if (shift_khz != 0) multiply(values, unturn);
+    to_samples(values, gain, std::span(mixer_->samples).subspan(at).first<kFrame>());
+  }
+  return std::span(mixer_->samples).first(samples.size());
+}
+
+void LaneFilter::filter(std::int64_t index, Tuning tuning, bool for_pilots, bool for_gps, bool reads_on) {
+  pilots_.noise = gps_.noise = {};
+  const std::span<const hal::Sample> frame = source_.frame(index);
+  if (std::ssize(frame) != hal::samples_per_ms(band_)) return;
+  const std::span<const hal::Sample> upcoming = reads_on ? source_.frame(index + 1) : frame;
+  const Levels levels = tuning.is_quiet ? kQuiet : kUsual;
+  float gain = levels.best / kUsual.best;
+  for (int tries = 1;; ++tries) {
+    const std::span<const hal::Sample> samples = mixed(frame, tuning.shift_khz, gain);
+    if (band_ == hal::Band::kWide) {
+      filter_lanes(samples.first<kWideFrame>(), random_lanes(index), for_pilots ? &pilots_.rows : nullptr,
+                   for_gps ? &gps_.rows : nullptr, upcoming);
+    } else {
+      if (!chips_) chips_ = std::make_unique<ChipFrame>();
+      filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_, upcoming);
+      transpose_chips(*chips_, pilots_.rows);
+    }
+    const float rms = std::sqrt(std::max(for_pilots ? pilots_.rows.lags[0] : 0, for_gps ? gps_.rows.lags[0] : 0) / 2);
+    if (rms >= levels.least && rms <= levels.most) break;
+    if (tries == kMostTries) {
+      if (rms > 0) break;
+      return;
+    }
+    gain *= levels.best / std::max(rms, 0.5F);
+  }
+  if (for_pilots) pilots_.noise = LaneShape::of(gnss::Modulation::kBoc11, band_).noise_of(pilots_.rows);
+  if (for_gps) gps_.noise = LaneShape::of(gnss::Modulation::kBpsk, band_).noise_of(gps_.rows);
+}
+
+}  // namespace canopy::dsp

@@ -1,0 +1,109 @@
+#include "dsp/lane_shape.h"
+
+#include "dsp/chip_filter.h"
+#include "dsp/kernels/float_kernels.h"
+#include "dsp/normalise.h"
+
+namespace canopy::dsp {
+namespace {
+
+using gnss::Modulation;
+
+constexpr double kSampleChips = static_cast<double>(gnss::kChipsPerMs) / kWideFrame;
+// The noise of the averages' rounding, against that of the rest.
+constexpr double kRounding = 1e-3;
+// Halving a total rounds up half of the time, in I and in Q.
+constexpr float kTotalRounding = 2 * 0.5F * 0.5F / 2;
+
+// The mean response over the lanes of filter_lanes().
+double wide_response(Modulation modulation, double cycles_per_chip) {
+  const double rad = kPi * cycles_per_chip * kSampleChips;  // in half a sample
+  const double quarter_slide = std::sqrt(1 - 0.75 * square(std::sin(rad)));
+  const double slides = (1 + std::cos(rad) + 2 * quarter_slide) / 4;
+  // The chips drift by a quarter of a sample in the four lanes that share a slide.
+  const double drift = std::sin(rad / 4) / (rad / 4);
+  const double chip = modulation == Modulation::kBoc11 ? std::sin(2 * rad)
+                                                       : std::cos(2 * rad) * (6 + 10 * std::cos(2 * rad)) / 16;
+  return std::cos(rad) * slides * drift * chip;
+}
+
+TapGeometry wide_geometry(Modulation modulation) {
+  const bool is_gps = modulation == Modulation::kBpsk;
+  const double edge = band_edge(is_gps ? hal::Band::kNarrow : hal::Band::kWide);
+  return {.spectrum = [=](double cycles) { return cycles < edge ? chip_spectrum(modulation, cycles) : 0; },
+          .band_edge = band_edge(hal::Band::kWide),
+          .lattice_chips = is_gps ? 2 * kSampleChips : kSampleChips,
+          .tap_chips = is_gps ? hal::kTapChips : hal::kPilotTapChips,
+          .rounding = kRounding,
+          .lattice_spectrum = std::bind_front(wide_response, modulation)};
+}
+
+}  // namespace
+
+const LaneShape& LaneShape::of(Modulation modulation, hal::Band band) {
+  if (modulation == Modulation::kBpsk) {
+    static const LaneShape gps(kGpsLattice, wide_geometry(modulation), kGpsRowSamples * kSampleChips,
+                               peak_share(modulation, hal::Band::kNarrow));
+    return gps;
+  }
+  if (band == hal::Band::kWide) {
+    static const LaneShape wide(kPilotLattice, wide_geometry(modulation), kPilotRowSamples * kSampleChips,
+                                peak_share(modulation, band));
+    return wide;
+  }
+  static const LaneShape narrow(kPilotLattice, quarter_chip_geometry(modulation, band, hal::kPilotTapChips),
+                                0.5 / kChipPhases - 1, peak_share(modulation, band));
+  return narrow;
+}
+
+LaneShape::LaneShape(Lattice of, const TapGeometry& geometry, double first, double peak_share)
+    : lattice(of),
+      row_chips(geometry.lattice_chips),
+      first_chips(first),
+      interpolator_(of.taps == kGpsLattice.taps ? decltype(interpolator_)(GpsInterpolator(geometry))
+                                                : PilotInterpolator(geometry)),
+      peak_share_(static_cast<float>(peak_share)) {
+  constexpr float kScale = kLaneChips * kLaneCarrierScale * kLaneCarrierScale / 4.0F;
+  for (int lag = 1 - lattice.taps; lag < lattice.taps; ++lag) {
+    const float weight =
+        kScale * std::visit([&](const auto& each) { return each.lag_weight(std::abs(lag)); }, interpolator_);
+    if (std::abs(lag) < LaneRows::kLags) lag_weights_[std::abs(lag)].own += weight;
+    const int chip_on = std::abs(lag + lattice.phases);
+    if (chip_on < LaneRows::kLags) lag_weights_[chip_on].shared += 2 * weight;
+  }
+}
+
+// The taps undo some of the filter's droop, so their noise depends on its colour. The lags come from a part
+// of the rows, and a pulse can put them far off, so they may change the noise only so much.
+LaneShape::Noise LaneShape::noise_of(const LaneRows& rows) const {
+  constexpr float kWhite = kLaneChips * kLaneCarrierScale * kLaneCarrierScale / 4.0F;
+  Noise noise;
+  for (int lag = 0; lag < LaneRows::kLags; ++lag) {
+    noise.own += lag_weights_[lag].own * rows.lags[lag];
+    noise.shared += lag_weights_[lag].shared * rows.lags[lag];
+  }
+  noise.own = std::clamp(noise.own, kWhite * rows.lags[0] / 2, 2 * kWhite * rows.lags[0]);
+  noise.shared = std::clamp(noise.shared, -2 * noise.own, 2 * noise.own);
+  noise.own += lag_weights_[0].own / (kLaneChips / 4.0F) * kTotalRounding;
+  return noise;
+}
+
+void LaneShape::fill_quarter(hal::BlockGrid& grid, int quarter, LatticeTaps taps, double offset,
+                             double carrier_hz, int lanes, float noise) const {
+  const auto row_rad = static_cast<float>(2 * kPi / gnss::kChipRateHz * row_chips * carrier_hz);
+  const auto fill = [&]<int Rows, int Taps>(const TapInterpolator<Rows, Taps>& interpolate) {
+    std::array<std::complex<float>, Rows> unturned;
+    for (int k = 0; k < Rows; ++k) {
+      const float rad = row_rad * (static_cast<float>(k) - (Rows - 1) / 2.0F);
+      unturned[k] = {taps[k].real() + rad * taps[k].imag(), taps[k].imag() - rad * taps[k].real()};
+    }
+    // Rows run with time, which is against the code's advance.
+    auto cells = interpolate(unturned, offset);
+    std::ranges::reverse(cells);
+    dsp::fill_quarter(grid, quarter, cells, static_cast<float>(lanes) / (kLanes * hal::kMsPerQuarter), noise,
+                      peak_share_ / static_cast<float>(lanes * kLaneChips));
+  };
+  std::visit(fill, interpolator_);
+}
+
+}  // namespace canopy::dsp
