@@ -3,6 +3,7 @@
 #include <hwy/targets.h>
 
 #include "dsp/sample_correlator.h"
+#include "kernels/kernel_case.h"
 #include "synthetic_pilot.h"
 
 namespace canopy::synthetic {
@@ -57,6 +58,7 @@ struct Load {
   int pilots = 0;
   bool jammed = false;
   int copies = 1;
+  double offset_hz = 0;  // of the oscillator
 };
 
 // As the device calls it: about four blocks of each satellite in a step.
@@ -77,6 +79,7 @@ void epoch(benchmark::State& state, Load load) {
         for (int prn = 1; prn <= load.gps; ++prn)
           replicas.push_back(replica_of(prn, 1000 * second + 20 * block));
       }
+      for (hal::Replica& replica : replicas) replica.doppler_hz += load.offset_hz;
       correlator.end_sample();
       correlator.correlate(replicas, grids);
     }
@@ -89,12 +92,25 @@ BENCHMARK_CAPTURE(epoch, gps_from_2600_ksps, Load{2600})->Arg(0)->Unit(benchmark
 BENCHMARK_CAPTURE(epoch, pilots, Load{kWide, 0, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three, Load{kWide, 10, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_cold, Load{kWide, 10, 18, false, 30})->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three_mistuned, Load{kWide, 10, 18, false, 1, 40e3})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, few_cold, Load{kWide, 0, 9, false, 30})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_narrow, Load{hal::kSamplesPerMs, 10, 18})
     ->DenseRange(0, 2)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_jammed, Load{kWide, 10, 18, true})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_from_4000_ksps, Load{4000, 10, 18})->Arg(0)->Unit(benchmark::kMillisecond);
+
+// Each kernel by itself, on data in the cache.
+void kernel_alone(benchmark::State& state, const Kernel& kernel) {
+  choose_instructions(state);
+  const std::unique_ptr<KernelCase> one = kernel.make();
+  while (state.KeepRunning()) one->run();
+}
+[[maybe_unused]] const bool kHasKernels = [] {
+  for (const Kernel& kernel : all_kernels())
+    benchmark::RegisterBenchmark(("kernel/" + kernel.name).c_str(), kernel_alone, kernel)->DenseRange(0, 2);
+  return true;
+}();
 
 // One block of each of 18 pilots, at 256 whole milliseconds.
 void shifts(benchmark::State& state) {

@@ -102,7 +102,7 @@ void LaneBlock::finish_quarter() {
       const double moved_ms = (static_cast<double>(twice_places_) / lanes_ - twice_middle) / (2 * kLanes);
       offset_ = std::clamp(offset_ - moved_ms * slip_chips_ / shape_->row_chips, -kMostOffset, kMostOffset);
     }
-    shape_->fill_quarter(*grid_, quarter_, take_taps(sums_), offset_, carrier_hz_, lanes_, noise_);
+    shape_->fill_quarter(*grid_, quarter_, take_taps(sums_), offset_, carrier_hz_, lanes_, noise_, code_->likeness());
   }
   noise_ = 0;
   lanes_ = twice_places_ = 0;

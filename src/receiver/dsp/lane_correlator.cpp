@@ -41,35 +41,51 @@ const LaneCode& LaneCorrelator::code_of(const hal::Replica& replica) {
   return *code;
 }
 
-void LaneCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+std::vector<std::size_t> LaneCorrelator::correlate(std::span<const hal::Replica> replicas,
+                                                   std::span<hal::BlockGrid> grids) {
+  std::vector<std::size_t> left;
   std::vector<Job> jobs;
   jobs.reserve(replicas.size());
   for (std::size_t r = 0; r < replicas.size(); ++r) {
-    if (serves(replicas[r]))
+    if (band_ == hal::Band::kNarrow && replicas[r].system == gnss::System::kGps) {
+      left.push_back(r);
+    } else {
       jobs.push_back({&replicas[r], &grids[r], (LaneBlock::first_lane(replicas[r]) & -kLanes) / kLanes});
+    }
   }
   const auto hz = [](const Job& job) { return job.replica->doppler_hz; };
-  if (std::ranges::all_of(jobs, [&](const Job& job) { return std::abs(hz(job)) <= kMostCarrierHz; }))
-    return correlate_around(0, jobs);
-  std::ranges::sort(jobs, {}, hz);
-  for (auto first = jobs.begin(); first != jobs.end();) {
-    const auto end = std::ranges::upper_bound(first, jobs.end(), hz(*first) + kMostSpreadHz, {}, hz);
-    correlate_around(static_cast<int>(std::lround((hz(*first) + hz(end[-1])) / 2000)), {first, end});
-    first = end;
+  if (std::ranges::all_of(jobs, [&](const Job& job) { return std::abs(hz(job)) <= kMostCarrierHz; })) {
+    correlate_around(0, jobs);
+  } else {
+    std::ranges::sort(jobs, {}, hz);
+    for (auto first = jobs.begin(); first != jobs.end();) {
+      const auto end = std::ranges::upper_bound(first, jobs.end(), hz(*first) + kMostSpreadHz, {}, hz);
+      correlate_around(static_cast<int>(std::lround((hz(*first) + hz(end[-1])) / 2000)), {first, end});
+      first = end;
+    }
   }
+  for (const Job& job : jobs) {
+    if (job.is_left) left.push_back(job.replica - replicas.data());
+  }
+  return left;
 }
 
-// A signal that is strong enough to overflow a lane is correlated again, at a lower level.
+// A pilot that is loud enough to overflow a lane is correlated again, at a lower level.
 void LaneCorrelator::correlate_around(int shift_khz, std::span<Job> jobs) {
   if (!std::ranges::is_sorted(jobs, {}, &Job::first_frame)) std::ranges::sort(jobs, {}, &Job::first_frame);
   sweep({shift_khz, false}, jobs);
-  std::vector<Job> loud;
-  std::ranges::copy_if(jobs, std::back_inserter(loud), [](const Job& job) { return is_loud(*job.grid); });
-  sweep({shift_khz, true}, loud);
+  std::vector<Job> loud_pilots;
+  for (Job& job : jobs) {
+    if (!is_loud(*job.grid)) continue;
+    job.is_left = job.replica->system == gnss::System::kGps;
+    if (!job.is_left) loud_pilots.push_back(job);
+  }
+  sweep({shift_khz, true}, loud_pilots);
   if (blocks_.size() > kKeptBlocks) blocks_.resize(kKeptBlocks);
 }
 
 void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs) {
+  filter_.begin_pass(tuning);
   std::size_t active = 0;
   std::size_t gps = 0;
   std::int64_t end_frame = 0;  // of the blocks under way, but for the last part of one of GPS
@@ -84,7 +100,7 @@ void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs)
       gps += block.is_gps() ? 1 : 0;
       end_frame = frame + hal::kMsPerBlock;
     }
-    filter_.filter(frame, tuning, gps < active, gps > 0, frame + 1 < end_frame);
+    filter_.filter(frame, gps < active, gps > 0, frame + 1 < end_frame);
     std::size_t kept = 0;
     for (std::size_t b = 0; b < active; ++b) {
       if (blocks_[b]->add_frame()) {

@@ -12,19 +12,17 @@ class LaneCorrelator {
   LaneCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book)
       : filter_(source, band), band_(band), book_(std::move(book)) {}
 
-  // A narrow frame is already at the rate that GPS needs, and folding it is cheaper than filtering it.
-  bool serves(const hal::Replica& replica) const {
-    return band_ == hal::Band::kWide || replica.system != gnss::System::kGps;
-  }
-
-  // As hal::Correlator's. It leaves alone the grids of replicas that it does not serve.
-  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids);
+  // As hal::Correlator's, but it returns the indices of the GPS replicas that it leaves to be folded. In the
+  // narrow band that is all of them, since folding is cheaper there than filtering. In the wide band it is those
+  // too loud for a lane, where the few chips that each frame's edge cuts would also be the largest error.
+  std::vector<std::size_t> correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids);
 
  private:
   struct Job {
     const hal::Replica* replica = nullptr;
     hal::BlockGrid* grid = nullptr;
     std::int64_t first_frame = 0;
+    bool is_left = false;  // to be folded
   };
 
   const LaneCode& code_of(const hal::Replica& replica);

@@ -21,6 +21,9 @@ constexpr Levels kUsual{4, 7, 10.5};
 constexpr Levels kQuiet{4, 5, 6};
 // A frame that is clipped, or under a step of the converter, misleads the first guess of its gain.
 constexpr int kMostTries = 3;
+constexpr float kMostGain = 64;
+// Samples whose own level is this near the best are taken as they are again, once a burst is over.
+constexpr float kNearBest = 0.15F;
 
 // Averages round up. With a random sign in each lane that is a little noise, and otherwise it would be a
 // carrier at the centre of the band, which correlates with the lines of a C/A code.
@@ -32,9 +35,9 @@ std::uint64_t random_lanes(std::int64_t frame) {
 
 }  // namespace
 
-std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samples, int shift_khz,
-                                               float gain) {
-  if (shift_khz == 0 && gain == 1) return samples;
+std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samples) {
+  const int shift_khz = tuning_.shift_khz;
+  if (shift_khz == 0 && gain_ == 1) return samples;
   if (!mixer_) mixer_ = std::make_unique<Mixer>();
   const bool is_tuned = std::exchange(mixer_->shift_khz, shift_khz) == shift_khz;
   const double step_cycles = -shift_khz / static_cast<double>(samples.size());
@@ -44,35 +47,41 @@ std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samp
     if (!is_tuned) fill_phasors(static_cast<double>(at) * step_cycles, step_cycles, unturn);
     to_floats(samples.subspan(at).first<kFrame>(), values);
     if (shift_khz != 0) multiply(values, unturn);
-    to_samples(values, gain, std::span(mixer_->samples).subspan(at).first<kFrame>());
+    to_samples(values, gain_, std::span(mixer_->samples).subspan(at).first<kFrame>());
   }
   return std::span(mixer_->samples).first(samples.size());
 }
 
-void LaneFilter::filter(std::int64_t index, Tuning tuning, bool for_pilots, bool for_gps, bool reads_on) {
+float LaneFilter::make_rows(std::int64_t index, std::span<const hal::Sample> samples, LaneRows* pilots,
+                            LaneRows* gps, std::span<const hal::Sample> upcoming) {
+  if (band_ == hal::Band::kWide) {
+    filter_lanes(samples.first<kWideFrame>(), random_lanes(index), pilots, gps, upcoming);
+  } else {
+    if (!chips_) chips_ = std::make_unique<ChipFrame>();
+    filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_, upcoming);
+    transpose_chips(*chips_, pilots_.rows);
+  }
+  const auto power = [](const LaneRows* rows) { return rows != nullptr ? rows->lags[0] : 0; };
+  return std::sqrt(std::max(power(pilots), power(gps)) / 2);
+}
+
+void LaneFilter::begin_pass(Tuning tuning) {
+  tuning_ = tuning;
+  gain_ = tuning.is_quiet ? kQuiet.best / kUsual.best : 1;
+}
+
+void LaneFilter::filter(std::int64_t index, bool for_pilots, bool for_gps, bool reads_on) {
   pilots_.noise = gps_.noise = {};
   const std::span<const hal::Sample> frame = source_.frame(index);
   if (std::ssize(frame) != hal::samples_per_ms(band_)) return;
   const std::span<const hal::Sample> upcoming = reads_on ? source_.frame(index + 1) : frame;
-  const Levels levels = tuning.is_quiet ? kQuiet : kUsual;
-  float gain = levels.best / kUsual.best;
+  const Levels levels = tuning_.is_quiet ? kQuiet : kUsual;
   for (int tries = 1;; ++tries) {
-    const std::span<const hal::Sample> samples = mixed(frame, tuning.shift_khz, gain);
-    if (band_ == hal::Band::kWide) {
-      filter_lanes(samples.first<kWideFrame>(), random_lanes(index), for_pilots ? &pilots_.rows : nullptr,
-                   for_gps ? &gps_.rows : nullptr, upcoming);
-    } else {
-      if (!chips_) chips_ = std::make_unique<ChipFrame>();
-      filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_, upcoming);
-      transpose_chips(*chips_, pilots_.rows);
-    }
-    const float rms = std::sqrt(std::max(for_pilots ? pilots_.rows.lags[0] : 0, for_gps ? gps_.rows.lags[0] : 0) / 2);
-    if (rms >= levels.least && rms <= levels.most) break;
-    if (tries == kMostTries) {
-      if (rms > 0) break;
-      return;
-    }
-    gain *= levels.best / std::max(rms, 0.5F);
+    const float rms = make_rows(index, mixed(frame), for_pilots ? &pilots_.rows : nullptr,
+                                for_gps ? &gps_.rows : nullptr, upcoming);
+    const bool needs_none = gain_ != 1 && std::abs(rms / gain_ / levels.best - 1) < kNearBest;
+    if ((rms >= levels.least && rms <= levels.most && !needs_none) || tries == kMostTries) break;
+    gain_ = needs_none ? 1 : std::clamp(gain_ * levels.best / std::max(rms, 0.5F), 1 / kMostGain, kMostGain);
   }
   if (for_pilots) pilots_.noise = LaneShape::of(gnss::Modulation::kBoc11, band_).noise_of(pilots_.rows);
   if (for_gps) gps_.noise = LaneShape::of(gnss::Modulation::kBpsk, band_).noise_of(gps_.rows);

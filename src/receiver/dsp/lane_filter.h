@@ -23,8 +23,11 @@ class LaneFilter {
   // The source's frames are those of the band.
   LaneFilter(hal::SampleSource& source, hal::Band band) : source_(source), band_(band) {}
 
+  // The frames of a pass share their gain for as long as it suits them. Frames of unequal gain would have
+  // unequal weights in a sum, which loses signal.
+  void begin_pass(Tuning tuning);
   // `reads_on` says that the next frame is wanted next.
-  void filter(std::int64_t index, Tuning tuning, bool for_pilots, bool for_gps, bool reads_on);
+  void filter(std::int64_t index, bool for_pilots, bool for_gps, bool reads_on);
 
   const Output& output(gnss::Modulation modulation) const {
     return modulation == gnss::Modulation::kBpsk ? gps_ : pilots_;
@@ -38,12 +41,17 @@ class LaneFilter {
     std::array<hal::Sample, kWideFrame> samples;
   };
 
-  std::span<const hal::Sample> mixed(std::span<const hal::Sample> samples, int shift_khz, float gain);
+  std::span<const hal::Sample> mixed(std::span<const hal::Sample> samples);
+  // Returns the RMS of I or Q in the louder kind of rows.
+  float make_rows(std::int64_t index, std::span<const hal::Sample> samples, LaneRows* pilots, LaneRows* gps,
+ std::span<const hal::Sample> upcoming);
 
   Output pilots_;
   Output gps_;
   hal::SampleSource& source_;
   hal::Band band_;
+  Tuning tuning_;
+  float gain_ = 1;
   std::unique_ptr<Mixer> mixer_;
   std::unique_ptr<ChipFrame> chips_;  // in the narrow band
 };

@@ -11,17 +11,29 @@ using gnss::Modulation;
 
 constexpr double kSampleChips = static_cast<double>(gnss::kChipsPerMs) / kWideFrame;
 // The noise of the averages' rounding, against that of the rest.
-constexpr double kRounding = 1e-3;
-// Halving a total rounds up half of the time, in I and in Q.
-constexpr float kTotalRounding = 2 * 0.5F * 0.5F / 2;
+constexpr double kRounding = 3e-3;
+// The mean square of the rounding in half of a total, of I and Q together.
+constexpr float kTotalRounding = 0.62F;
+
+// The noise in a lane's sum, for values of unit power. The carrier's rounding adds a little.
+float lane_noise() {
+  double power = 0;
+  for (int phase = 0; phase < kFramePhases; ++phase)
+    power += 2 * square(std::round(kLaneCarrierScale * std::cos(2 * kPi * phase / kFramePhases))) / kFramePhases;
+  return static_cast<float>(power * kLaneChips / 4);
+}
 
 // The mean response over the lanes of filter_lanes().
 double wide_response(Modulation modulation, double cycles_per_chip) {
   const double rad = kPi * cycles_per_chip * kSampleChips;  // in half a sample
-  const double quarter_slide = std::sqrt(1 - 0.75 * square(std::sin(rad)));
-  const double slides = (1 + std::cos(rad) + 2 * quarter_slide) / 4;
-  // The chips drift by a quarter of a sample in the four lanes that share a slide.
-  const double drift = std::sin(rad / 4) / (rad / 4);
+  constexpr int kSlides = 8;
+  double slides = 0;
+  for (int k = 0; k < kSlides; ++k) {
+    const double share = static_cast<double>(k) / kSlides;
+    slides += std::lerp(std::cos(2 * rad * share), std::cos(2 * rad * (1 - share)), share) / kSlides;
+  }
+  // The chips drift by an eighth of a sample in the two lanes that share a slide.
+  const double drift = std::sin(rad / kSlides) / (rad / kSlides);
   const double chip = modulation == Modulation::kBoc11 ? std::sin(2 * rad)
                                                        : std::cos(2 * rad) * (6 + 10 * std::cos(2 * rad)) / 16;
   return std::cos(rad) * slides * drift * chip;
@@ -62,11 +74,11 @@ LaneShape::LaneShape(Lattice of, const TapGeometry& geometry, double first, doub
       first_chips(first),
       interpolator_(of.taps == kGpsLattice.taps ? decltype(interpolator_)(GpsInterpolator(geometry))
                                                 : PilotInterpolator(geometry)),
-      peak_share_(static_cast<float>(peak_share)) {
-  constexpr float kScale = kLaneChips * kLaneCarrierScale * kLaneCarrierScale / 4.0F;
+      peak_share_(static_cast<float>(peak_share)),
+ lane_noise_(lane_noise()) {
   for (int lag = 1 - lattice.taps; lag < lattice.taps; ++lag) {
     const float weight =
-        kScale * std::visit([&](const auto& each) { return each.lag_weight(std::abs(lag)); }, interpolator_);
+        lane_noise_ * std::visit([&](const auto& each) { return each.lag_weight(std::abs(lag)); }, interpolator_);
     if (std::abs(lag) < LaneRows::kLags) lag_weights_[std::abs(lag)].own += weight;
     const int chip_on = std::abs(lag + lattice.phases);
     if (chip_on < LaneRows::kLags) lag_weights_[chip_on].shared += 2 * weight;
@@ -76,20 +88,20 @@ LaneShape::LaneShape(Lattice of, const TapGeometry& geometry, double first, doub
 // The taps undo some of the filter's droop, so their noise depends on its colour. The lags come from a part
 // of the rows, and a pulse can put them far off, so they may change the noise only so much.
 LaneShape::Noise LaneShape::noise_of(const LaneRows& rows) const {
-  constexpr float kWhite = kLaneChips * kLaneCarrierScale * kLaneCarrierScale / 4.0F;
   Noise noise;
+  if (rows.lags[0] <= 0) return noise;
   for (int lag = 0; lag < LaneRows::kLags; ++lag) {
     noise.own += lag_weights_[lag].own * rows.lags[lag];
     noise.shared += lag_weights_[lag].shared * rows.lags[lag];
   }
-  noise.own = std::clamp(noise.own, kWhite * rows.lags[0] / 2, 2 * kWhite * rows.lags[0]);
+  noise.own = std::clamp(noise.own, lane_noise_ * rows.lags[0] / 2, 2 * lane_noise_ * rows.lags[0]);
   noise.shared = std::clamp(noise.shared, -2 * noise.own, 2 * noise.own);
   noise.own += lag_weights_[0].own / (kLaneChips / 4.0F) * kTotalRounding;
   return noise;
 }
 
 void LaneShape::fill_quarter(hal::BlockGrid& grid, int quarter, LatticeTaps taps, double offset,
-                             double carrier_hz, int lanes, float noise) const {
+                             double carrier_hz, int lanes, float noise, float likeness) const {
   const auto row_rad = static_cast<float>(2 * kPi / gnss::kChipRateHz * row_chips * carrier_hz);
   const auto fill = [&]<int Rows, int Taps>(const TapInterpolator<Rows, Taps>& interpolate) {
     std::array<std::complex<float>, Rows> unturned;
@@ -101,7 +113,7 @@ void LaneShape::fill_quarter(hal::BlockGrid& grid, int quarter, LatticeTaps taps
     auto cells = interpolate(unturned, offset);
     std::ranges::reverse(cells);
     dsp::fill_quarter(grid, quarter, cells, static_cast<float>(lanes) / (kLanes * hal::kMsPerQuarter), noise,
-                      peak_share_ / static_cast<float>(lanes * kLaneChips));
+                      peak_share_ * (1 + likeness) / static_cast<float>(lanes * kLaneChips));
   };
   std::visit(fill, interpolator_);
 }

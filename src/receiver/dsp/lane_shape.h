@@ -21,9 +21,10 @@ class LaneShape {
   Noise noise_of(const LaneRows& rows) const;
 
   // The prompt lies `offset` rows past the lattice's middle, `noise` is that of `lanes` lanes, and the carrier
-  // that was taken off at the lattice's middle has this frequency.
+  // that was taken off at the lattice's middle has this frequency. A strong signal shows more in the
+  // noise if its code's chips are alike.
   void fill_quarter(hal::BlockGrid& grid, int quarter, LatticeTaps taps, double offset, double carrier_hz,
-                    int lanes, float noise) const;
+                    int lanes, float noise, float likeness) const;
 
   const Lattice lattice;
   const double row_chips;    // from one row to the next
@@ -37,6 +38,7 @@ class LaneShape {
 
   std::variant<PilotInterpolator, GpsInterpolator> interpolator_;
   float peak_share_;
+  float lane_noise_;
   // The weight of each of the rows' lags in the two parts of the noise.
   std::array<Noise, LaneRows::kLags> lag_weights_{};
 };

@@ -37,11 +37,8 @@ struct SampleCorrelator::Stages {
   }
 
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
-    lanes.correlate(replicas, grids);
     gps_scans.forget_frames();
-    for (std::size_t r = 0; r < replicas.size(); ++r) {
-      if (!lanes.serves(replicas[r])) grids[r] = gps_scans.correlate(replicas[r]);
-    }
+    for (const std::size_t r : lanes.correlate(replicas, grids)) grids[r] = gps_scans.correlate(replicas[r]);
   }
 
   void validate(std::span<const hal::Replica> replicas) const {

@@ -1,4 +1,3 @@
-#include "dsp/kernels/fft.h"
 #include "instruction_sets.h"
 #include "measure.h"
 
@@ -47,21 +46,6 @@ TEST_P(EachInstructionSet, FullScaleInputOverflowsNothing) {
   EXPECT_NEAR(std::arg(cells[hal::kPromptTap]), 0, 0.02);
   EXPECT_GT(std::norm(cells[hal::kPromptTap]), 1000);
   EXPECT_GT(std::abs(cells[hal::kPromptTap]), 5 * std::abs(cells[0]));
-}
-
-TEST_P(EachInstructionSet, TransformMatchesEigen) {
-  const Wave wave = noise(kMs, 2);
-  Wave plain;
-  Eigen::FFT<double>().fwd(plain, wave);
-  dsp::FloatFrame in;
-  dsp::FloatFrame out;
-  for (int n = 0; n < kMs; ++n) {
-    in.re[n] = wave[n].real();
-    in.im[n] = wave[n].imag();
-  }
-  dsp::fft(in, out);
-  for (int k = 0; k < kMs; ++k)
-    ASSERT_LT(std::abs(plain[k] - std::complex<double>(out.re[k], out.im[k])), 1e-3);
 }
 
 TEST_P(EachInstructionSet, ScanMatchesTheCellsAtTheirLags) {

@@ -91,13 +91,13 @@ inline void add_tone(Wave& wave, double power_db, double frequency_hz, std::size
   for (std::size_t n = from; n < wave.size(); ++n) wave[n] += amplitude * turn(n * frequency_hz / rate_hz);
 }
 
-// A whole recording, scaled once to the front end's usual level.
+// A whole recording, scaled once to `level` times the front end's usual one.
 class Recording final : public hal::SampleSource {
  public:
-  explicit Recording(const Wave& wave, int frame_size = hal::kSamplesPerMs) : frame_size_(frame_size) {
+  explicit Recording(const Wave& wave, int frame_size = hal::kSamplesPerMs, double level = 1) : frame_size_(frame_size) {
     double power = 1e-30;
     for (const auto& value : wave) power += std::norm(value) / wave.size();
-    const double gain = hal::kSampleRms * std::sqrt(2 / power);
+    const double gain = level * hal::kSampleRms * std::sqrt(2 / power);
     const auto quantise = [&](double x) {
       return static_cast<std::int8_t>(std::clamp(std::round(gain * x), -128.0, 127.0));
     };

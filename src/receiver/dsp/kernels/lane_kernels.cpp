@@ -92,30 +92,28 @@ HWY_INLINE void transpose(ByteVector (&rows)[kBlock]) {
   }
 }
 
-// The totals slide along the rows in two halves, so that neither overflows.
+// A total may wrap around, but not before it is halved. So only four rows are added at a time, which leaves
+// room for a carrier that has the same phase in all of them. The halves round up, and the later steps down.
 template <Lattice Of>
 HWY_INLINE void add_up_rows(LaneRows& rows) {
-  constexpr int kHalf = Of.phases * kLaneChips / 2;
+  constexpr int kStarts = Of.starts();
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (int part = 0; part < 2; ++part) {
       const auto row = [&](int r) { return load(rows.values[r][part], lane); };
 #pragma GCC unroll 4
       for (int phase = 0; phase < Of.phases; ++phase) {
-        auto early = all(kMiddle);
-        auto late = early;
-#pragma GCC unroll 8
-        for (int r = phase; r < kHalf; r += Of.phases) {
-          early = hn::Add(early, row(r));
-          late = hn::Add(late, row(r + kHalf));
-        }
+        ByteVector fours[4] = {all(kMiddle), all(kMiddle), all(kMiddle), all(kMiddle)};
+#pragma GCC unroll 16
+        for (int chip = 0; chip < kLaneChips; ++chip)
+          fours[chip / 4] = hn::Add(fours[chip / 4], row(chip * Of.phases + phase));
+        auto half = hn::Add(hn::AverageRound(fours[0], fours[1]), hn::AverageRound(fours[2], fours[3]));
+        store(half, rows.half_totals[phase][part], lane);
 #pragma GCC unroll 4
-        for (int start = phase; start < Of.starts(); start += Of.phases) {
-          if (start > phase) {
-            const int gone = start - Of.phases;
-            early = hn::Add(early, hn::Sub(row(gone + kHalf), row(gone)));
-            late = hn::Add(late, hn::Sub(row(gone + 2 * kHalf), row(gone + kHalf)));
-          }
-          store(hn::Xor(hn::AverageRound(early, late), all(kMiddle)), rows.half_totals[start][part], lane);
+        for (int start = phase + Of.phases; start < kStarts; start += Of.phases) {
+          const auto change = hn::Sub(row(start + (kLaneChips - 1) * Of.phases), row(start - Of.phases));
+          const auto halved = hn::AverageRound(hn::Xor(change, all(kMiddle)), all(kMiddle - 1));
+          half = hn::Add(half, hn::Xor(halved, all(kMiddle)));
+          store(half, rows.half_totals[start][part], lane);
         }
       }
     }
@@ -164,14 +162,15 @@ HWY_INLINE void summarise(LaneRows& rows) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) { measure_rows<Of, Quads>(rows); });
 }
 
-// 1023 chips last 4096 samples, so every four lanes start a quarter of a sample later. Whole samples come
-// from where a block of lanes is loaded, and this moves each four lanes of a block by their quarters.
+// 1023 chips last 4096 samples, so every two lanes start an eighth of a sample later. Whole samples come from
+// where a block of lanes is loaded, and this moves each two lanes of a block by their eighths.
 HWY_INLINE ByteVector slide(ByteVector row, ByteVector next) {
   const auto odd_ones_moved = [&](auto d) {
     return hn::BitCast(Bytes(), hn::OddEven(hn::BitCast(d, next), hn::BitCast(d, row)));
   };
-  return hn::AverageRound(odd_ones_moved(hn::Repartition<std::uint64_t, Bytes>()),
-                          hn::AverageRound(row, odd_ones_moved(hn::Repartition<std::uint32_t, Bytes>())));
+  const auto eighth = hn::AverageRound(row, odd_ones_moved(hn::Repartition<std::uint16_t, Bytes>()));
+  const auto quarter = hn::AverageRound(eighth, odd_ones_moved(hn::Repartition<std::uint32_t, Bytes>()));
+  return hn::AverageRound(quarter, odd_ones_moved(hn::Repartition<std::uint64_t, Bytes>()));
 }
 
 constexpr int kLaneSamples = kWideFrame / kLanes;
@@ -231,8 +230,9 @@ HWY_INLINE void pair_samples(const hal::Sample* frame, const LaneEnds& ends, int
 }
 
 HWY_INLINE void filter_pilots(const PairRows& pairs, int lane, LaneRows& rows) {
+  constexpr int kRows = kPilotLattice.rows();
 #pragma GCC unroll 4
-  for (int r = 0; r < kPilotLattice.rows(); ++r) {
+  for (int r = 0; r < kRows; ++r) {
     for (int part = 0; part < 2; ++part) {
       const auto difference = hn::AverageRound(pairs[r + 2][part], hn::Not(pairs[r + 4][part]));
       store(hn::Xor(difference, all(kMiddle)), rows.values[r][part], lane);
@@ -242,12 +242,13 @@ HWY_INLINE void filter_pilots(const PairRows& pairs, int lane, LaneRows& rows) {
 
 // The averages round up, by 1.4 in all. Plain lanes give 1 of that back, as negated lanes already have.
 HWY_INLINE void filter_gps(const PairRows& pairs, int lane, ByteVector negated, LaneRows& rows) {
+  constexpr int kRows = kGpsLattice.rows();
   const auto middle = hn::Add(all(kMiddle + 1), negated);
   for (int part = 0; part < 2; ++part) {
     const auto chip = [&](int n) { return hn::AverageRound(pairs[n + 2][part], pairs[n + 4][part]); };
     auto early = chip(0);
 #pragma GCC unroll 4
-    for (int r = 0; r < kGpsLattice.rows(); ++r) {
+    for (int r = 0; r < kRows; ++r) {
       const auto inner = chip(2 * r + 1);
       const auto late = chip(2 * r + 2);
       const auto outer = hn::AverageRound(early, late);
@@ -319,8 +320,7 @@ struct Cosines {
   std::uint8_t values[kFine][kLanePhases + kBlock]{};
 };
 
-HWY_INLINE ByteVector half_cycle_from(std::uint8_t phase) {
-  static const Cosines cosines;
+HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, std::uint8_t phase) {
   const std::uint8_t* const from = &cosines.values[phase % Cosines::kFine][phase / Cosines::kFine];
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
   return hn::LoadDup128(Bytes(), from);
@@ -341,6 +341,7 @@ HWY_INLINE const std::uint8_t* skipped_lanes(const LaneReplica& replica) {
 
 template <Lattice Of, bool Quads>
 HWY_INLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
+  static const Cosines cosines;
   const Bytes d;
   const LaneRow* const values = &rows.values[replica.first_row];
   for (int lane = kWidth == kLanes ? 0 : replica.from / kWidth * kWidth; lane < replica.to; lane += kWidth) {
@@ -363,7 +364,7 @@ HWY_INLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replica,
     const auto index = hn::Or(hn::And(phases, all(kBlock - 1)), hn::LoadU(d, skipped_lanes(replica) + lane));
     const auto sign = hn::VecFromMask(d, hn::TestBit(phases, all(kBlock)));
     const auto wave = [&](int phase) {
-      const auto half = hn::TableLookupBytesOr0(half_cycle_from(static_cast<std::uint8_t>(phase)), index);
+      const auto half = hn::TableLookupBytesOr0(half_cycle_from(cosines, static_cast<std::uint8_t>(phase)), index);
       return hn::Sub(hn::Xor(half, sign), sign);
     };
     const auto cos = wave(replica.phase);

@@ -48,9 +48,9 @@ struct LaneRows {
 };
 
 // Where the middle of row 0 lies in a wide frame, in samples, for a chip that is a whole number of chips from
-// the frame's start. Lanes start 4 samples early, and on average an eighth of a sample before their chips.
-inline constexpr double kPilotRowSamples = 1.5 - 4.125;
-inline constexpr double kGpsRowSamples = 2.5 - 4.125;
+// the frame's start. Lanes start 4 samples early, and on average a sixteenth more before their chips.
+inline constexpr double kPilotRowSamples = 1.5 - 4.0625;
+inline constexpr double kGpsRowSamples = 2.5 - 4.0625;
 
 // Filters a wide frame for the pilots and for GPS, either of which may be null. Lane l is negated if bit l of
 // `negated` is set. A front end's samples come from far memory, so the `upcoming` ones are fetched meanwhile.
@@ -81,7 +81,7 @@ struct LaneReplica {
 };
 
 // Adds to each tap half the sum of its rows' values times the code and kLaneCarrierScale times the carrier's
-// conjugate. Half of each lane's sum, and each total of 8 rows, must fit a byte.
+// conjugate. Half of each lane's sum, and each total of 4 rows, must fit a byte.
 void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums);
 
 // Leaves the sums at zero. Taps beyond the lattice's mean nothing.
