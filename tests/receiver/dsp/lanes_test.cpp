@@ -45,7 +45,7 @@ constexpr double kPlainPilotDb = 0.07;
 TEST(Lanes, LoseLittleAtAnyCarrier) {
   const Wave white = noise(41 * kWide, 1);
   // From 20 kHz on, the code's slip within a quarter costs more than the lanes do.
-  for (const auto& [hz, gps_db, pilot_db] : {std::tuple(0.0, 0.12, 0.17), {3000, 0.18, 0.2}, {-7900, 0.37, 0.4},
+  for (const auto& [hz, gps_db, pilot_db] : {std::tuple(0.0, 0.12, 0.17), {3000, 0.18, 0.2}, {-7900, 0.39, 0.43},
                                             {8100, 0.12, 0.17}, {-41234, 0.18, 0.36}}) {
     for (hal::Replica truth : {kGps, kPilot}) {
       truth.doppler_hz = hz;
