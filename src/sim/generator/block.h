@@ -18,6 +18,7 @@ struct Quarter {
   std::uint32_t lost = 0;      // bit k: the kth frame that it touches is lost
   float fill = 1;
   float gain = 1;  // of amplitudes, for the noise that rounding and other signals add
+  float kept = 1;  // of amplitudes, by the correlator's own arithmetic
 };
 using Block = std::array<Quarter, hal::kQuarters>;
 
@@ -87,7 +88,7 @@ inline double replica_chips(const hal::Replica& replica, double time_s) {
 
 // A wave of quarter q's slot as the replica sees it, scaled so that its integral is in the grid's units.
 inline Wave relative(const Wave& wave, const hal::Replica& replica, const Block& block, int q) {
-  return {wave.amplitude * block[q].gain * (1 / std::sqrt(kQuarterS)),
+  return {wave.amplitude * block[q].gain * block[q].kept * (1 / std::sqrt(kQuarterS)),
           wave.cycles + wave.frequency_hz * block[q].start_s - replica.carrier_cycles -
               replica.doppler_hz * q * kQuarterS,
           wave.frequency_hz - replica.doppler_hz};

@@ -33,6 +33,17 @@ float gain_of(const Slot& slot, int sample_rate_hz, const PeakShape& replica) {
   return static_cast<float>(1 / std::sqrt(noise));
 }
 
+// What dsp::SampleCorrelator keeps of a weak signal's amplitude in the wide band. Its filters and its rounding
+// lose a little, and it holds the carrier still for 16 chips, after moving one that is far out to near zero.
+float kept_by_lanes(const hal::Replica& replica) {
+  constexpr float kGps = 0.991F;
+  constexpr float kPilot = 0.986F;
+  constexpr double kMostHz = 8000;
+  constexpr double kShiftedHz = 3000;
+  const double carrier_hz = std::abs(replica.doppler_hz) > kMostHz ? kShiftedHz : replica.doppler_hz;
+  return (replica.system == gnss::System::kGps ? kGps : kPilot) * sinc(carrier_hz * (16 / gnss::kChipRateHz));
+}
+
 float fill_of(const Quarter& quarter) {
   if (quarter.lost == 0) return 1;
   const std::uint32_t first = quarter.lost & 1;
@@ -151,8 +162,11 @@ world::Key SimulatedCorrelator::noise_key(const hal::Replica& replica) const {
 
 void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
   if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");
+  const bool is_wide = capabilities().band == hal::Band::kWide;
   for (std::size_t k = 0; k < replicas.size(); ++k) {
-    const Block block = block_of(replicas[k]);
+    Block block = block_of(replicas[k]);
+    const float kept = is_wide ? kept_by_lanes(replicas[k]) : 1;
+    for (Quarter& quarter : block) quarter.kept = kept;
     if (is_pilot(replicas[k])) {
       draw_grid_noise(noise_key(replicas[k]), pilot_shape_, block, grids[k]);
       pilot(replicas[k]).add_to_grid(replicas[k], block, grids[k]);
