@@ -5,6 +5,9 @@ namespace {
 
 constexpr int kLaneSamples = kFrame / kLanes;
 constexpr double kFrameS = 1e-3;
+// Holding a carrier still for a whole lane loses 0.03 dB at this frequency. Holding it for each run loses a
+// quarter as much, and takes a fifth more time.
+constexpr double kFastHz = 3000;
 
 std::uint32_t to_phase(double cycles) {
   return static_cast<std::uint32_t>(static_cast<std::int64_t>(cycles * 0x1p32));
@@ -51,6 +54,7 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
   first_cycles_ = cycles - std::floor(cycles);
   carrier_hz_ = replica.doppler_hz - shift_khz / kFrameS;
   phase_step_ = to_phase(carrier_hz_ * kFrameS);
+  run_turn_ = std::abs(carrier_hz_) > kFastHz ? to_phase(carrier_hz_ * (kRunChips / 2.0 / gnss::kChipRateHz)) : 0;
   fill_carrier(carrier_hz_, replica_.carrier);
 }
 
@@ -84,7 +88,9 @@ void LaneBlock::begin_quarter() {
 void LaneBlock::add_lanes(int from, int to) {
   if (frame_->noise.own <= 0) return;
   replica_.code = code_->from(chip_, flips_);
-  replica_.phase = static_cast<std::uint8_t>((phase_ >> 24) + (is_negated_ ? kFramePhases / 2 : 0));
+  const std::uint32_t phase = phase_ + (is_negated_ ? to_phase(0.5) : 0);
+  replica_.phases = {static_cast<std::uint8_t>((phase - run_turn_) >> 24),
+                     static_cast<std::uint8_t>((phase + run_turn_) >> 24)};
   replica_.from = from;
   replica_.to = to;
   despread(shape_->lattice, frame_->rows, replica_, sums_);

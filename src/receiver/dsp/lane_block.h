@@ -50,6 +50,7 @@ class LaneBlock {
   bool flips_ = false;  // the next period has the other sign
   std::uint32_t phase_ = 0;  // of 2^32
   std::uint32_t phase_step_ = 0;
+  std::uint32_t run_turn_ = 0;  // from the middle of a lane to that of its second run
 
   // In the present quarter.
   double offset_ = 0;  // of the prompt from the lattice's middle, in rows

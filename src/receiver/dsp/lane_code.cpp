@@ -4,7 +4,7 @@ namespace canopy::dsp {
 
 LaneCode::Table::Table(const gnss::Code& code, int first, int starts, bool flips)
     : lanes_(starts / kLaneChips + kLanes + 1), bytes_(lanes_ * kLaneChips) {
-  constexpr int kAhead = 7;
+  constexpr int kAhead = kRunChips - 1;
   unsigned byte = 0;
   for (int chip = -kAhead; chip < std::ssize(bytes_); ++chip) {
     const int last = first + chip + kAhead;
@@ -17,8 +17,8 @@ LaneCode::Table::Table(const gnss::Code& code, int first, int starts, bool flips
 LaneCode::LaneCode(const gnss::Code& primary, gnss::Code secondary)
     : primary_chips_(primary.size()),
       secondary_(std::move(secondary)),
-      plain_(primary, 0, primary_chips_ + kLaneChips / 2, false),
-      flipped_(primary, primary_chips_ - kFrameChips, kFrameChips + kLaneChips / 2, true) {
+      plain_(primary, 0, primary_chips_ + kRunChips, false),
+      flipped_(primary, primary_chips_ - kFrameChips, kFrameChips + kRunChips, true) {
   int sum = primary[primary_chips_ - 1] * primary[0];
   for (int chip = 1; chip < primary_chips_; ++chip) sum += primary[chip - 1] * primary[chip];
   likeness_ = static_cast<float>(sum) / static_cast<float>(primary_chips_);

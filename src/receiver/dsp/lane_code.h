@@ -18,7 +18,7 @@ class LaneCode {
   float likeness() const { return likeness_; }
 
   // A frame's chips from this one of the primary code. `flips` negates those of the next period.
-  std::array<const std::uint8_t*, 2> from(int chip, bool flips) const {
+  std::array<const std::uint8_t*, kRuns> from(int chip, bool flips) const {
     const int into_end = chip + kFrameChips - primary_chips_;
     return flips && into_end > 0 ? flipped_.from(into_end) : plain_.from(chip);
   }
@@ -32,8 +32,8 @@ class LaneCode {
     // Frames may start at `starts` chips, from chip `first` of the code on.
     Table(const gnss::Code& code, int first, int starts, bool flips);
 
-    std::array<const std::uint8_t*, 2> from(unsigned chip) const {
-      return {&bytes_[index(chip)], &bytes_[index(chip + kLaneChips / 2)]};
+    std::array<const std::uint8_t*, kRuns> from(unsigned chip) const {
+      return {&bytes_[index(chip)], &bytes_[index(chip + kRunChips)]};
     }
 
    private:

@@ -3,11 +3,11 @@
 namespace canopy::dsp {
 namespace {
 
-// The carrier is held still for the 16 chips of a lane. That loses 0.03 dB at 3 kHz and 0.22 dB at this
-// frequency, so the samples are shifted towards replicas that lie further out.
-constexpr double kMostCarrierHz = 8000;
+// The carrier is held still for the 8 chips of a run. That loses 0.09 dB at this frequency, so the samples are
+// shifted towards replicas that lie further out.
+constexpr double kMostCarrierHz = 10000;
 // Those that share a shift lie within this of one another.
-constexpr double kMostSpreadHz = 12000;
+constexpr double kMostSpreadHz = 16000;
 // A quarter has this power at 53 dB-Hz. At the highest level of noise, lanes start to overflow at 54.
 constexpr float kLoudPower = 1000;
 // A search may have thousands of blocks under way, and a window has one for each satellite.

@@ -14,9 +14,9 @@ struct Levels {
   float best;
   float most;
 };
-// White noise at hal::kSampleRms gives 7. At the least, rounding loses 0.05 dB more. At the most, half of a
+// White noise at hal::kSampleRms gives 7.5. At the least, rounding loses 0.05 dB more. At the most, half of a
 // lane's sum overflows at six times its RMS.
-constexpr Levels kUsual{4, 7, 10.5};
+constexpr Levels kUsual{4.5, 7.5, 10.5};
 // Half of a lane's sum is at most 17 times the RMS, for a pilot alone that lies wholly in I or in Q.
 constexpr Levels kQuiet{4, 5, 6};
 // A frame that is clipped, or under a step of the converter, misleads the first guess of its gain.
@@ -27,10 +27,9 @@ constexpr float kNearBest = 0.15F;
 
 // Averages round up. With a random sign in each lane that is a little noise, and otherwise it would be a
 // carrier at the centre of the band, which correlates with the lines of a C/A code.
-std::uint64_t random_lanes(std::int64_t frame) {
-  std::uint64_t bits = static_cast<std::uint64_t>(frame + 1) * 0x9E3779B97F4A7C15;
-  bits = (bits ^ bits >> 31) * 0xBF58476D1CE4E5B9;
-  return bits ^ bits >> 29;
+std::uint32_t random_lanes(std::int64_t frame) {
+  const std::uint64_t bits = static_cast<std::uint64_t>(frame + 1) * 0x9E3779B97F4A7C15;
+  return static_cast<std::uint32_t>((bits ^ bits >> 31) * 0xBF58476D1CE4E5B9 >> 32);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr double kSampleChips = static_cast<double>(gnss::kChipsPerMs) / kWideFr
 // The noise of the averages' rounding, against that of the rest.
 constexpr double kRounding = 3e-3;
 // The mean square of the rounding in half of a total, of I and Q together.
-constexpr float kTotalRounding = 0.62F;
+constexpr float kTotalRounding = 0.7F;
 
 // The noise in a lane's sum, for values of unit power. The carrier's rounding adds a little.
 float lane_noise() {
@@ -26,17 +26,18 @@ float lane_noise() {
 // The mean response over the lanes of filter_lanes().
 double wide_response(Modulation modulation, double cycles_per_chip) {
   const double rad = kPi * cycles_per_chip * kSampleChips;  // in half a sample
-  constexpr int kSlides = 8;
+  constexpr double kSlides = kSlideWeights.size();
   double slides = 0;
-  for (int k = 0; k < kSlides; ++k) {
-    const double share = static_cast<double>(k) / kSlides;
-    slides += std::lerp(std::cos(2 * rad * share), std::cos(2 * rad * (1 - share)), share) / kSlides;
+  for (const auto& [before, own, after] : kSlideWeights) {
+    const double moved = (after - before) / 16.0;
+    slides += (before * std::cos(2 * rad * (1 + moved)) + own * std::cos(2 * rad * moved) +
+               after * std::cos(2 * rad * (1 - moved))) / (16 * kSlides);
   }
   // The chips drift by an eighth of a sample in the two lanes that share a slide.
   const double drift = std::sin(rad / kSlides) / (rad / kSlides);
   const double chip = modulation == Modulation::kBoc11 ? std::sin(2 * rad)
-                                                       : std::cos(2 * rad) * (6 + 10 * std::cos(2 * rad)) / 16;
-  return std::cos(rad) * slides * drift * chip;
+                                                       : std::cos(2 * rad) * (14 + 18 * std::cos(2 * rad)) / 32;
+  return slides * drift * chip;
 }
 
 TapGeometry wide_geometry(Modulation modulation) {

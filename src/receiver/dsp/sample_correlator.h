@@ -1,8 +1,9 @@
 // Correlates a front end's samples with the replicas that the device core asks for.
 //
-// Against an ideal correlator, GPS loses under 0.1 dB and reads within 0.3 m, and a pilot loses under 0.2 dB
-// and reads within 0.7 m. The noise floor is right to 0.8% in white noise, and to 1.5% with a narrow filter,
-// gain steps, gaps or a jammer. The cancelling of carriers has these limits:
+// Against an ideal correlator, either kind of signal loses under 0.2 dB. A pilot reads within 0.7 m. GPS reads
+// within 0.3 m where it is folded, and otherwise has errors of 0.8 m RMS that average out as the code moves.
+// The noise floor is right to 0.8% in white noise, and to 1.5% with a narrow filter, gain steps, gaps or a
+// jammer. The cancelling of carriers has these limits:
 //
 // - One carrier up to 15 dB over the noise costs under 0.3 dB. At 30 dB, rounding to 8 bits costs up to 1.6
 //   dB.

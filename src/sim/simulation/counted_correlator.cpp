@@ -8,7 +8,7 @@ namespace {
 // For one block of one satellite, with its share of the samples' conditioning and of the reading of its
 // result. They are about twice what dsp_bench measures, because a daemon's caches are cold.
 constexpr double kBlockUs = 5.5;
-constexpr double kWideBlockUs = 3.4;  // all satellites share one pass
+constexpr double kWideBlockUs = 3.6;  // all satellites share one pass
 constexpr double kScanUs = 15;
 // The same for each shift of a pilot's code.
 constexpr double kShiftUs = 0.08;

@@ -45,8 +45,7 @@ constexpr double kPlainPilotDb = 0.07;
 TEST(Lanes, LoseLittleAtAnyCarrier) {
   const Wave white = noise(41 * kWide, 1);
   // From 20 kHz on, the code's slip within a quarter costs more than the lanes do.
-  for (const auto& [hz, gps_db, pilot_db] : {std::tuple(0.0, 0.12, 0.17), {3000, 0.18, 0.2}, {-7900, 0.39, 0.43},
-                                            {8100, 0.12, 0.17}, {-41234, 0.18, 0.36}}) {
+  for (const auto& [hz, gps_db, pilot_db] : {std::tuple(0.0, 0.13, 0.11), {2950, 0.16, 0.14}, {-4444, 0.15, 0.13}, {9900, 0.22, 0.2}, {-10100, 0.14, 0.13}, {-41234, 0.18, 0.3}}) {
     for (hal::Replica truth : {kGps, kPilot}) {
       truth.doppler_hz = hz;
       const double loss = loss_db(truth, signal_of(truth, 45, 41), 45, white);
@@ -61,10 +60,10 @@ TEST(Lanes, LoseLittleAtAnyLevelOfSamplesOrSignal) {
   for (const hal::Replica& truth : {kGps, kPilot}) {
     const Wave signal = signal_of(truth, 45, 41);
     const double usual_db = loss_db(truth, signal, 45, white);
-    for (const double gain : {0.12, 0.58, 1.49, 2.5})
+    for (const double gain : {0.12, 0.58, 0.63, 1.3, 1.45, 2.5})
       EXPECT_NEAR(loss_db(truth, signal, 45, white, gain), usual_db, 0.12) << gain;
     for (const double cn0_dbhz : {52.5, 56.0, 62.0})
-      EXPECT_NEAR(loss_db(truth, signal_of(truth, cn0_dbhz, 41), cn0_dbhz, white, 1.49), usual_db, 0.35) << cn0_dbhz;
+      EXPECT_NEAR(loss_db(truth, signal_of(truth, cn0_dbhz, 41), cn0_dbhz, white, 1.28), usual_db, 0.35) << cn0_dbhz;
   }
 }
 

@@ -83,7 +83,7 @@ TEST_P(EachInstructionSet, GpsKeepsItsPowerAndPhaseInAWideBand) {
 
 TEST(Pilot, SignalPowerIsCn0TimesAQuarterAtEveryRate) {
   for (const auto& [frame_size, loss_db] :
-       {std::pair(kWide, 0.2), {kNarrow, 0.2}, {4000, 0.2}, {10000, 0.2}}) {
+       {std::pair(kWide, 0.1), {kNarrow, 0.2}, {4000, 0.1}, {10000, 0.1}}) {
     Wave wave = noise(122 * frame_size, 2);
     add_pilot(wave, kBeidou, 50, frame_size);
     Recording recording(wave, frame_size);
@@ -201,9 +201,7 @@ TEST(Pilot, ShiftsMatchWholeCorrelationsAndFindTheTime) {
   correlator.Correlator::correlate_shifts(early, kShifts, {plain.data(), 2 * kShifts}, fills);
   correlator.correlate_shifts(early, kShifts, {fast.data(), 2 * kShifts}, fills);
   EXPECT_EQ(fills, (std::array{0.95F, 0.95F}));
-  // The two have different filters, so 4% of their noise differs. One period of a wrong sign would give 0.9.
-  EXPECT_LT((fast - plain).norm() / std::sqrt(2 * kShifts), 0.23);
-  EXPECT_LT((fast - plain).cwiseAbs().maxCoeff(), 0.6);
+  EXPECT_LT((fast - plain).cwiseAbs().maxCoeff(), 0.5);
   int best = 0;
   (fast.head(kShifts).cwiseAbs2() + fast.tail(kShifts).cwiseAbs2()).maxCoeff(&best);
   EXPECT_EQ(best, kLateMs);

@@ -1,5 +1,6 @@
 #include "dsp/kernels/lane_kernels.h"
 
+#include <algorithm>
 #include <cstring>
 
 #undef HWY_TARGET_INCLUDE
@@ -99,21 +100,24 @@ HWY_INLINE void add_up_rows(LaneRows& rows) {
   constexpr int kStarts = Of.starts();
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (int part = 0; part < 2; ++part) {
-      const auto row = [&](int r) { return load(rows.values[r][part], lane); };
 #pragma GCC unroll 4
       for (int phase = 0; phase < Of.phases; ++phase) {
-        ByteVector fours[4] = {all(kMiddle), all(kMiddle), all(kMiddle), all(kMiddle)};
+        const auto row = [&](int chip) { return load(rows.values[chip * Of.phases + phase][part], lane); };
+        ByteVector fours[2 * kRuns] = {all(kMiddle), all(kMiddle), all(kMiddle), all(kMiddle)};
 #pragma GCC unroll 16
-        for (int chip = 0; chip < kLaneChips; ++chip)
-          fours[chip / 4] = hn::Add(fours[chip / 4], row(chip * Of.phases + phase));
-        auto half = hn::Add(hn::AverageRound(fours[0], fours[1]), hn::AverageRound(fours[2], fours[3]));
-        store(half, rows.half_totals[phase][part], lane);
+        for (int chip = 0; chip < kLaneChips; ++chip) fours[chip / 4] = hn::Add(fours[chip / 4], row(chip));
+        ByteVector halves[kRuns] = {hn::AverageRound(fours[0], fours[1]), hn::AverageRound(fours[2], fours[3])};
 #pragma GCC unroll 4
-        for (int start = phase + Of.phases; start < kStarts; start += Of.phases) {
-          const auto change = hn::Sub(row(start + (kLaneChips - 1) * Of.phases), row(start - Of.phases));
-          const auto halved = hn::AverageRound(hn::Xor(change, all(kMiddle)), all(kMiddle - 1));
-          half = hn::Add(half, hn::Xor(halved, all(kMiddle)));
-          store(half, rows.half_totals[start][part], lane);
+        for (int start = phase; start < kStarts; start += Of.phases) {
+#pragma GCC unroll 2
+          for (int run = 0; run < kRuns; ++run) {
+            if (const int gone = run * kRunChips + start / Of.phases - 1; start > phase) {
+              const auto change = hn::Xor(hn::Sub(row(gone + kRunChips), row(gone)), all(kMiddle));
+              halves[run] = hn::Add(halves[run], hn::Xor(hn::AverageRound(change, all(kMiddle - 1)), all(kMiddle)));
+            }
+            store(halves[run], rows.half_totals[run][start][part], lane);
+          }
+          store(hn::Xor(hn::Add(halves[0], halves[1]), all(kMiddle)), rows.half_totals[kRuns][start][part], lane);
         }
       }
     }
@@ -162,116 +166,140 @@ HWY_INLINE void summarise(LaneRows& rows) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) { measure_rows<Of, Quads>(rows); });
 }
 
-// 1023 chips last 4096 samples, so every two lanes start an eighth of a sample later. Whole samples come from
-// where a block of lanes is loaded, and this moves each two lanes of a block by their eighths.
-HWY_INLINE ByteVector slide(ByteVector row, ByteVector next) {
-  const auto odd_ones_moved = [&](auto d) {
-    return hn::BitCast(Bytes(), hn::OddEven(hn::BitCast(d, next), hn::BitCast(d, row)));
-  };
-  const auto eighth = hn::AverageRound(row, odd_ones_moved(hn::Repartition<std::uint16_t, Bytes>()));
-  const auto quarter = hn::AverageRound(eighth, odd_ones_moved(hn::Repartition<std::uint32_t, Bytes>()));
-  return hn::AverageRound(quarter, odd_ones_moved(hn::Repartition<std::uint64_t, Bytes>()));
-}
-
 constexpr int kLaneSamples = kWideFrame / kLanes;
 constexpr int kEarlySamples = 4;
 constexpr int kBlockSamples = kBlock / sizeof(hal::Sample);
-constexpr int kLoadedSamples = 80;
-constexpr int lane_start(int lane) { return kLaneSamples * lane + lane / kBlock - kEarlySamples; }
+constexpr int kVectorSamples = kWidth / sizeof(hal::Sample);
+// Of each lane, with those that it shares with the next.
+constexpr int kUsedSamples = 80;
+constexpr int kPairSamples = (kLaneSamples + kUsedSamples + kVectorSamples - 1) / kVectorSamples * kVectorSamples;
+constexpr int kPairs = kLanes / 2;
+constexpr int kSlides = kSlideWeights.size();
 
-// Element n is the mean of samples n - 2 and n - 1 of each lane, with the lane's slide.
-using PairRows = ByteVector[kLoadedSamples][2];
-
-// The first and the last lane reach out of the frame, so they are read from copies.
-struct LaneEnds {
-  explicit LaneEnds(const hal::Sample* frame) {
-    std::copy_n(frame, kLoadedSamples - kEarlySamples, &first[kEarlySamples]);
-    std::copy(frame + lane_start(kLanes - 1), frame + kWideFrame, last.begin());
-  }
-  std::array<hal::Sample, kLoadedSamples> first{};
-  std::array<hal::Sample, kLoadedSamples> last{};
+// The samples of two lanes after the slide's filter, with 128 added. Negated ones are complemented, which leaves
+// them 1 too low.
+struct alignas(64) Pair {
+  std::uint8_t bytes[kPairSamples * sizeof(hal::Sample)];
 };
 
-// Negated lanes are complemented, which leaves them 1 too low.
-HWY_INLINE void pair_samples(const hal::Sample* frame, const LaneEnds& ends, int lane, ByteVector negated,
-                             int samples, const hal::Sample* upcoming, PairRows& pairs) {
-  const auto flip = hn::Xor(negated, all(kMiddle));
-  const hal::Sample* const start = frame + lane_start(lane + 1);
-  const hal::Sample* const first = lane == 0 ? ends.first.data() : start - kLaneSamples;
-  const hal::Sample* const last =
-      lane + kWidth == kLanes ? ends.last.data() : frame + lane_start(lane + kWidth - 1);
-  ByteVector sample[2] = {flip, flip};
-  ByteVector pair[2] = {flip, flip};
-  for (int n = 0; n < samples; n += kBlockSamples) {
-    ByteVector rows[kBlock];
+// A chain of four averages gives its five inputs these sixteenths. This says which sample each one is.
+constexpr std::array<int, 5> inputs_of(std::array<int, 3> weights) {
+  std::array<int, 5> inputs{};
+  for (int k = 0; k < 5; ++k) {
+    inputs[k] = static_cast<int>(std::ranges::max_element(weights) - weights.begin());
+    weights[inputs[k]] -= std::max(8 >> k, 1);
+  }
+  return weights == std::array<int, 3>{} ? inputs : throw std::logic_error("no chain has these weights");
+}
+
+template <int Slide>
+HWY_INLINE void slide_pair(const hal::Sample* from, bool is_negated, Pair& pair) {
+  constexpr std::array<int, 5> kInputs = inputs_of(kSlideWeights[Slide]);
+  const auto flip = all(is_negated ? kMiddle - 1 : kMiddle);
+#pragma GCC unroll 6
+  for (int n = 0; n < kPairSamples; n += kVectorSamples) {
+    ByteVector samples[3];
+    for (int k = 0; k < 3; ++k)
+      samples[k] = hn::Xor(hn::LoadU(Bytes(), reinterpret_cast<const std::uint8_t*>(from + n + k)), flip);
+    auto mean = samples[kInputs[4]];
+#pragma GCC unroll 4
+    for (int k = 3; k >= 0; --k) mean = hn::AverageRound(mean, samples[kInputs[k]]);
+    hn::Store(mean, Bytes(), &pair.bytes[n * sizeof(hal::Sample)]);
+  }
+}
+
+// The first and the last pair reach out of the frame, so they are read from copies.
+template <int... Slide>
+HWY_INLINE void slide_pairs(const hal::Sample* frame, std::uint32_t negated, Pair (&pairs)[kPairs],
+                            std::integer_sequence<int, Slide...> /*slides*/) {
+  constexpr auto kStart = [](int pair) { return 2 * kLaneSamples * pair + pair / kSlides - kEarlySamples; };
+  std::array<hal::Sample, kPairSamples + 2> first{};
+  std::array<hal::Sample, kPairSamples + 2> last{};
+  std::copy_n(frame, first.size() - kEarlySamples, &first[kEarlySamples]);
+  std::copy(frame + kStart(kPairs - 1), frame + kWideFrame, last.begin());
+  const auto from = [&](int pair) {
+    return pair == 0 ? first.data() : pair == kPairs - 1 ? last.data() : frame + kStart(pair);
+  };
+  for (int pair = 0; pair < kPairs; pair += kSlides)
+    (slide_pair<Slide>(from(pair + Slide), (negated >> (pair + Slide) & 1) != 0, pairs[pair + Slide]), ...);
+}
+
+// The filters for some lanes, which take their samples eight at a time, I and Q in turn.
+class RowFilters {
+ public:
+  HWY_INLINE RowFilters() {
+    for (ByteVector& sample : samples_) sample = all(kMiddle);
+    for (ByteVector& chip : chips_) chip = all(kMiddle);
+  }
+
+  // The last two samples of the block before stay in front of the new ones.
+  HWY_INLINE void take(const ByteVector (&block)[kBlock]) {
+#pragma GCC unroll 20
+    for (int k = 0; k < kKept + kBlock; ++k) samples_[k] = k < kKept ? samples_[kBlock + k] : block[k - kKept];
+  }
+
+  HWY_INLINE void for_pilots(int first_sample, int lane, LaneRows& rows) const {
 #pragma GCC unroll 16
     for (int k = 0; k < kBlock; ++k) {
-      rows[k] = load_blocks(Bytes(), [&](int block) {
-        const int own = kBlock * block + k;
-        return n + (own == 0 ? first : own == kWidth - 1 ? last : start + (lane_start(own) - lane_start(1)));
-      });
+      const int row = first_sample + k / 2 - 2;
+      if (k < kKept ? first_sample == 0 : k >= kBlock - kKept && row >= kPilotLattice.rows()) continue;
+      const auto difference = hn::AverageRound(samples_[k], hn::Not(samples_[k + kKept]));
+      store(hn::Xor(difference, all(kMiddle)), rows.values[row][k % 2], lane);
     }
-    if (n < kLaneSamples) {
-      constexpr int kLineSamples = 64 / sizeof(hal::Sample);
-#pragma GCC unroll 16
-      for (int at = 0; at < kWidth * kBlockSamples; at += kLineSamples)
-        __builtin_prefetch(upcoming + lane * kLaneSamples + n * kWidth + at, 0, 2);
-    }
-    transpose(rows);
+  }
+
+  // The averages round up, by 1.3 in all. Plain lanes give 1 of that back, as negated lanes already have.
+  HWY_INLINE void for_gps(int first_sample, int lane, ByteVector negated, LaneRows& rows) {
+    const auto middle = hn::Add(all(kMiddle + 1), negated);
 #pragma GCC unroll 16
     for (int k = 0; k < kBlock; ++k) {
-      const auto next_sample = hn::Xor(rows[k], flip);
-      const auto next_pair = hn::AverageRound(sample[k % 2], next_sample);
-      pairs[n + k / 2][k % 2] = slide(pair[k % 2], next_pair);
-      sample[k % 2] = next_sample;
-      pair[k % 2] = next_pair;
+      const auto chip = hn::AverageRound(samples_[k], samples_[k + kKept]);
+      const auto earlier = chips_[k % kKept];
+      chips_[k % kKept] = chip;
+      if (k / 2 % 2 != 0 || (k < kBlock / 2 && first_sample == 0)) continue;
+      const auto outer = hn::AverageRound(earlier, chip);
+      const auto inner = chips_[2 + k % 2];
+      auto eighth = outer;
+      for (int halving = 0; halving < 3; ++halving) eighth = hn::AverageRound(eighth, inner);
+      store(hn::Sub(hn::AverageRound(outer, eighth), middle), rows.values[first_sample / 2 + k / 4 - 2][k % 2], lane);
     }
   }
-}
 
-HWY_INLINE void filter_pilots(const PairRows& pairs, int lane, LaneRows& rows) {
-  constexpr int kRows = kPilotLattice.rows();
-#pragma GCC unroll 4
-  for (int r = 0; r < kRows; ++r) {
-    for (int part = 0; part < 2; ++part) {
-      const auto difference = hn::AverageRound(pairs[r + 2][part], hn::Not(pairs[r + 4][part]));
-      store(hn::Xor(difference, all(kMiddle)), rows.values[r][part], lane);
-    }
-  }
-}
+ private:
+  static constexpr int kKept = 4;
+  ByteVector samples_[kKept + kBlock];
+  ByteVector chips_[kKept];  // the last two means of a chip
+};
 
-// The averages round up, by 1.4 in all. Plain lanes give 1 of that back, as negated lanes already have.
-HWY_INLINE void filter_gps(const PairRows& pairs, int lane, ByteVector negated, LaneRows& rows) {
-  constexpr int kRows = kGpsLattice.rows();
-  const auto middle = hn::Add(all(kMiddle + 1), negated);
-  for (int part = 0; part < 2; ++part) {
-    const auto chip = [&](int n) { return hn::AverageRound(pairs[n + 2][part], pairs[n + 4][part]); };
-    auto early = chip(0);
-#pragma GCC unroll 4
-    for (int r = 0; r < kRows; ++r) {
-      const auto inner = chip(2 * r + 1);
-      const auto late = chip(2 * r + 2);
-      const auto outer = hn::AverageRound(early, late);
-      const auto smooth = hn::AverageRound(outer, hn::AverageRound(inner, hn::AverageRound(inner, outer)));
-      store(hn::Sub(smooth, middle), rows.values[r][part], lane);
-      early = late;
-    }
-  }
-}
-
-void filter_lanes(const hal::Sample* frame, std::uint64_t negated_lanes, LaneRows* pilots, LaneRows* gps,
+void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRows* pilots, LaneRows* gps,
                   const hal::Sample* upcoming) {
-  const LaneEnds ends(frame);
-  std::array<std::uint8_t, 2 * sizeof negated_lanes> bits{};
-  for (std::size_t k = 0; k < sizeof negated_lanes; ++k)
-    bits[k] = static_cast<std::uint8_t>(negated_lanes >> 8 * k);
-  const int samples = gps != nullptr ? kLoadedSamples : kLoadedSamples - kBlockSamples;
+  Pair pairs[kPairs];
+  slide_pairs(frame, negated_pairs, pairs, std::make_integer_sequence<int, kSlides>());
+  std::array<std::uint8_t, 2 * sizeof negated_pairs> bits{};
   for (int lane = 0; lane < kLanes; lane += kWidth) {
-    const auto negated = hn::VecFromMask(Bytes(), hn::LoadMaskBits(Bytes(), &bits[lane / 8]));
-    PairRows pairs;
-    pair_samples(frame, ends, lane, negated, samples, upcoming, pairs);
-    if (pilots != nullptr) filter_pilots(pairs, lane, *pilots);
-    if (gps != nullptr) filter_gps(pairs, lane, negated, *gps);
+    for (std::size_t k = 0; k < sizeof negated_pairs; ++k)
+      bits[k] = static_cast<std::uint8_t>(negated_pairs >> lane / 2 >> 8 * k);
+    const auto negated = hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
+    RowFilters filters;
+    for (int n = 0; n < (gps != nullptr ? kUsedSamples : kUsedSamples - kBlockSamples); n += kBlockSamples) {
+      ByteVector rows[kBlock];
+#pragma GCC unroll 16
+      for (int k = 0; k < kBlock; ++k) {
+        rows[k] = load_blocks(Bytes(), [&](int block) {
+          return &pairs[lane / 2 + (kBlock * block + k) / 2].bytes[(k % 2 * kLaneSamples + n) * sizeof(hal::Sample)];
+        });
+      }
+      if (n < kLaneSamples) {
+        constexpr int kLineSamples = 64 / sizeof(hal::Sample);
+#pragma GCC unroll 16
+        for (int at = 0; at < kWidth * kBlockSamples; at += kLineSamples)
+          __builtin_prefetch(upcoming + lane * kLaneSamples + n * kWidth + at, 0, 2);
+      }
+      transpose(rows);
+      filters.take(rows);
+      if (pilots != nullptr && n <= kLaneSamples) filters.for_pilots(n, lane, *pilots);
+      if (gps != nullptr) filters.for_gps(n, lane, negated, *gps);
+    }
     for (LaneRows* const rows : {pilots, gps}) {
       if (rows != nullptr) store(hn::And(negated, all(kLanePhases / 2)), rows->half_turns, lane);
     }
@@ -306,22 +334,23 @@ void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
   summarise<kPilotLattice>(pilots);
 }
 
-// Element [p % 8][p / 8 + k] is the cosine of frame phase p plus lane phase k.
+// A table of 16 bytes holds every second lane phase of half a cycle. Element [p % 8][p / 8 + k] is the cosine of
+// frame phase p plus lane phase 2 k.
 struct Cosines {
-  static constexpr int kFine = kFramePhases / kLanePhases;
+  static constexpr int kFine = kFramePhases / (2 * kBlock);
   Cosines() {
     for (int fine = 0; fine < kFine; ++fine) {
-      for (int k = 0; k < kLanePhases + kBlock; ++k) {
+      for (int k = 0; k < 3 * kBlock; ++k) {
         const double rad = 2 * kPi * (fine + kFine * k) / kFramePhases;
         values[fine][k] = static_cast<std::uint8_t>(std::lround(kLaneCarrierScale * std::cos(rad)));
       }
     }
   }
-  std::uint8_t values[kFine][kLanePhases + kBlock]{};
+  std::uint8_t values[kFine][3 * kBlock]{};
 };
 
-HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, std::uint8_t phase) {
-  const std::uint8_t* const from = &cosines.values[phase % Cosines::kFine][phase / Cosines::kFine];
+HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, unsigned phase) {
+  const std::uint8_t* const from = &cosines.values[phase % Cosines::kFine][phase % kFramePhases / Cosines::kFine];
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
   return hn::LoadDup128(Bytes(), from);
 #else
@@ -339,63 +368,100 @@ HWY_INLINE const std::uint8_t* skipped_lanes(const LaneReplica& replica) {
   return &kWindow[replica.from > 0 ? kLanes - replica.from : 2 * kLanes - replica.to];
 }
 
-template <Lattice Of, bool Quads>
-HWY_INLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  static const Cosines cosines;
-  const Bytes d;
-  const LaneRow* const values = &rows.values[replica.first_row];
-  for (int lane = kWidth == kLanes ? 0 : replica.from / kWidth * kWidth; lane < replica.to; lane += kWidth) {
-    // Half of a correlation is half of the total, less the values at the negative chips.
-    ByteVector taps[Of.taps][2];
+// Half of a correlation is half of the total, less the values at the negative chips.
+template <Lattice Of, int Runs>
+HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
+                         ByteVector (&taps)[2 * Of.taps]) {
+  const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
 #pragma GCC unroll 12
-    for (int k = 0; k < 2 * Of.taps; ++k) {
-      taps[k / 2][k % 2] =
-          hn::Xor(load(rows.half_totals[replica.first_row + k / 2][k % 2], lane), all(kSampleBias));
-    }
+  for (int k = 0; k < 2 * Of.taps; ++k) {
+    const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
+    taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
+  }
 #pragma GCC unroll 16
-    for (int chip = 0; chip < kLaneChips; ++chip) {
-      const auto is_negative = hn::TestBit(hn::LoadU(d, replica.code[chip / 8] + lane), all(1 << chip % 8));
+  for (int chip = 0; chip < Runs * kRunChips; ++chip) {
+    const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
+    const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
 #pragma GCC unroll 12
-      for (int k = 0; k < 2 * Of.taps; ++k)
-        subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k / 2][k % 2]);
-    }
+    for (int k = 0; k < 2 * Of.taps; ++k)
+      subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
+  }
+}
 
+// The carrier of some lanes, at any phase of the frame.
+class LaneCarrier {
+ public:
+  HWY_INLINE LaneCarrier(const LaneRows& rows, const LaneReplica& replica, int lane) {
+    const Bytes d;
     const auto phases = hn::Xor(load(replica.carrier, lane), load(rows.half_turns, lane));
-    const auto index = hn::Or(hn::And(phases, all(kBlock - 1)), hn::LoadU(d, skipped_lanes(replica) + lane));
-    const auto sign = hn::VecFromMask(d, hn::TestBit(phases, all(kBlock)));
-    const auto wave = [&](int phase) {
-      const auto half = hn::TableLookupBytesOr0(half_cycle_from(cosines, static_cast<std::uint8_t>(phase)), index);
-      return hn::Sub(hn::Xor(half, sign), sign);
-    };
-    const auto cos = wave(replica.phase);
-    const auto sin = wave(replica.phase - kFramePhases / 4);
-    const auto minus_sin = hn::Sub(hn::Zero(d), sin);
+    const auto halved = hn::BitCast(d, hn::ShiftRight<1>(hn::BitCast(Shorts(), phases)));
+    index_ = hn::Or(hn::And(halved, all(kBlock - 1)), hn::LoadU(d, skipped_lanes(replica) + lane));
+    is_odd_ = hn::TestBit(phases, all(1));
+    sign_ = hn::VecFromMask(d, hn::TestBit(phases, all(kLanePhases / 2)));
+  }
+
+  HWY_INLINE ByteVector cosine(const Cosines& cosines, unsigned phase) const {
+    const auto even = hn::TableLookupBytesOr0(half_cycle_from(cosines, phase), index_);
+    const auto odd = hn::TableLookupBytesOr0(half_cycle_from(cosines, phase + kFramePhases / kLanePhases), index_);
+    return hn::Sub(hn::Xor(hn::IfThenElse(is_odd_, odd, even), sign_), sign_);
+  }
+
+ private:
+  ByteVector index_;
+  ByteVector sign_;
+  hn::Mask<Bytes> is_odd_;
+};
+
+template <int Taps, bool Quads>
+HWY_INLINE void add_unturned(const ByteVector (&taps)[2 * Taps], ByteVector cos, ByteVector sin, LaneSums& sums) {
+  const auto minus_sin = hn::Sub(hn::Zero(Bytes()), sin);
 #pragma GCC unroll 6
-    for (int k = 0; k < Of.taps; ++k) {
-      auto re = hn::Load(Ints(), sums.of[k][0]);
-      auto im = hn::Load(Ints(), sums.of[k][1]);
-      add_byte_products<Quads>(taps[k][0], cos, re);
-      add_byte_products<Quads>(taps[k][1], cos, im);
-      add_byte_products<Quads>(taps[k][1], sin, re);
-      add_byte_products<Quads>(taps[k][0], minus_sin, im);
-      hn::Store(re, Ints(), sums.of[k][0]);
-      hn::Store(im, Ints(), sums.of[k][1]);
-    }
-    for (int part = 0; part < 2 && kSampleBias != 0; ++part) {
-      auto bias = hn::Load(Ints(), sums.of[kMostLatticeTaps][part]);
-      add_byte_products<Quads>(all(kSampleBias), part == 0 ? cos : sin, bias);
-      hn::Store(bias, Ints(), sums.of[kMostLatticeTaps][part]);
+  for (int k = 0; k < Taps; ++k) {
+    auto re = hn::Load(Ints(), sums.of[k][0]);
+    auto im = hn::Load(Ints(), sums.of[k][1]);
+    add_byte_products<Quads>(taps[2 * k], cos, re);
+    add_byte_products<Quads>(taps[2 * k + 1], cos, im);
+    add_byte_products<Quads>(taps[2 * k + 1], sin, re);
+    add_byte_products<Quads>(taps[2 * k], minus_sin, im);
+    hn::Store(re, Ints(), sums.of[k][0]);
+    hn::Store(im, Ints(), sums.of[k][1]);
+  }
+  for (int part = 0; part < 2 && kSampleBias != 0; ++part) {
+    auto bias = hn::Load(Ints(), sums.of[kMostLatticeTaps][part]);
+    add_byte_products<Quads>(all(kSampleBias), part == 0 ? cos : sin, bias);
+    hn::Store(bias, Ints(), sums.of[kMostLatticeTaps][part]);
+  }
+}
+
+// The carrier comes off once in so many runs.
+template <Lattice Of, int Runs, bool Quads>
+HWY_NOINLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
+  static const Cosines cosines;
+  for (int lane = kWidth == kLanes ? 0 : replica.from / kWidth * kWidth; lane < replica.to; lane += kWidth) {
+#pragma GCC unroll 1
+    for (int run = 0; run < kRuns; run += Runs) {
+      ByteVector taps[2 * Of.taps];
+      sum_runs<Of, Runs>(rows, replica, run, lane, taps);
+      const LaneCarrier carrier(rows, replica, lane);
+      const unsigned phase = replica.phases[run];
+      add_unturned<Of.taps, Quads>(taps, carrier.cosine(cosines, phase),
+                                   carrier.cosine(cosines, phase - kFramePhases / 4), sums);
     }
     if (kWidth == kLanes) break;
   }
 }
 
-void despread_pilot(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  with_quads([&]<bool Quads>(std::bool_constant<Quads>) { despread_lanes<kPilotLattice, Quads>(rows, replica, sums); });
+template <Lattice Of>
+HWY_INLINE void despread_lattice(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
+  with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
+    if (replica.phases[0] == replica.phases[1]) return despread_lanes<Of, kRuns, Quads>(rows, replica, sums);
+    despread_lanes<Of, 1, Quads>(rows, replica, sums);
+  });
 }
 
-void despread_gps(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  with_quads([&]<bool Quads>(std::bool_constant<Quads>) { despread_lanes<kGpsLattice, Quads>(rows, replica, sums); });
+void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
+  if (lattice.phases == kGpsLattice.phases) return despread_lattice<kGpsLattice>(rows, replica, sums);
+  despread_lattice<kPilotLattice>(rows, replica, sums);
 }
 
 void take_taps(LaneSums& sums, float* out) {
@@ -424,11 +490,10 @@ namespace canopy::dsp {
 
 HWY_EXPORT(filter_lanes);
 HWY_EXPORT(transpose_chips);
-HWY_EXPORT(despread_pilot);
-HWY_EXPORT(despread_gps);
+HWY_EXPORT(despread);
 HWY_EXPORT(take_taps);
 
-void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint64_t negated, LaneRows* pilots,
+void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
                   LaneRows* gps, std::span<const hal::Sample> upcoming) {
   HWY_DYNAMIC_DISPATCH(filter_lanes)
   (frame.data(), negated, pilots, gps, upcoming.size() == frame.size() ? upcoming.data() : frame.data());
@@ -439,8 +504,7 @@ void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
 }
 
 void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  if (lattice.phases == kGpsLattice.phases) return HWY_DYNAMIC_DISPATCH(despread_gps)(rows, replica, sums);
-  HWY_DYNAMIC_DISPATCH(despread_pilot)(rows, replica, sums);
+  HWY_DYNAMIC_DISPATCH(despread)(lattice, rows, replica, sums);
 }
 
 LatticeTaps take_taps(LaneSums& sums) {

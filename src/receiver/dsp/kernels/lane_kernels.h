@@ -11,6 +11,9 @@ namespace canopy::dsp {
 
 inline constexpr int kLanes = 64;
 inline constexpr int kLaneChips = 16;
+// A fast carrier comes off once for each run of a lane.
+inline constexpr int kRuns = 2;
+inline constexpr int kRunChips = kLaneChips / kRuns;
 
 // The rows that a signal is correlated on.
 struct Lattice {
@@ -29,9 +32,9 @@ inline constexpr int kMostLatticeTaps = kGpsLattice.taps;
 struct alignas(kLanes) LaneBytes : std::array<std::int8_t, kLanes> {};
 using LaneRow = std::array<LaneBytes, 2>;  // I and Q
 
-// Carrier phases count in 256ths of a cycle for a frame, and in 32nds for its lanes.
+// Carrier phases count in 256ths of a cycle for a frame, and in 64ths for its lanes.
 inline constexpr int kFramePhases = 256;
-inline constexpr int kLanePhases = 32;
+inline constexpr int kLanePhases = 64;
 inline constexpr int kLaneCarrierScale = 63;
 
 // A frame after one chip's matched filter.
@@ -39,8 +42,8 @@ struct LaneRows {
   static constexpr int kLags = 5;
 
   std::array<LaneRow, kPilotLattice.rows()> values{};
-  // Half the sum of the 16 rows, a chip apart, from each start.
-  std::array<LaneRow, kPilotLattice.starts()> half_totals{};
+  // For each run and then the whole lane, and for each start: 128 plus half the sum of its rows, a chip apart.
+  std::array<std::array<LaneRow, kPilotLattice.starts()>, kRuns + 1> half_totals{};
   // Half of kLanePhases in the lanes whose values are negated, and zero in the others.
   LaneBytes half_turns{};
   // The mean of a value times the conjugate of that so many rows later, estimated from some of the rows.
@@ -52,12 +55,19 @@ struct LaneRows {
 inline constexpr double kPilotRowSamples = 1.5 - 4.0625;
 inline constexpr double kGpsRowSamples = 2.5 - 4.0625;
 
-// Filters a wide frame for the pilots and for GPS, either of which may be null. Lane l is negated if bit l of
-// `negated` is set. A front end's samples come from far memory, so the `upcoming` ones are fetched meanwhile.
+// 1023 chips last 4096 samples, so each pair of lanes starts an eighth of a sample later than the last. These
+// weights of three samples, in sixteenths, slide a pair by its eighths. They also smooth all pairs about as much
+// as half a chip does. Linear interpolation smooths them unequally, which loses 0.04 dB.
+inline constexpr std::array<std::array<int, 3>, 8> kSlideWeights = {
+    {{8, 8, 0}, {7, 8, 1}, {5, 10, 1}, {4, 10, 2}, {2, 12, 2}, {2, 10, 4}, {1, 10, 5}, {1, 8, 7}}};
+
+// Filters a wide frame for the pilots and for GPS, either of which may be null. Pair p of lanes is negated if
+// bit p of `negated` is set. A front end's samples come from far memory, so the `upcoming` ones are fetched
+// meanwhile.
 //
-// The pilots' filter is (1, 1, -1, -1) / 4. That of GPS is (1, 1, 1, 1) / 4 and then (5, 6, 5) / 16, whose
-// null keeps the code's first side lobe from aliasing.
-void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint64_t negated, LaneRows* pilots,
+// After the slide, the pilots' filter is (1, 0, -1) / 2. That of GPS is (1, 0, 1) / 2 and then (9, 14, 9) / 32,
+// whose null keeps the code's first side lobe from aliasing.
+void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
                   LaneRows* gps, std::span<const hal::Sample> upcoming = {});
 
 // Row r is the frame's quarter chip r - kChipPhases.
@@ -71,10 +81,10 @@ struct LaneSums {
 // One replica in one frame.
 struct LaneReplica {
   LaneBytes carrier{};  // each lane's phase against the frame's
-  // Bit j of byte l is set if chip j of lane l is negative, in the first half of the lane and in the second.
-  std::array<const std::uint8_t*, 2> code{};
+  // For each run, bit j of byte l is set if its chip j in lane l is negative.
+  std::array<const std::uint8_t*, kRuns> code{};
   int first_row = 0;
-  std::uint8_t phase = 0;
+  std::array<std::uint8_t, kRuns> phases{};  // of the frame, for each run. Equal ones are quicker
   // The lanes that count. They start with the first, or end with the last.
   int from = 0;
   int to = kLanes;

@@ -34,14 +34,14 @@ float gain_of(const Slot& slot, int sample_rate_hz, const PeakShape& replica) {
 }
 
 // What dsp::SampleCorrelator keeps of a weak signal's amplitude in the wide band. Its filters and its rounding
-// lose a little, and it holds the carrier still for 16 chips, after moving one that is far out to near zero.
+// lose 0.07 dB. It also holds the carrier still for 16 chips, or for 8 if that is fast, and it moves one that is
+// far out to near zero.
 float kept_by_lanes(const hal::Replica& replica) {
-  constexpr float kGps = 0.991F;
-  constexpr float kPilot = 0.986F;
-  constexpr double kMostHz = 8000;
-  constexpr double kShiftedHz = 3000;
-  const double carrier_hz = std::abs(replica.doppler_hz) > kMostHz ? kShiftedHz : replica.doppler_hz;
-  return (replica.system == gnss::System::kGps ? kGps : kPilot) * sinc(carrier_hz * (16 / gnss::kChipRateHz));
+  constexpr float kFilters = 0.992F;
+  constexpr double kFastHz = 3000;
+  constexpr double kMostHz = 10000;
+  const double hz = std::abs(replica.doppler_hz) > kMostHz ? kFastHz : std::abs(replica.doppler_hz);
+  return kFilters * sinc(hz * (hz > kFastHz ? 8 : 16) * (1 / gnss::kChipRateHz));
 }
 
 float fill_of(const Quarter& quarter) {

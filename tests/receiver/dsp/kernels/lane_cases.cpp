@@ -6,10 +6,16 @@ namespace {
 
 using dsp::kLaneChips;
 using dsp::kLanes;
+using dsp::kRunChips;
 using dsp::LaneRows;
 using dsp::Lattice;
 
 std::complex<double> at(const dsp::LaneRow& row, int lane) { return std::complex<double>(row[0][lane], row[1][lane]); }
+
+std::complex<double> half_total(const LaneRows& rows, int run, int start, int lane) {
+  const auto part = [&](int k) { return static_cast<std::uint8_t>(rows.half_totals[run][start][k][lane]) - 128.0; };
+  return {part(0), part(1)};
+}
 
 // Its rows come from white noise, with some lanes negated.
 class FilterLanes : public KernelCase {
@@ -25,15 +31,16 @@ class FilterLanes : public KernelCase {
     });
   }
   Values plain() const override {
-    const std::vector<double> taps = is_gps_ ? std::vector{5 / 64.0, 11 / 64.0, 0.25, 0.25, 11 / 64.0, 5 / 64.0}
-                                             : std::vector{0.25, 0.25, -0.25, -0.25};
+    const std::vector<double> taps = is_gps_ ? std::vector{9 / 64.0, 14 / 64.0, 18 / 64.0, 14 / 64.0, 9 / 64.0}
+                                             : std::vector{0.5, 0.0, -0.5};
     return values(lattice().rows() * kLanes, [&](int n) {
       const int lane = n % kLanes;
       const int first = 64 * lane + lane / 16 - 4 + n / kLanes * (is_gps_ ? 2 : 1);
-      const double slide = (lane / 2 % 8) * 0.125;
       std::complex<double> sum;
-      for (int k = 0; k < std::ssize(taps); ++k)
-        sum += taps[k] * ((1 - slide) * synthetic::at(frame_, first + k) + slide * synthetic::at(frame_, first + k + 1));
+      for (int k = 0; k < std::ssize(taps); ++k) {
+        for (int j = 0; j < 3; ++j)
+          sum += taps[k] * dsp::kSlideWeights[lane / 2 % 8][j] / 16 * synthetic::at(frame_, first + k + j);
+      }
       return sum;
     });
   }
@@ -47,7 +54,7 @@ class FilterLanes : public KernelCase {
   LaneRows gps_;
   bool is_gps_;
   std::vector<hal::Sample> frame_ = samples(dsp::kWideFrame);
-  std::uint64_t negated_ = random_();
+  std::uint32_t negated_ = static_cast<std::uint32_t>(random_());
 };
 
 // The totals and the lags, against the rows that came with them.
@@ -55,15 +62,22 @@ class RowTotals final : public FilterLanes {
  public:
   explicit RowTotals(bool is_gps) : FilterLanes(is_gps) { run(); }
   Values result() const override {
-    return values(lattice().starts() * kLanes, [&](int n) { return at(rows().half_totals[n / kLanes], n % kLanes); });
+    return each([&](int run, int start, int lane) { return half_total(rows(), run, start, lane); });
   }
   Values plain() const override {
-    return values(lattice().starts() * kLanes, [&](int n) {
+    return each([&](int run, int start, int lane) {
       std::complex<double> sum;
-      for (int chip = 0; chip < kLaneChips; ++chip)
-        sum += at(rows().values[n / kLanes + chip * lattice().phases], n % kLanes);
+      for (int chip = run * kRunChips; chip < (run + 1) * kRunChips; ++chip)
+        sum += at(rows().values[start + chip * lattice().phases], lane);
       return sum / 2.0;
     });
+  }
+
+ private:
+  template <typename Total>
+  Values each(const Total& total) const {
+    return values(dsp::kRuns * lattice().starts() * kLanes,
+                  [&](int n) { return total(n % dsp::kRuns, n / dsp::kRuns / kLanes, n / dsp::kRuns % kLanes); });
   }
 };
 
@@ -114,13 +128,13 @@ class TransposeChips final : public KernelCase {
 
 class Despread final : public FilterLanes {
  public:
-  Despread(bool is_gps, int from, int to) : FilterLanes(is_gps) {
+  Despread(bool is_gps, int from, int to, std::uint8_t turn) : FilterLanes(is_gps) {
     FilterLanes::run();
     for (std::uint8_t& chips : code_) chips = static_cast<std::uint8_t>(random_());
     for (std::int8_t& phase : replica_.carrier) phase = static_cast<std::int8_t>(random_() % dsp::kLanePhases);
     replica_.code = {&code_[1], &code_[1 + kLanes]};
     replica_.first_row = lattice().phases - 1;
-    replica_.phase = 203;
+    replica_.phases = {253, static_cast<std::uint8_t>(253 + turn)};
     replica_.from = from;
     replica_.to = to;
   }
@@ -134,13 +148,15 @@ class Despread final : public FilterLanes {
     return values(lattice().taps, [&](int tap) {
       const int start = replica_.first_row + tap;
       std::complex<double> sum;
-      for (int lane = replica_.from; lane < replica_.to; ++lane) {
-        std::complex<double> half = at(rows().half_totals[start], lane);
-        for (int chip = 0; chip < kLaneChips; ++chip) {
-          if ((replica_.code[chip / 8][lane] >> chip % 8 & 1) != 0)
-            half -= at(rows().values[start + chip * lattice().phases], lane);
+      for (int n = replica_.from * dsp::kRuns; n < replica_.to * dsp::kRuns; ++n) {
+        const int lane = n / dsp::kRuns;
+        const int run = n % dsp::kRuns;
+        std::complex<double> half = half_total(rows(), run, start, lane);
+        for (int chip = 0; chip < kRunChips; ++chip) {
+          if ((replica_.code[run][lane] >> chip & 1) != 0)
+            half -= at(rows().values[start + (run * kRunChips + chip) * lattice().phases], lane);
         }
-        const double rad = 2 * kPi * (static_cast<double>(replica_.phase) / dsp::kFramePhases +
+        const double rad = 2 * kPi * (static_cast<double>(replica_.phases[run]) / dsp::kFramePhases +
                                       static_cast<double>(replica_.carrier[lane] + rows().half_turns[lane]) / dsp::kLanePhases);
         sum += half * std::complex(std::round(dsp::kLaneCarrierScale * std::cos(rad)),
                                    -std::round(dsp::kLaneCarrierScale * std::sin(rad)));
@@ -157,19 +173,20 @@ class Despread final : public FilterLanes {
 
 }  // namespace
 
-// The rows have an RMS of 10, their totals one of 20, and the filters round several times.
+// The rows have an RMS of 10, their totals one of 15, and the filters round several times.
 std::vector<Kernel> lane_kernels() {
   return {kernel<FilterLanes>("filter_lanes_pilots", 0.2, false),
           kernel<FilterLanes>("filter_lanes_gps", 0.3, true),
-          kernel<RowTotals>("row_totals_pilots", 0.1, false),
-          kernel<RowTotals>("row_totals_gps", 0.1, true),
+          kernel<RowTotals>("row_totals_pilots", 0.15, false),
+          kernel<RowTotals>("row_totals_gps", 0.15, true),
           kernel<RowLags>("row_lags_pilots", 0.3, false),
           kernel<RowLags>("row_lags_gps", 0.3, true),
           kernel<TransposeChips>("transpose_chips", 0),
-          kernel<Despread>("despread_pilot", 0, false, 0, kLanes),
-          kernel<Despread>("despread_gps", 0, true, 0, kLanes),
-          kernel<Despread>("despread_gps_before_edge", 0, true, 0, 37),
-          kernel<Despread>("despread_gps_after_edge", 0, true, 37, kLanes)};
+          kernel<Despread>("despread_pilot", 0, false, 0, kLanes, 0),
+          kernel<Despread>("despread_fast_pilot", 0, false, 0, kLanes, 9),
+          kernel<Despread>("despread_gps", 0, true, 0, kLanes, 0),
+          kernel<Despread>("despread_gps_before_edge", 0, true, 0, 37, 0),
+          kernel<Despread>("despread_fast_gps_after_edge", 0, true, 37, kLanes, 9)};
 }
 
 }  // namespace canopy::synthetic
