@@ -17,7 +17,8 @@ std::uint32_t to_phase(double cycles) {
 void fill_carrier(double carrier_hz, LaneBytes& phases) {
   constexpr int kCycle = 1 << 16;
   constexpr int kStep = kCycle / kLanePhases;
-  const auto half_lane = static_cast<std::int16_t>(carrier_hz * (kCycle * kLaneChips / 2.0 / gnss::kChipRateHz));
+  const auto half_lane =
+      static_cast<std::int16_t>(carrier_hz * (kCycle * kLaneChips / 2.0 / gnss::kChipRateHz));
   for (std::int16_t lane = 0; lane < kLanes; ++lane) {
     const auto phase = static_cast<std::uint16_t>((2 * lane + 1 - kLanes) * half_lane + kStep / 2);
     phases[lane] = static_cast<std::int8_t>(phase / kStep);
@@ -48,13 +49,13 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
   // Three periods on, so that the phase stays positive.
   const double chips = replica.code_phase_chips;
   first_chips_ = (std::abs(chips) < tiered_chips ? chips : std::fmod(chips, tiered_chips)) +
-                 3 * tiered_chips +
-                 start_ms * (gnss::kChipsPerMs + slip_chips_);
+                 3 * tiered_chips + start_ms * (gnss::kChipsPerMs + slip_chips_);
   const double cycles = replica.carrier_cycles + replica.doppler_hz * start_ms * kFrameS;
   first_cycles_ = cycles - std::floor(cycles);
   carrier_hz_ = replica.doppler_hz - shift_khz / kFrameS;
   phase_step_ = to_phase(carrier_hz_ * kFrameS);
-  run_turn_ = std::abs(carrier_hz_) > kFastHz ? to_phase(carrier_hz_ * (kRunChips / 2.0 / gnss::kChipRateHz)) : 0;
+  run_turn_ =
+      std::abs(carrier_hz_) > kFastHz ? to_phase(carrier_hz_ * (kRunChips / 2.0 / gnss::kChipRateHz)) : 0;
   fill_carrier(carrier_hz_, replica_.carrier);
 }
 
@@ -108,7 +109,8 @@ void LaneBlock::finish_quarter() {
       const double moved_ms = (static_cast<double>(twice_places_) / lanes_ - twice_middle) / (2 * kLanes);
       offset_ = std::clamp(offset_ - moved_ms * slip_chips_ / shape_->row_chips, -kMostOffset, kMostOffset);
     }
-    shape_->fill_quarter(*grid_, quarter_, take_taps(sums_), offset_, carrier_hz_, lanes_, noise_, code_->likeness());
+    shape_->fill_quarter(*grid_, quarter_, take_taps(sums_), offset_, carrier_hz_, lanes_, noise_,
+                         code_->likeness());
   }
   noise_ = 0;
   lanes_ = twice_places_ = 0;

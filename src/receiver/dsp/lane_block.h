@@ -47,7 +47,7 @@ class LaneBlock {
   int chip_ = 0;
   int period_ = 0;
   bool is_negated_ = false;
-  bool flips_ = false;  // the next period has the other sign
+  bool flips_ = false;       // the next period has the other sign
   std::uint32_t phase_ = 0;  // of 2^32
   std::uint32_t phase_step_ = 0;
   std::uint32_t run_turn_ = 0;  // from the middle of a lane to that of its second run

@@ -3,8 +3,8 @@
 namespace canopy::dsp {
 namespace {
 
-// The carrier is held still for the 8 chips of a run. That loses 0.09 dB at this frequency, so the samples are
-// shifted towards replicas that lie further out.
+// The carrier is held still for the 8 chips of a run. That loses 0.09 dB at this frequency, so the samples
+// are shifted towards replicas that lie further out.
 constexpr double kMostCarrierHz = 10000;
 // Those that share a shift lie within this of one another.
 constexpr double kMostSpreadHz = 16000;
@@ -21,7 +21,8 @@ bool is_loud(const hal::BlockGrid& grid) {
     const Eigen::Map<const Eigen::Array<float, 2, hal::kTaps>> parts(
         reinterpret_cast<const float*>(grid.cells[quarter].data()));
     const float limit = kLoudPower * square(std::max(grid.fill[quarter], kLeastFill));
-    if (parts.reshaped().square().sum() > limit && parts.square().colwise().sum().maxCoeff() > limit) return true;
+    if (parts.reshaped().square().sum() > limit && parts.square().colwise().sum().maxCoeff() > limit)
+      return true;
   }
   return false;
 }
@@ -100,7 +101,7 @@ void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs)
       gps += block.is_gps() ? 1 : 0;
       end_frame = frame + hal::kMsPerBlock;
     }
-    filter_.filter(frame, gps < active, gps > 0, frame + 1 < end_frame);
+    filter_.filter(frame, gps<active, gps> 0, frame + 1 < end_frame);
     std::size_t kept = 0;
     for (std::size_t b = 0; b < active; ++b) {
       if (blocks_[b]->add_frame()) {

@@ -13,8 +13,9 @@ class LaneCorrelator {
       : filter_(source, band), band_(band), book_(std::move(book)) {}
 
   // As hal::Correlator's, but it returns the indices of the GPS replicas that it leaves to be folded. In the
-  // narrow band that is all of them, since folding is cheaper there than filtering. In the wide band it is those
-  // too loud for a lane, where the few chips that each frame's edge cuts would also be the largest error.
+  // narrow band that is all of them, since folding is cheaper there than filtering. In the wide band it is
+  // those too loud for a lane, where the few chips that each frame's edge cuts would also be the largest
+  // error.
   std::vector<std::size_t> correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids);
 
  private:

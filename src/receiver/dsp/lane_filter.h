@@ -11,7 +11,7 @@ class LaneFilter {
  public:
   // What a pass over the frames needs of them.
   struct Tuning {
-    int shift_khz = 0;     // this frequency is moved to zero. Its phase is zero as each frame starts
+    int shift_khz = 0;      // this frequency is moved to zero. Its phase is zero as each frame starts
     bool is_quiet = false;  // the level leaves room for a signal that holds all of the power
   };
 
@@ -44,7 +44,7 @@ class LaneFilter {
   std::span<const hal::Sample> mixed(std::span<const hal::Sample> samples);
   // Returns the RMS of I or Q in the louder kind of rows.
   float make_rows(std::int64_t index, std::span<const hal::Sample> samples, LaneRows* pilots, LaneRows* gps,
- std::span<const hal::Sample> upcoming);
+                  std::span<const hal::Sample> upcoming);
 
   Output pilots_;
   Output gps_;

@@ -19,7 +19,8 @@ constexpr float kTotalRounding = 0.7F;
 float lane_noise() {
   double power = 0;
   for (int phase = 0; phase < kFramePhases; ++phase)
-    power += 2 * square(std::round(kLaneCarrierScale * std::cos(2 * kPi * phase / kFramePhases))) / kFramePhases;
+    power +=
+        2 * square(std::round(kLaneCarrierScale * std::cos(2 * kPi * phase / kFramePhases))) / kFramePhases;
   return static_cast<float>(power * kLaneChips / 4);
 }
 
@@ -31,12 +32,14 @@ double wide_response(Modulation modulation, double cycles_per_chip) {
   for (const auto& [before, own, after] : kSlideWeights) {
     const double moved = (after - before) / 16.0;
     slides += (before * std::cos(2 * rad * (1 + moved)) + own * std::cos(2 * rad * moved) +
-               after * std::cos(2 * rad * (1 - moved))) / (16 * kSlides);
+               after * std::cos(2 * rad * (1 - moved))) /
+              (16 * kSlides);
   }
   // The chips drift by an eighth of a sample in the two lanes that share a slide.
   const double drift = std::sin(rad / kSlides) / (rad / kSlides);
-  const double chip = modulation == Modulation::kBoc11 ? std::sin(2 * rad)
-                                                       : std::cos(2 * rad) * (14 + 18 * std::cos(2 * rad)) / 32;
+  const double chip = modulation == Modulation::kBoc11
+                          ? std::sin(2 * rad)
+                          : std::cos(2 * rad) * (14 + 18 * std::cos(2 * rad)) / 32;
   return slides * drift * chip;
 }
 
@@ -76,10 +79,11 @@ LaneShape::LaneShape(Lattice of, const TapGeometry& geometry, double first, doub
       interpolator_(of.taps == kGpsLattice.taps ? decltype(interpolator_)(GpsInterpolator(geometry))
                                                 : PilotInterpolator(geometry)),
       peak_share_(static_cast<float>(peak_share)),
- lane_noise_(lane_noise()) {
+      lane_noise_(lane_noise()) {
   for (int lag = 1 - lattice.taps; lag < lattice.taps; ++lag) {
     const float weight =
-        lane_noise_ * std::visit([&](const auto& each) { return each.lag_weight(std::abs(lag)); }, interpolator_);
+        lane_noise_ *
+        std::visit([&](const auto& each) { return each.lag_weight(std::abs(lag)); }, interpolator_);
     if (std::abs(lag) < LaneRows::kLags) lag_weights_[std::abs(lag)].own += weight;
     const int chip_on = std::abs(lag + lattice.phases);
     if (chip_on < LaneRows::kLags) lag_weights_[chip_on].shared += 2 * weight;

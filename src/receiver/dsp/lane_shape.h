@@ -20,8 +20,8 @@ class LaneShape {
   };
   Noise noise_of(const LaneRows& rows) const;
 
-  // The prompt lies `offset` rows past the lattice's middle, `noise` is that of `lanes` lanes, and the carrier
-  // that was taken off at the lattice's middle has this frequency. A strong signal shows more in the
+  // The prompt lies `offset` rows past the lattice's middle, `noise` is that of `lanes` lanes, and the
+  // carrier that was taken off at the lattice's middle has this frequency. A strong signal shows more in the
   // noise if its code's chips are alike.
   void fill_quarter(hal::BlockGrid& grid, int quarter, LatticeTaps taps, double offset, double carrier_hz,
                     int lanes, float noise, float likeness) const;

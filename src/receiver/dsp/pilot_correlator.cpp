@@ -86,9 +86,7 @@ struct PilotCorrelator::Block {
 };
 
 PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book)
-    : source_(source),
-      band_(band),
-      book_(std::move(book)) {}
+    : source_(source), band_(band), book_(std::move(book)) {}
 
 const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
   const gnss::SatelliteId satellite = replica.id();

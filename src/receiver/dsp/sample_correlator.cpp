@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dsp/code_scanner.h"
 #include "dsp/conditioning/decimator.h"
 #include "dsp/conditioning/jammer_filter.h"
 #include "dsp/conditioning/resampler.h"
@@ -28,7 +29,8 @@ struct SampleCorrelator::Stages {
         resampler(resampler_if_needed(source, capabilities.band)),
         clean(resampler ? *resampler : source),
         scan_frames(clean),
-        gps_scans(narrow(scan_frames)),
+        folds(narrow(scan_frames)),
+        scanner(narrow(scan_frames)),
         pilots(clean, capabilities.band, codes),
         lanes(clean, capabilities.band, codes) {}
 
@@ -37,8 +39,8 @@ struct SampleCorrelator::Stages {
   }
 
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
-    gps_scans.forget_frames();
-    for (const std::size_t r : lanes.correlate(replicas, grids)) grids[r] = gps_scans.correlate(replicas[r]);
+    folds.forget_frames();
+    for (const std::size_t r : lanes.correlate(replicas, grids)) grids[r] = folds.correlate(replicas[r]);
   }
 
   void validate(std::span<const hal::Replica> replicas) const {
@@ -60,7 +62,8 @@ struct SampleCorrelator::Stages {
   std::unique_ptr<Resampler> resampler;
   JammerFilter clean;
   Decimator scan_frames;
-  GpsCorrelator gps_scans;
+  GpsCorrelator folds;
+  CodeScanner scanner;
   PilotCorrelator pilots;
   LaneCorrelator lanes;
 };
@@ -72,7 +75,10 @@ SampleCorrelator::~SampleCorrelator() = default;
 
 hal::Capabilities SampleCorrelator::capabilities() const { return stages_->capabilities; }
 
-std::int64_t SampleCorrelator::end_sample() { return stages_->clean.end_frame() * kFrame; }
+std::int64_t SampleCorrelator::end_sample() {
+  stages_->scanner.forget_spectra();
+  return stages_->clean.end_frame() * kFrame;
+}
 
 // A few frames are kept at each end, for the resampler's filter and a pilot's block that is moved back.
 void SampleCorrelator::allow_sleep(const hal::SleepPlan& samples) {
@@ -104,8 +110,7 @@ void SampleCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProf
   stages_->validate(replicas);
   if (std::ranges::any_of(replicas, has_pilot))
     throw std::invalid_argument("a pilot is scanned with scan_shifts");
-  stages_->gps_scans.forget_frames();
-  for (const hal::Replica& replica : replicas) stages_->gps_scans.scan(replica, sum);
+  stages_->scanner.scan(replicas, sum);
 }
 
 void SampleCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {

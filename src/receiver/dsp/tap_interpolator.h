@@ -49,7 +49,8 @@ class TapInterpolator {
       const double prompt_chips = (2.0 * step / kSteps - 1) * kReach * geometry.lattice_chips;
       for (int tap = 0; tap < Taps; ++tap) {
         const Eigen::VectorXd with =
-            lattice.transpose() * spectrum_at(wanted, prompt_chips + (tap - (Taps - 1) / 2.0) * geometry.tap_chips);
+            lattice.transpose() *
+            spectrum_at(wanted, prompt_chips + (tap - (Taps - 1) / 2.0) * geometry.tap_chips);
         const Eigen::VectorXd row = solver.solve(with);
         weights_[step].row(tap) = (row * std::sqrt(among(0, 0) / row.dot(with))).cast<float>();
       }

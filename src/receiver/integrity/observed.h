@@ -14,6 +14,7 @@ struct SignalPlace {
   // Anywhere in the envelope the signal's true place is within this distance, but for an error that all
   // share.
   double level_m = std::numeric_limits<double>::infinity();
+  double freedom = 0;  // as in relative_nav::SkyPosition
 };
 
 // How far noise and echoes usually move a place whose fit gives it this deviation, at most.
@@ -40,6 +41,7 @@ struct Observed {
   bool is_strong = false;
   // The sky has no GPS, and side peaks may have kept the place where the grid was aimed.
   bool may_echo_aim = false;
+  bool is_fresh_find = false;  // its sender has yet to confirm the lock
 
   bool can_clear() const { return signal && !is_late && !may_echo_aim; }
 };

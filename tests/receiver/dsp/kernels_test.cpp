@@ -13,7 +13,9 @@ TEST_P(EachInstructionSet, EveryKernelMatchesItsPlainVersion) {
     ASSERT_EQ(fast.size(), plain.size()) << kernel.name;
     const auto vector = [](const Values& all) { return Eigen::VectorXcd::Map(all.data(), std::ssize(all)); };
     const double rms = vector(plain).norm() / std::sqrt(plain.size());
-    EXPECT_LE((vector(fast) - vector(plain)).cwiseAbs().maxCoeff<Eigen::PropagateNaN>() / rms, kernel.tolerance) << kernel.name;
+    EXPECT_LE((vector(fast) - vector(plain)).cwiseAbs().maxCoeff<Eigen::PropagateNaN>() / rms,
+              kernel.tolerance)
+        << kernel.name;
   }
 }
 

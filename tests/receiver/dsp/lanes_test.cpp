@@ -32,7 +32,8 @@ std::array<Recording, 2> with_both_signs(const Wave& signal, const Wave& noise, 
   return {recording(1), recording(-1)};
 }
 
-double loss_db(const hal::Replica& truth, const Wave& signal, double cn0_dbhz, const Wave& noise, double gain = 1) {
+double loss_db(const hal::Replica& truth, const Wave& signal, double cn0_dbhz, const Wave& noise,
+               double gain = 1) {
   double amplitude = 0;
   for (Recording& recording : with_both_signs(signal, noise, gain))
     amplitude += std::pow(10, measured_cn0_dbhz(recording, truth) / 20) / 2;
@@ -45,7 +46,12 @@ constexpr double kPlainPilotDb = 0.07;
 TEST(Lanes, LoseLittleAtAnyCarrier) {
   const Wave white = noise(41 * kWide, 1);
   // From 20 kHz on, the code's slip within a quarter costs more than the lanes do.
-  for (const auto& [hz, gps_db, pilot_db] : {std::tuple(0.0, 0.13, 0.11), {2950, 0.16, 0.14}, {-4444, 0.15, 0.13}, {9900, 0.22, 0.2}, {-10100, 0.14, 0.13}, {-41234, 0.18, 0.3}}) {
+  for (const auto& [hz, gps_db, pilot_db] : {std::tuple(0.0, 0.13, 0.11),
+                                             {2950, 0.16, 0.14},
+                                             {-4444, 0.15, 0.13},
+                                             {9900, 0.22, 0.2},
+                                             {-10100, 0.14, 0.13},
+                                             {-41234, 0.18, 0.3}}) {
     for (hal::Replica truth : {kGps, kPilot}) {
       truth.doppler_hz = hz;
       const double loss = loss_db(truth, signal_of(truth, 45, 41), 45, white);
@@ -63,7 +69,8 @@ TEST(Lanes, LoseLittleAtAnyLevelOfSamplesOrSignal) {
     for (const double gain : {0.12, 0.58, 0.63, 1.3, 1.45, 2.5})
       EXPECT_NEAR(loss_db(truth, signal, 45, white, gain), usual_db, 0.12) << gain;
     for (const double cn0_dbhz : {52.5, 56.0, 62.0})
-      EXPECT_NEAR(loss_db(truth, signal_of(truth, cn0_dbhz, 41), cn0_dbhz, white, 1.28), usual_db, 0.35) << cn0_dbhz;
+      EXPECT_NEAR(loss_db(truth, signal_of(truth, cn0_dbhz, 41), cn0_dbhz, white, 1.28), usual_db, 0.35)
+          << cn0_dbhz;
   }
 }
 
@@ -94,7 +101,8 @@ Wave square_chips(const hal::Replica& truth, double cn0_dbhz, int ms) {
   constexpr int kFine = 16;
   Wave fine(static_cast<std::size_t>(kWide) * kFine);
   for (std::size_t n = 0; n < fine.size(); ++n) {
-    const double chips = truth.code_phase_chips + static_cast<double>(n * gnss::kCodeChips) / static_cast<double>(fine.size());
+    const double chips =
+        truth.code_phase_chips + static_cast<double>(n * gnss::kCodeChips) / static_cast<double>(fine.size());
     fine[n] = gnss::ca_code(truth.prn)[static_cast<int>(chips) % gnss::kCodeChips];
   }
   Wave spectrum;
@@ -104,7 +112,8 @@ Wave square_chips(const hal::Replica& truth, double cn0_dbhz, int ms) {
   fft.inv(fine, spectrum);
   Wave wave(static_cast<std::size_t>(ms) * kWide);
   for (std::size_t n = 0; n < wave.size(); ++n)
-    wave[n] = fine[n % kWide * kFine] * std::sqrt(std::pow(10, cn0_dbhz / 10) / kRateHz) * turn(truth.carrier_cycles);
+    wave[n] = fine[n % kWide * kFine] * std::sqrt(std::pow(10, cn0_dbhz / 10) / kRateHz) *
+              turn(truth.carrier_cycles);
   return wave;
 }
 
@@ -127,7 +136,8 @@ TEST(Lanes, GpsHasThePlainPeaksShapeAndPlace) {
     for (int tap = 0; tap < hal::kTaps; ++tap) {
       double plain = 0;
       for (int n = 0; n < hal::kSamplesPerMs; ++n)
-        plain += code(n * hal::kLagChips) * code(n * hal::kLagChips + (tap - hal::kPromptTap) * hal::kTapChips);
+        plain +=
+            code(n * hal::kLagChips) * code(n * hal::kLagChips + (tap - hal::kPromptTap) * hal::kTapChips);
       errors(tap, k) = (fast[tap] / fast[hal::kPromptTap]).real() - plain / hal::kSamplesPerMs;
     }
   }
@@ -156,7 +166,8 @@ Eigen::ArrayXd gps_floor(Recording& recording, std::span<const int> prns, int pe
   std::uniform_real_distribution<double> share;
   Eigen::ArrayXd power = Eigen::ArrayXd::Zero(hal::kTaps);
   double fill = 0;
-  for (std::int64_t at = 77; at + hal::kSamplesPerBlock <= correlator.end_sample(); at += hal::kSamplesPerBlock) {
+  for (std::int64_t at = 77; at + hal::kSamplesPerBlock <= correlator.end_sample();
+       at += hal::kSamplesPerBlock) {
     std::vector<hal::Replica> replicas;
     for (int k = 0; k < per_block; ++k) {
       replicas.push_back({prns[k % prns.size()], at, gnss::kCodeChips * share(random),
@@ -174,8 +185,8 @@ Eigen::ArrayXd gps_floor(Recording& recording, std::span<const int> prns, int pe
   return power / fill;
 }
 
-// The chips of PRN 7 are like their neighbours, those of PRN 8 are unlike them, and those of PRN 1 are neither.
-// A tap's floor from n blocks has a sampling error of 0.5 / sqrt(n).
+// The chips of PRN 7 are like their neighbours, those of PRN 8 are unlike them, and those of PRN 1 are
+// neither. A tap's floor from n blocks has a sampling error of 0.5 / sqrt(n).
 TEST(LanesFloor, WhiteNoiseAtEachTapOfEachKindOfCode) {
   Recording recording(noise(201 * kWide, 5), kWide);
   for (const int prn : {1, 7, 8}) {

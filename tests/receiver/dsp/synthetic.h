@@ -94,7 +94,8 @@ inline void add_tone(Wave& wave, double power_db, double frequency_hz, std::size
 // A whole recording, scaled once to `level` times the front end's usual one.
 class Recording final : public hal::SampleSource {
  public:
-  explicit Recording(const Wave& wave, int frame_size = hal::kSamplesPerMs, double level = 1) : frame_size_(frame_size) {
+  explicit Recording(const Wave& wave, int frame_size = hal::kSamplesPerMs, double level = 1)
+      : frame_size_(frame_size) {
     double power = 1e-30;
     for (const auto& value : wave) power += std::norm(value) / wave.size();
     const double gain = level * hal::kSampleRms * std::sqrt(2 / power);

@@ -106,18 +106,21 @@ HWY_INLINE void add_up_rows(LaneRows& rows) {
         ByteVector fours[2 * kRuns] = {all(kMiddle), all(kMiddle), all(kMiddle), all(kMiddle)};
 #pragma GCC unroll 16
         for (int chip = 0; chip < kLaneChips; ++chip) fours[chip / 4] = hn::Add(fours[chip / 4], row(chip));
-        ByteVector halves[kRuns] = {hn::AverageRound(fours[0], fours[1]), hn::AverageRound(fours[2], fours[3])};
+        ByteVector halves[kRuns] = {hn::AverageRound(fours[0], fours[1]),
+                                    hn::AverageRound(fours[2], fours[3])};
 #pragma GCC unroll 4
         for (int start = phase; start < kStarts; start += Of.phases) {
 #pragma GCC unroll 2
           for (int run = 0; run < kRuns; ++run) {
             if (const int gone = run * kRunChips + start / Of.phases - 1; start > phase) {
               const auto change = hn::Xor(hn::Sub(row(gone + kRunChips), row(gone)), all(kMiddle));
-              halves[run] = hn::Add(halves[run], hn::Xor(hn::AverageRound(change, all(kMiddle - 1)), all(kMiddle)));
+              halves[run] =
+                  hn::Add(halves[run], hn::Xor(hn::AverageRound(change, all(kMiddle - 1)), all(kMiddle)));
             }
             store(halves[run], rows.half_totals[run][start][part], lane);
           }
-          store(hn::Xor(hn::Add(halves[0], halves[1]), all(kMiddle)), rows.half_totals[kRuns][start][part], lane);
+          store(hn::Xor(hn::Add(halves[0], halves[1]), all(kMiddle)), rows.half_totals[kRuns][start][part],
+                lane);
         }
       }
     }
@@ -141,8 +144,8 @@ HWY_INLINE void measure_rows(LaneRows& rows) {
 #pragma GCC unroll 16
       for (int chip = 0; chip < kLaneChips; ++chip) {
         // The size of -128 does not fit a byte.
-        const auto value = hn::Max(hn::BitCast(Chars(), row(chip * Of.phases + chip % Of.phases)),
-                                   hn::Set(Chars(), -127));
+        const auto value =
+            hn::Max(hn::BitCast(Chars(), row(chip * Of.phases + chip % Of.phases)), hn::Set(Chars(), -127));
         add_square(hn::BitCast(Bytes(), value), squares[0]);
         if (chip % (kLaneChips / kColourRows) != 0) continue;
         const int first = chip * Of.phases + chip / kColourRows % Of.phases;
@@ -172,12 +175,13 @@ constexpr int kBlockSamples = kBlock / sizeof(hal::Sample);
 constexpr int kVectorSamples = kWidth / sizeof(hal::Sample);
 // Of each lane, with those that it shares with the next.
 constexpr int kUsedSamples = 80;
-constexpr int kPairSamples = (kLaneSamples + kUsedSamples + kVectorSamples - 1) / kVectorSamples * kVectorSamples;
+constexpr int kPairSamples =
+    (kLaneSamples + kUsedSamples + kVectorSamples - 1) / kVectorSamples * kVectorSamples;
 constexpr int kPairs = kLanes / 2;
 constexpr int kSlides = kSlideWeights.size();
 
-// The samples of two lanes after the slide's filter, with 128 added. Negated ones are complemented, which leaves
-// them 1 too low.
+// The samples of two lanes after the slide's filter, with 128 added. Negated ones are complemented, which
+// leaves them 1 too low.
 struct alignas(64) Pair {
   std::uint8_t bytes[kPairSamples * sizeof(hal::Sample)];
 };
@@ -235,7 +239,8 @@ class RowFilters {
   // The last two samples of the block before stay in front of the new ones.
   HWY_INLINE void take(const ByteVector (&block)[kBlock]) {
 #pragma GCC unroll 20
-    for (int k = 0; k < kKept + kBlock; ++k) samples_[k] = k < kKept ? samples_[kBlock + k] : block[k - kKept];
+    for (int k = 0; k < kKept + kBlock; ++k)
+      samples_[k] = k < kKept ? samples_[kBlock + k] : block[k - kKept];
   }
 
   HWY_INLINE void for_pilots(int first_sample, int lane, LaneRows& rows) const {
@@ -261,7 +266,8 @@ class RowFilters {
       const auto inner = chips_[2 + k % 2];
       auto eighth = outer;
       for (int halving = 0; halving < 3; ++halving) eighth = hn::AverageRound(eighth, inner);
-      store(hn::Sub(hn::AverageRound(outer, eighth), middle), rows.values[first_sample / 2 + k / 4 - 2][k % 2], lane);
+      store(hn::Sub(hn::AverageRound(outer, eighth), middle),
+            rows.values[first_sample / 2 + k / 4 - 2][k % 2], lane);
     }
   }
 
@@ -279,14 +285,16 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (std::size_t k = 0; k < sizeof negated_pairs; ++k)
       bits[k] = static_cast<std::uint8_t>(negated_pairs >> lane / 2 >> 8 * k);
-    const auto negated = hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
+    const auto negated =
+        hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
     RowFilters filters;
     for (int n = 0; n < (gps != nullptr ? kUsedSamples : kUsedSamples - kBlockSamples); n += kBlockSamples) {
       ByteVector rows[kBlock];
 #pragma GCC unroll 16
       for (int k = 0; k < kBlock; ++k) {
         rows[k] = load_blocks(Bytes(), [&](int block) {
-          return &pairs[lane / 2 + (kBlock * block + k) / 2].bytes[(k % 2 * kLaneSamples + n) * sizeof(hal::Sample)];
+          return &pairs[lane / 2 + (kBlock * block + k) / 2]
+                      .bytes[(k % 2 * kLaneSamples + n) * sizeof(hal::Sample)];
         });
       }
       if (n < kLaneSamples) {
@@ -322,7 +330,8 @@ void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
         }
         transpose(rows);
 #pragma GCC unroll 16
-        for (int k = 0; k < kBlock; ++k) store(rows[k], pilots.values[kChipPhases * (k + 1) + phase][part], lane);
+        for (int k = 0; k < kBlock; ++k)
+          store(rows[k], pilots.values[kChipPhases * (k + 1) + phase][part], lane);
       }
       // The chip before a lane is the last of the lane before.
       LaneBytes& before = pilots.values[phase][part];
@@ -334,8 +343,8 @@ void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
   summarise<kPilotLattice>(pilots);
 }
 
-// A table of 16 bytes holds every second lane phase of half a cycle. Element [p % 8][p / 8 + k] is the cosine of
-// frame phase p plus lane phase 2 k.
+// A table of 16 bytes holds every second lane phase of half a cycle. Element [p % 8][p / 8 + k] is the cosine
+// of frame phase p plus lane phase 2 k.
 struct Cosines {
   static constexpr int kFine = kFramePhases / (2 * kBlock);
   Cosines() {
@@ -350,7 +359,8 @@ struct Cosines {
 };
 
 HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, unsigned phase) {
-  const std::uint8_t* const from = &cosines.values[phase % Cosines::kFine][phase % kFramePhases / Cosines::kFine];
+  const std::uint8_t* const from =
+      &cosines.values[phase % Cosines::kFine][phase % kFramePhases / Cosines::kFine];
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
   return hn::LoadDup128(Bytes(), from);
 #else
@@ -402,7 +412,8 @@ class LaneCarrier {
 
   HWY_INLINE ByteVector cosine(const Cosines& cosines, unsigned phase) const {
     const auto even = hn::TableLookupBytesOr0(half_cycle_from(cosines, phase), index_);
-    const auto odd = hn::TableLookupBytesOr0(half_cycle_from(cosines, phase + kFramePhases / kLanePhases), index_);
+    const auto odd =
+        hn::TableLookupBytesOr0(half_cycle_from(cosines, phase + kFramePhases / kLanePhases), index_);
     return hn::Sub(hn::Xor(hn::IfThenElse(is_odd_, odd, even), sign_), sign_);
   }
 
@@ -413,7 +424,8 @@ class LaneCarrier {
 };
 
 template <int Taps, bool Quads>
-HWY_INLINE void add_unturned(const ByteVector (&taps)[2 * Taps], ByteVector cos, ByteVector sin, LaneSums& sums) {
+HWY_INLINE void add_unturned(const ByteVector (&taps)[2 * Taps], ByteVector cos, ByteVector sin,
+                             LaneSums& sums) {
   const auto minus_sin = hn::Sub(hn::Zero(Bytes()), sin);
 #pragma GCC unroll 6
   for (int k = 0; k < Taps; ++k) {

@@ -42,7 +42,8 @@ struct LaneRows {
   static constexpr int kLags = 5;
 
   std::array<LaneRow, kPilotLattice.rows()> values{};
-  // For each run and then the whole lane, and for each start: 128 plus half the sum of its rows, a chip apart.
+  // For each run and then the whole lane, and for each start: 128 plus half the sum of its rows, a chip
+  // apart.
   std::array<std::array<LaneRow, kPilotLattice.starts()>, kRuns + 1> half_totals{};
   // Half of kLanePhases in the lanes whose values are negated, and zero in the others.
   LaneBytes half_turns{};
@@ -56,8 +57,8 @@ inline constexpr double kPilotRowSamples = 1.5 - 4.0625;
 inline constexpr double kGpsRowSamples = 2.5 - 4.0625;
 
 // 1023 chips last 4096 samples, so each pair of lanes starts an eighth of a sample later than the last. These
-// weights of three samples, in sixteenths, slide a pair by its eighths. They also smooth all pairs about as much
-// as half a chip does. Linear interpolation smooths them unequally, which loses 0.04 dB.
+// weights of three samples, in sixteenths, slide a pair by its eighths. They also smooth all pairs about as
+// much as half a chip does. Linear interpolation smooths them unequally, which loses 0.04 dB.
 inline constexpr std::array<std::array<int, 3>, 8> kSlideWeights = {
     {{8, 8, 0}, {7, 8, 1}, {5, 10, 1}, {4, 10, 2}, {2, 12, 2}, {2, 10, 4}, {1, 10, 5}, {1, 8, 7}}};
 
@@ -65,8 +66,8 @@ inline constexpr std::array<std::array<int, 3>, 8> kSlideWeights = {
 // bit p of `negated` is set. A front end's samples come from far memory, so the `upcoming` ones are fetched
 // meanwhile.
 //
-// After the slide, the pilots' filter is (1, 0, -1) / 2. That of GPS is (1, 0, 1) / 2 and then (9, 14, 9) / 32,
-// whose null keeps the code's first side lobe from aliasing.
+// After the slide, the pilots' filter is (1, 0, -1) / 2. That of GPS is (1, 0, 1) / 2 and then (9, 14, 9) /
+// 32, whose null keeps the code's first side lobe from aliasing.
 void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
                   LaneRows* gps, std::span<const hal::Sample> upcoming = {});
 

@@ -33,9 +33,9 @@ float gain_of(const Slot& slot, int sample_rate_hz, const PeakShape& replica) {
   return static_cast<float>(1 / std::sqrt(noise));
 }
 
-// What dsp::SampleCorrelator keeps of a weak signal's amplitude in the wide band. Its filters and its rounding
-// lose 0.07 dB. It also holds the carrier still for 16 chips, or for 8 if that is fast, and it moves one that is
-// far out to near zero.
+// What dsp::SampleCorrelator keeps of a weak signal's amplitude in the wide band. Its filters and its
+// rounding lose 0.07 dB. It also holds the carrier still for 16 chips, or for 8 if that is fast, and it moves
+// one that is far out to near zero.
 float kept_by_lanes(const hal::Replica& replica) {
   constexpr float kFilters = 0.992F;
   constexpr double kFastHz = 3000;

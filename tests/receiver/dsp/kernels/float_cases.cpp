@@ -52,7 +52,8 @@ class OnBuffers final : public KernelCase {
   Read plain_;
 };
 
-Kernel on_buffers(std::string name, double tolerance, OnBuffers::Run run, OnBuffers::Read result, OnBuffers::Read plain) {
+Kernel on_buffers(std::string name, double tolerance, OnBuffers::Run run, OnBuffers::Read result,
+                  OnBuffers::Read plain) {
   return kernel<OnBuffers>(std::move(name), tolerance, run, result, plain);
 }
 
@@ -99,7 +100,8 @@ Values plain_resampled(const Buffers& b) {
     const int place = static_cast<int>(k * kStep * kPhases);
     Complex sum;
     for (int j = 0; j < dsp::kTapsPerVector; ++j)
-      sum += Complex(b.series[place / kPhases + j]) * double(b.taps[place % kPhases * dsp::kTapsPerVector + j]);
+      sum +=
+          Complex(b.series[place / kPhases + j]) * double(b.taps[place % kPhases * dsp::kTapsPerVector + j]);
     return sum / double{dsp::kTapScale};
   });
 }
@@ -114,44 +116,72 @@ std::vector<Kernel> float_kernels() {
   const auto product = each([](const Buffers& b, int n) { return at(b.frame, n) * at(b.turns, n); });
   const auto louder = each([](const Buffers& b, int n) { return at(b.frame, n) * 20.0; });
   return {
-      on_buffers("fft", kFloat, [](Buffers& b) { dsp::fft(b.turns = b.frame, b.out); }, out_of, plain_transform),
-      on_buffers("fill_phasors", 1e-4, [](Buffers& b) { dsp::fill_phasors(0.3, 0.0123, b.out); }, out_of,
-                 each([](const Buffers&, int n) { return std::polar(1.0, 2 * kPi * (0.3 + 0.0123 * n)); })),
-      on_buffers("multiply", kFloat, [](Buffers& b) { dsp::multiply(b.frame, b.turns); }, frame_of, product),
-      on_buffers("sum_products", kFloat, [](Buffers& b) { dsp::sum_products({&b.frame, 1}, {&b.turns, 1}, b.out); },
-                 out_of, product),
-      on_buffers("butterfly", kFloat, [](Buffers& b) { dsp::butterfly(b.out = b.turns, b.frame, kRoot); },
-                 [](const Buffers& b) { return values(kFrame, [&](int n) { return at(b.out, n) + at(b.frame, n); }); },
-                 each([](const Buffers& b, int n) {
-                   return at(b.turns, n) + at(b.frame, n) + (at(b.turns, n) - at(b.frame, n)) * Complex(kRoot);
-                 })),
-      on_buffers("powers", kFloat,
-                 [](Buffers& b) {
-                   const dsp::PowerSummary power = dsp::summarise_power(b.frame);
-                   std::ranges::copy(std::array{power.mean, power.peak, dsp::mean_power(b.series)}, b.sum.begin());
-                 },
-                 [](const Buffers& b) { return Values(b.sum.begin(), b.sum.begin() + 3); }, plain_powers),
-      on_buffers("add_power", kFloat, [](Buffers& b) { dsp::add_power(b.frame, 3, -2, b.sum); }, sum_of,
-                 each([](const Buffers& b, int n) { return b.sum[n] + 3 * std::norm(at(b.frame, n)) - 2; })),
-      on_buffers("add_larger_power", kFloat, [](Buffers& b) { dsp::add_larger_power(b.frame, b.turns, b.sum); }, sum_of,
-                 each([](const Buffers& b, int n) { return b.sum[n] + std::max(std::norm(at(b.frame, n)), 1.0); })),
-      on_buffers("to_floats", 0, [](Buffers& b) { dsp::to_floats(std::span(b.samples).first<kFrame>(), b.out); },
-                 out_of, samples_of),
-      on_buffers("to_samples", kByte, [](Buffers& b) { dsp::to_samples(b.frame, 20, std::span(b.samples).first<kFrame>()); },
-                 samples_of, louder),
-      on_buffers("series_to_samples", kByte, [](Buffers& b) { dsp::to_samples(b.series, 20, b.samples); }, samples_of, louder),
-      on_buffers("remove_envelope", 1e-4, [](Buffers& b) { dsp::remove_envelope(b.turns, b.frame, false); }, frame_of,
-                 plain_residual),
-      on_buffers("mix", kFloat, [](Buffers& b) { dsp::mix(b.series, 1, b.series_turns.data()); }, series_of, product),
-      on_buffers("centre", kFloat, [](Buffers& b) { dsp::centre(b.sum, 0, b.series.data()); }, series_of,
-                 each([](const Buffers& b, int n) { return b.sum[n] - Eigen::ArrayXf::Map(b.sum.data(), kFrame).mean(); })),
-      on_buffers("resample", 1e-3,
-                 [](Buffers& b) {
-                   dsp::filter({b.taps.data(), dsp::kTapsPerVector, kPhases}, b.series.data(), 0, kStep,
-                               std::span(b.series_turns).first(kResampled));
-                 },
-                 [](const Buffers& b) { return Values(b.series_turns.begin(), b.series_turns.begin() + kResampled); },
-                 plain_resampled)};
+      on_buffers(
+          "fft", kFloat, [](Buffers& b) { dsp::fft(b.turns = b.frame, b.out); }, out_of, plain_transform),
+      on_buffers(
+          "fill_phasors", 1e-4, [](Buffers& b) { dsp::fill_phasors(0.3, 0.0123, b.out); }, out_of,
+          each([](const Buffers&, int n) { return std::polar(1.0, 2 * kPi * (0.3 + 0.0123 * n)); })),
+      on_buffers(
+          "multiply", kFloat, [](Buffers& b) { dsp::multiply(b.frame, b.turns); }, frame_of, product),
+      on_buffers(
+          "sum_products", kFloat,
+          [](Buffers& b) {
+            dsp::sum_products({&b.frame, 1}, {&b.turns, 1}, b.out);
+          },
+          out_of, product),
+      on_buffers(
+          "butterfly", kFloat, [](Buffers& b) { dsp::butterfly(b.out = b.turns, b.frame, kRoot); },
+          [](const Buffers& b) {
+            return values(kFrame, [&](int n) { return at(b.out, n) + at(b.frame, n); });
+          },
+          each([](const Buffers& b, int n) {
+            return at(b.turns, n) + at(b.frame, n) + (at(b.turns, n) - at(b.frame, n)) * Complex(kRoot);
+          })),
+      on_buffers(
+          "powers", kFloat,
+          [](Buffers& b) {
+            const dsp::PowerSummary power = dsp::summarise_power(b.frame);
+            std::ranges::copy(std::array{power.mean, power.peak, dsp::mean_power(b.series)}, b.sum.begin());
+          },
+          [](const Buffers& b) { return Values(b.sum.begin(), b.sum.begin() + 3); }, plain_powers),
+      on_buffers(
+          "add_power", kFloat, [](Buffers& b) { dsp::add_power(b.frame, 3, -2, b.sum); }, sum_of,
+          each([](const Buffers& b, int n) { return b.sum[n] + 3 * std::norm(at(b.frame, n)) - 2; })),
+      on_buffers(
+          "add_larger_power", kFloat, [](Buffers& b) { dsp::add_larger_power(b.frame, b.turns, b.sum); },
+          sum_of,
+          each([](const Buffers& b, int n) { return b.sum[n] + std::max(std::norm(at(b.frame, n)), 1.0); })),
+      on_buffers(
+          "to_floats", 0, [](Buffers& b) { dsp::to_floats(std::span(b.samples).first<kFrame>(), b.out); },
+          out_of, samples_of),
+      on_buffers(
+          "to_samples", kByte,
+          [](Buffers& b) { dsp::to_samples(b.frame, 20, std::span(b.samples).first<kFrame>()); }, samples_of,
+          louder),
+      on_buffers(
+          "series_to_samples", kByte, [](Buffers& b) { dsp::to_samples(b.series, 20, b.samples); },
+          samples_of, louder),
+      on_buffers(
+          "remove_envelope", 1e-4, [](Buffers& b) { dsp::remove_envelope(b.turns, b.frame, false); },
+          frame_of, plain_residual),
+      on_buffers(
+          "mix", kFloat, [](Buffers& b) { dsp::mix(b.series, 1, b.series_turns.data()); }, series_of,
+          product),
+      on_buffers(
+          "centre", kFloat, [](Buffers& b) { dsp::centre(b.sum, 0, b.series.data()); }, series_of,
+          each([](const Buffers& b, int n) {
+            return b.sum[n] - Eigen::ArrayXf::Map(b.sum.data(), kFrame).mean();
+          })),
+      on_buffers(
+          "resample", 1e-3,
+          [](Buffers& b) {
+            dsp::filter({b.taps.data(), dsp::kTapsPerVector, kPhases}, b.series.data(), 0, kStep,
+                        std::span(b.series_turns).first(kResampled));
+          },
+          [](const Buffers& b) {
+            return Values(b.series_turns.begin(), b.series_turns.begin() + kResampled);
+          },
+          plain_resampled)};
 }
 
 }  // namespace canopy::synthetic

@@ -20,7 +20,8 @@ class Fold final : public KernelCase {
   Values plain() const override {
     return values(kFrame, [&](int n) {
       Complex sum;
-      for (const dsp::FoldTerm& term : terms_) sum += at({term.frame, kFrame}, n) * Complex(term.cos, -term.sin);
+      for (const dsp::FoldTerm& term : terms_)
+        sum += at({term.frame, kFrame}, n) * Complex(term.cos, -term.sin);
       return sum;
     });
   }
@@ -63,7 +64,8 @@ class CorrelateTaps final : public OnFolded {
     sums_ = dsp::correlate_taps(signal_, replicas);
   }
   Values result() const override {
-    return values(dsp::kLatticeTaps + 1, [&](int k) { return k < dsp::kLatticeTaps ? sums_.taps[k] : sums_.energy; });
+    return values(dsp::kLatticeTaps + 1,
+                  [&](int k) { return k < dsp::kLatticeTaps ? sums_.taps[k] : sums_.energy; });
   }
   Values plain() const override {
     return values(dsp::kLatticeTaps + 1, [&](int k) {
@@ -115,7 +117,8 @@ class HalveRate final : public KernelCase {
     return values(kFrame, [&](int n) { return at(narrow_, n); });
   }
   Values plain() const override {
-    const Eigen::VectorXd taps = Eigen::Vector<double, 11>(4, 0, -11, 0, 39, 64, 39, 0, -11, 0, 4).normalized();
+    const Eigen::VectorXd taps =
+        Eigen::Vector<double, 11>(4, 0, -11, 0, 39, 64, 39, 0, -11, 0, 4).normalized();
     return values(kFrame, [&](int n) {
       Complex sum;
       for (int k = 0; k < taps.size(); ++k) sum += taps[k] * at(wide_, 2 * n + k - 5);
@@ -131,7 +134,9 @@ class HalveRate final : public KernelCase {
 class FilterChips : public KernelCase {
  public:
   explicit FilterChips(hal::Band band)
-      : band_(band), taps_(dsp::chip_taps(gnss::Modulation::kBoc11, band)), frame_(samples(hal::samples_per_ms(band))) {}
+      : band_(band),
+        taps_(dsp::chip_taps(gnss::Modulation::kBoc11, band)),
+        frame_(samples(hal::samples_per_ms(band))) {}
 
   void run() override { dsp::filter_chips(frame_, taps_, chips_); }
   Values result() const override {
@@ -144,7 +149,8 @@ class FilterChips : public KernelCase {
       const int first = chip * hal::samples_per_ms(band_) / dsp::kFirLength + 2 * chunk.first_pair;
       Complex sum;
       for (int k = 0; k < 2 * dsp::tap_pairs(band_); ++k) {
-        const auto tap = static_cast<std::int8_t>(chunk.weights[k / 4][n % dsp::kChipPhases].all >> k % 4 * 8);
+        const auto tap =
+            static_cast<std::int8_t>(chunk.weights[k / 4][n % dsp::kChipPhases].all >> k % 4 * 8);
         sum += at(frame_, first + k) * (tap * taps_.gain / 32768.0);
       }
       constexpr double kMost = dsp::ChipFrame::kMostValue;
@@ -173,14 +179,17 @@ class CorrelateChips final : public FilterChips {
     FilterChips::run();
     for (std::int8_t& chip : code_) chip = random_() % 2 == 0 ? 0 : dsp::kNegativeChip;
   }
-  void run() override { taps_ = dsp::correlate_chips<hal::kPilotTaps>(chips_, kFirst, code_.data(), carrier_.values); }
+  void run() override {
+    taps_ = dsp::correlate_chips<hal::kPilotTaps>(chips_, kFirst, code_.data(), carrier_.values);
+  }
   Values result() const override { return {taps_.begin(), taps_.end()}; }
   Values plain() const override {
     return values(hal::kPilotTaps, [&](int k) {
       Complex sum;
       for (int n = 0; n < dsp::kFirLength; ++n) {
         const Complex carrier = at(carrier_.values, n) - Complex(dsp::kCarrierMiddle, dsp::kCarrierMiddle);
-        sum += quarter_chip(kFirst + k + dsp::kChipPhases * n) * std::conj(code_[n] == 0 ? carrier : -carrier);
+        sum +=
+            quarter_chip(kFirst + k + dsp::kChipPhases * n) * std::conj(code_[n] == 0 ? carrier : -carrier);
       }
       return sum;
     });

@@ -1,5 +1,5 @@
-// A vector kernel beside a plain version of it. kernels_test.cpp compares the two on each instruction set, and
-// dsp_bench times the first.
+// A vector kernel beside a plain version of it. kernels_test.cpp compares the two on each instruction set,
+// and dsp_bench times the first.
 #pragma once
 
 #include <complex>
@@ -29,7 +29,9 @@ class KernelCase {
 
  protected:
   double normal(double rms = 1) { return rms * std::normal_distribution<double>()(random_); }
-  std::int8_t byte(double rms) { return static_cast<std::int8_t>(std::clamp(std::lround(normal(rms)), -128L, 127L)); }
+  std::int8_t byte(double rms) {
+    return static_cast<std::int8_t>(std::clamp(std::lround(normal(rms)), -128L, 127L));
+  }
   std::vector<hal::Sample> samples(int count) {
     std::vector<hal::Sample> all(count);
     for (hal::Sample& sample : all) sample = {byte(hal::kSampleRms), byte(hal::kSampleRms)};

@@ -10,10 +10,14 @@ using dsp::kRunChips;
 using dsp::LaneRows;
 using dsp::Lattice;
 
-std::complex<double> at(const dsp::LaneRow& row, int lane) { return std::complex<double>(row[0][lane], row[1][lane]); }
+std::complex<double> at(const dsp::LaneRow& row, int lane) {
+  return std::complex<double>(row[0][lane], row[1][lane]);
+}
 
 std::complex<double> half_total(const LaneRows& rows, int run, int start, int lane) {
-  const auto part = [&](int k) { return static_cast<std::uint8_t>(rows.half_totals[run][start][k][lane]) - 128.0; };
+  const auto part = [&](int k) {
+    return static_cast<std::uint8_t>(rows.half_totals[run][start][k][lane]) - 128.0;
+  };
   return {part(0), part(1)};
 }
 
@@ -31,8 +35,9 @@ class FilterLanes : public KernelCase {
     });
   }
   Values plain() const override {
-    const std::vector<double> taps = is_gps_ ? std::vector{9 / 64.0, 14 / 64.0, 18 / 64.0, 14 / 64.0, 9 / 64.0}
-                                             : std::vector{0.5, 0.0, -0.5};
+    const std::vector<double> taps = is_gps_
+                                         ? std::vector{9 / 64.0, 14 / 64.0, 18 / 64.0, 14 / 64.0, 9 / 64.0}
+                                         : std::vector{0.5, 0.0, -0.5};
     return values(lattice().rows() * kLanes, [&](int n) {
       const int lane = n % kLanes;
       const int first = 64 * lane + lane / 16 - 4 + n / kLanes * (is_gps_ ? 2 : 1);
@@ -76,8 +81,9 @@ class RowTotals final : public FilterLanes {
  private:
   template <typename Total>
   Values each(const Total& total) const {
-    return values(dsp::kRuns * lattice().starts() * kLanes,
-                  [&](int n) { return total(n % dsp::kRuns, n / dsp::kRuns / kLanes, n / dsp::kRuns % kLanes); });
+    return values(dsp::kRuns * lattice().starts() * kLanes, [&](int n) {
+      return total(n % dsp::kRuns, n / dsp::kRuns / kLanes, n / dsp::kRuns % kLanes);
+    });
   }
 };
 
@@ -115,7 +121,8 @@ class TransposeChips final : public KernelCase {
   Values plain() const override {
     return values(kCount, [&](int n) {
       const dsp::ChipFrame::Phase& phase = chips_.phases[n / kLanes % dsp::kChipPhases];
-      const int chip = dsp::ChipFrame::kMargin + kLaneChips * (n % kLanes) + n / kLanes / dsp::kChipPhases - 1;
+      const int chip =
+          dsp::ChipFrame::kMargin + kLaneChips * (n % kLanes) + n / kLanes / dsp::kChipPhases - 1;
       return std::complex<double>(phase.re[chip], phase.im[chip]);
     });
   }
@@ -131,7 +138,8 @@ class Despread final : public FilterLanes {
   Despread(bool is_gps, int from, int to, std::uint8_t turn) : FilterLanes(is_gps) {
     FilterLanes::run();
     for (std::uint8_t& chips : code_) chips = static_cast<std::uint8_t>(random_());
-    for (std::int8_t& phase : replica_.carrier) phase = static_cast<std::int8_t>(random_() % dsp::kLanePhases);
+    for (std::int8_t& phase : replica_.carrier)
+      phase = static_cast<std::int8_t>(random_() % dsp::kLanePhases);
     replica_.code = {&code_[1], &code_[1 + kLanes]};
     replica_.first_row = lattice().phases - 1;
     replica_.phases = {253, static_cast<std::uint8_t>(253 + turn)};
@@ -156,8 +164,10 @@ class Despread final : public FilterLanes {
           if ((replica_.code[run][lane] >> chip & 1) != 0)
             half -= at(rows().values[start + (run * kRunChips + chip) * lattice().phases], lane);
         }
-        const double rad = 2 * kPi * (static_cast<double>(replica_.phases[run]) / dsp::kFramePhases +
-                                      static_cast<double>(replica_.carrier[lane] + rows().half_turns[lane]) / dsp::kLanePhases);
+        const double rad =
+            2 * kPi *
+            (static_cast<double>(replica_.phases[run]) / dsp::kFramePhases +
+             static_cast<double>(replica_.carrier[lane] + rows().half_turns[lane]) / dsp::kLanePhases);
         sum += half * std::complex(std::round(dsp::kLaneCarrierScale * std::cos(rad)),
                                    -std::round(dsp::kLaneCarrierScale * std::sin(rad)));
       }
