@@ -14,6 +14,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 
 - [Fold first, then correlate](signal/correlator.md)
 - [Pilots at one value a chip](signal/pilot-correlator.md)
+- [All satellites in one pass, on lanes](signal/lanes.md)
 - [Slices of Galileo's and BeiDou's pilots](signal/pilot-slices.md)
 - [Cancelling carriers in the samples](signal/jammer.md)
 - [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)

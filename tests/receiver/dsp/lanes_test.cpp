@@ -169,6 +169,7 @@ Eigen::ArrayXd gps_floor(Recording& recording, std::span<const int> prns, int pe
   for (std::int64_t at = 77; at + hal::kSamplesPerBlock <= correlator.end_sample();
        at += hal::kSamplesPerBlock) {
     std::vector<hal::Replica> replicas;
+    replicas.reserve(per_block);
     for (int k = 0; k < per_block; ++k) {
       replicas.push_back({prns[k % prns.size()], at, gnss::kCodeChips * share(random),
                           spread_hz * (share(random) - 0.5), share(random)});

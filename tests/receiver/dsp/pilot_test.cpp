@@ -201,7 +201,9 @@ TEST(Pilot, ShiftsMatchWholeCorrelationsAndFindTheTime) {
   correlator.Correlator::correlate_shifts(early, kShifts, {plain.data(), 2 * kShifts}, fills);
   correlator.correlate_shifts(early, kShifts, {fast.data(), 2 * kShifts}, fills);
   EXPECT_EQ(fills, (std::array{0.95F, 0.95F}));
-  EXPECT_LT((fast - plain).cwiseAbs().maxCoeff(), 0.5);
+  // The two have different filters, so 4% of their noise differs. One period of a wrong sign would give 0.9.
+  EXPECT_LT((fast - plain).norm() / std::sqrt(2 * kShifts), 0.23);
+  EXPECT_LT((fast - plain).cwiseAbs().maxCoeff(), 0.6);
   int best = 0;
   (fast.head(kShifts).cwiseAbs2() + fast.tail(kShifts).cwiseAbs2()).maxCoeff(&best);
   EXPECT_EQ(best, kLateMs);
