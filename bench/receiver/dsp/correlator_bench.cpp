@@ -3,6 +3,7 @@
 #include <hwy/targets.h>
 
 #include "dsp/sample_correlator.h"
+#include "kernels/kernel_case.h"
 #include "synthetic_pilot.h"
 
 namespace canopy::synthetic {
@@ -57,6 +58,7 @@ struct Load {
   int pilots = 0;
   bool jammed = false;
   int copies = 1;
+  double offset_hz = 0;  // of the oscillator
 };
 
 // As the device calls it: about four blocks of each satellite in a step.
@@ -77,6 +79,7 @@ void epoch(benchmark::State& state, Load load) {
         for (int prn = 1; prn <= load.gps; ++prn)
           replicas.push_back(replica_of(prn, 1000 * second + 20 * block));
       }
+      for (hal::Replica& replica : replicas) replica.doppler_hz += load.offset_hz;
       correlator.end_sample();
       correlator.correlate(replicas, grids);
     }
@@ -89,12 +92,27 @@ BENCHMARK_CAPTURE(epoch, gps_from_2600_ksps, Load{2600})->Arg(0)->Unit(benchmark
 BENCHMARK_CAPTURE(epoch, pilots, Load{kWide, 0, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three, Load{kWide, 10, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_cold, Load{kWide, 10, 18, false, 30})->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three_mistuned, Load{kWide, 10, 18, false, 1, 40e3})
+    ->Arg(0)
+    ->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, few_cold, Load{kWide, 0, 9, false, 30})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_narrow, Load{hal::kSamplesPerMs, 10, 18})
     ->DenseRange(0, 2)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_jammed, Load{kWide, 10, 18, true})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_from_4000_ksps, Load{4000, 10, 18})->Arg(0)->Unit(benchmark::kMillisecond);
+
+// Each kernel by itself, on data in the cache.
+void kernel_alone(benchmark::State& state, const Kernel& kernel) {
+  choose_instructions(state);
+  const std::unique_ptr<KernelCase> one = kernel.make();
+  while (state.KeepRunning()) one->run();
+}
+[[maybe_unused]] const bool kHasKernels = [] {
+  for (const Kernel& kernel : all_kernels())
+    benchmark::RegisterBenchmark(("kernel/" + kernel.name).c_str(), kernel_alone, kernel)->DenseRange(0, 2);
+  return true;
+}();
 
 // One block of each of 18 pilots, at 256 whole milliseconds.
 void shifts(benchmark::State& state) {
@@ -142,6 +160,25 @@ void scan_block(benchmark::State& state) {
   }
 }
 BENCHMARK(scan_block)->DenseRange(0, 3)->Unit(benchmark::kMicrosecond);
+
+// As a cold search calls it: six blocks at a time, at so many carriers whole kilohertz apart.
+void scan_comb(benchmark::State& state) {
+  choose_instructions(state);
+  Loop source(noise(1000 * hal::kSamplesPerMs, 1), hal::kSamplesPerMs);
+  dsp::SampleCorrelator correlator(source);
+  correlator.end_sample();
+  std::vector<hal::LagProfile> profiles(state.range(1));
+  std::array<hal::Replica, 6> replicas;
+  for (std::int64_t count = 0; state.KeepRunningBatch(std::ssize(replicas) * state.range(1)); ++count) {
+    for (int block = 0; hal::Replica & replica : replicas)
+      replica = replica_of(1 + count % kSatellites, (count / 120 * 6 + block++) * 20);
+    for (hal::LagProfile& profile : profiles) {
+      correlator.scan(replicas, profile);
+      for (hal::Replica& replica : replicas) replica.doppler_hz += 1000;
+    }
+  }
+}
+BENCHMARK(scan_comb)->ArgsProduct({{0, 2, 3}, {1, 4, 9}})->Unit(benchmark::kMicrosecond);
 
 }  // namespace
 }  // namespace canopy::synthetic

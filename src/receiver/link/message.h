@@ -26,6 +26,7 @@ struct Requests {
   bool predictions = false;
   unsigned head_start_blocks = 0;  // their grids should leave this much earlier than usual
   unsigned signal_blocks = 0;      // and hold at least so many blocks
+  bool rounds = false;  // only ranges limit its ride, so they should range in a round just before they send
 
   friend bool operator==(const Requests&, const Requests&) = default;
 };
@@ -56,6 +57,7 @@ struct Received {
   double least_transit_s = 0;
   bool is_signal_time = true;     // the sender vouches for its stamp
   std::optional<double> age_s{};  // by that stamp, if both devices know the time
+  double unread_s = 0;            // for which it had been waiting on this host
 };
 
 // For an auditor that holds the operator's key: the content of a datagram that reached `to` before any roll

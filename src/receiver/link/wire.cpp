@@ -89,15 +89,18 @@ void put_requests(Bytes& body, const Requests& requests) {
   out.put_flag(requests.predictions);
   out.put(std::min(requests.head_start_blocks, (1U << Requests::kHeadStartBits) - 1),
           Requests::kHeadStartBits);
-  if (requests.signal_blocks > 0)
+  if (requests.signal_blocks > 0 || requests.rounds) {
     out.put(std::min(requests.signal_blocks, (1U << Requests::kSignalBits) - 1), Requests::kSignalBits);
+    out.put_flag(requests.rounds);
+  }
   put_section(body, SectionType::kRequests, content);
 }
 
 Requests get_requests(ByteView content) {
   BitReader in(content);
   return {in.get_flag(), in.get_flag(), static_cast<unsigned>(in.get(Requests::kHeadStartBits)),
-          content.size() > 1 ? static_cast<unsigned>(in.get(Requests::kSignalBits)) : 0};
+          content.size() > 1 ? static_cast<unsigned>(in.get(Requests::kSignalBits)) : 0,
+          content.size() > 1 && in.get_flag()};
 }
 
 // False if the section does not by itself make a message that this release knows.
