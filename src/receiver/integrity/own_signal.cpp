@@ -79,8 +79,7 @@ void OwnSignal::update(const Input& input) {
   witnessed_.advance(stride);
   unassisted_.advance(stride);
   before_shared_move_.advance(stride);
-  // An assistance that follows the device shows which steps are rides.
-  shared_jump_.advance(stride.elapsed_s, stride.assisted_m ? kEnvelope.ride_m_s : speed_m_s());
+  shared_jump_.advance(stride, speed_m_s());
   running_s_ += stride.elapsed_s;
   if (!std::exchange(has_started_, true)) read_state();
   if (hears_crowd()) in_crowd_s_ = running_s_;
@@ -380,14 +379,13 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   const bool may_jump_now = !own || may_jump_to(*own);
 
   Hypothesis hypothesis;
-  hypothesis.left = before_shared_move();
+  if (const std::optional<Place> place = before_shared_move()) hypothesis.left.push_back(*place);
   // After a tunnel the device is no likelier at its old place than at any other that a ride reaches.
   const bool may_have_ridden = has_both && track_.is_cold() && track_.could_ride({*own});
-  if (!hypothesis.left && (has_leapt_ || (step != Step::kStayed && !may_have_ridden)))
-    hypothesis.left = track_.expected();
+  if (has_leapt_ || (step != Step::kStayed && !may_have_ridden)) hypothesis.left.push_back(track_.expected());
   UnassistedRide unassisted = unassisted_;
   if (own) unassisted.follow(*own);
-  if (!hypothesis.left) hypothesis.left = unassisted.left();
+  if (const std::optional<Place> place = unassisted.left()) hypothesis.left.push_back(*place);
   WitnessedPlace witnessed = witnessed_;
   if (is_unwatched || step != Step::kStayed) witnessed.forget_signal();
   using Carrier = WitnessedPlace::Carrier;

@@ -63,8 +63,10 @@ class OwnSignal {
     std::optional<Place> device{};  // where witnesses have put the device
     Vec2 device_m_s = Vec2::Zero();
     std::optional<Place>
-        before_jump{};            // where it is if only a jump that is too vague to see has moved the signal
-    std::optional<Place> left{};  // where the signal was, if it may have jumped from there
+        before_jump{};  // where it is if only a jump that is too vague to see has moved the signal
+    // Each place that the signal may have jumped from. One may lie beside the signal, so none replaces
+    // another.
+    std::vector<Place> left{};
   };
   // `own` is the place that the own grid gives the fix, if it gives one.
   Hypothesis hypothesis(const std::optional<Place>& own) const;

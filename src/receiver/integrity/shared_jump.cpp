@@ -21,9 +21,11 @@ Vec3 level_step_m(const Place& from, const Place& to) {
 
 }  // namespace
 
-void SharedJump::advance(double elapsed_s, double speed_m_s) {
+void SharedJump::advance(const Stride& stride, double speed_m_s) {
+  wander_m_ = stride.wander_m;
   for (Sighting& sighting : sightings_) {
-    sighting.age_s += elapsed_s;
+    sighting.age_s += stride.elapsed_s;
+    sighting.assisted_m += stride.assisted_m.value_or(Vec3::Zero());
     sighting.speed_m_s = std::max(sighting.speed_m_s, speed_m_s);
   }
 }
@@ -39,7 +41,7 @@ bool SharedJump::is_undone_by(const Vec3& step_m) const {
 }
 
 void SharedJump::follow(const Place& place, double speed_m_s, bool may_jump) {
-  advance(0, speed_m_s);
+  advance({.wander_m = wander_m_}, speed_m_s);
   // A find that is being pulled in can be hundreds of metres off, so only a sharp place shows a jump.
   if (place.level_m > kHalfJumpM) {
     if (sightings_.size() == kMostSightings) sightings_.erase(sightings_.begin() + 1);
@@ -57,6 +59,11 @@ void SharedJump::follow(const Place& place, double speed_m_s, bool may_jump) {
         from.excused_m + from.speed_m_s * from.age_s + kMostAccelerationMS2 * square(from.age_s / 2);
     const double noise_m = std::max(kShortestJumpM, from.place.level_m + kNoiseShare * place.level_m);
     if (!may_jump || step_m.norm() <= excused_m + noise_m) continue;
+    // A faster ride is one only if the assistance has made it too. That may be wrong, so the envelope limits
+    // it.
+    const bool is_assisted =
+        (step_m - from.assisted_m).norm() <= std::min(from.assisted_m.norm(), wander_m_) + noise_m;
+    if (is_assisted && step_m.norm() <= from.excused_m + fastest_ride_m(from.age_s) + noise_m) continue;
     const Way before = way_.value_or(Way{});
     way_ = {before.back_m - step_m, std::max(before.excused_m, excused_m),
             before.ride_m + from.ride_m + fastest_ride_m(from.age_s) + from.place.level_m};

@@ -3,7 +3,8 @@
 // until the signal is back or others have taken the peers' place.
 //
 // A search for a moved signal can take as long as a short tunnel, and leaves no other trace. So a step counts
-// as a jump here unless a real vehicle can make it. That only widens bounds.
+// as a jump here unless a real vehicle can make it, or the assistance has gone along. That only widens
+// bounds.
 #pragma once
 
 #include <span>
@@ -11,14 +12,14 @@
 
 #include "base/bytes.h"
 #include "base/types.h"
-#include "integrity/place.h"
+#include "integrity/stride.h"
 
 namespace canopy::integrity {
 
 class SharedJump {
  public:
   // Starts an epoch, in which the device has been seen to move at this speed.
-  void advance(double elapsed_s, double speed_m_s);
+  void advance(const Stride& stride, double speed_m_s);
   // After a restart: the signal was at `home`. Rides of up to `excused_m` count as none, and no ride has been
   // longer than `ride_m`.
   void resume(const Place& home, double excused_m, double ride_m);
@@ -52,8 +53,9 @@ class SharedJump {
     Place place;
     double speed_m_s = 0;  // the highest since
     double age_s = 0;
-    double excused_m = 0;  // of a ride before that age began
-    double ride_m = 0;     // the longest one
+    double excused_m = 0;            // of a ride before that age began
+    double ride_m = 0;               // the longest one
+    Vec3 assisted_m = Vec3::Zero();  // the way since then of an assistance that follows the device
   };
   // The sum of the jumps.
   struct Way {
@@ -66,6 +68,7 @@ class SharedJump {
   bool is_undone_by(const Vec3& step_m) const;
 
   std::vector<Sighting> sightings_;  // from the last sharp one on
+  double wander_m_ = 0;              // of the assistance
   std::optional<Way> way_;
   std::vector<DeviceId> fellows_;  // the neighbours at the first quorum since a jump or a restart
 };

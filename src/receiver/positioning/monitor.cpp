@@ -209,7 +209,7 @@ void Monitor::brief(Setting& setting, const Sums& sums, bool trusts_no_peer) con
   setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));
-  if (moved.left) setting.lately.push_back(region_of(*moved.left));
+  for (const integrity::Place& place : moved.left) setting.lately.push_back(region_of(place));
   std::optional<Vec3> pool_ecef;
   if (sums.pool) pool_ecef = setting.reference.moved(sums.pool->solution.position_m).ecef;
   if (const auto left = own_signal_.before_shared_jump(own, pool_ecef))

@@ -35,6 +35,10 @@ bool holds(const std::optional<Place>& place, double east_m) {
   return place && horizontal_m(place->ecef, at(east_m, 0).ecef) <= place->level_m;
 }
 
+bool holds(const std::vector<Place>& places, double east_m) {
+  return std::ranges::any_of(places, [&](const Place& place) { return holds(std::optional(place), east_m); });
+}
+
 // A device in a deaf crowd, whose assistance is right.
 class OwnSignalTest : public ::testing::Test {
  protected:
@@ -698,7 +702,7 @@ TEST_F(OwnSignalTest, ACrowdThatRidesWithAConstantAssistanceLeavesNoPlaceBehind)
   witnesses_ = crowd(12, 12);
   for (int s = 0; s < 40; ++s) {
     const OwnSignal::Hypothesis moved = epoch(at(25 * s, 40), at(25 * s, 35));
-    EXPECT_FALSE(moved.left || moved.is_displaced) << s;
+    EXPECT_FALSE(!moved.left.empty() || moved.is_displaced) << s;
   }
 }
 
@@ -709,7 +713,7 @@ TEST_F(OwnSignalTest, AVagueSightingAfterATunnelLeavesNoPlaceBehindUnlessNoRideR
     run(lost_s, std::nullopt);
     const OwnSignal::Hypothesis moved = epoch(at(east_m, 440));
     EXPECT_TRUE(moved.is_open);
-    return moved.left.has_value();
+    return !moved.left.empty();
   };
   EXPECT_FALSE(leaves_place(45, 830));
   EXPECT_TRUE(leaves_place(2, 830));
@@ -738,7 +742,7 @@ TEST_F(OwnSignalTest, ADeviceThatIsCarriedWhileItSleepsOrIsOffHasNotLeapt) {
   restart(signal_.state(), 3600);
   assisted_m_ = 800'000;
   EXPECT_FALSE(epoch(at(assisted_m_, 50)).is_open);
-  EXPECT_FALSE(epoch(at(assisted_m_, 50)).left);
+  EXPECT_TRUE(epoch(at(assisted_m_, 50)).left.empty());
 }
 
 // Clause (b) covers a move of over 1,300 m in a restart of 6 s. A vehicle makes at most 900 m until the find.
@@ -823,6 +827,30 @@ TEST_F(SharedJumpTest, ATrainsRideThroughATunnelIsNone) {
   epoch(at(1500, 80));
   run(9, std::nullopt);
   EXPECT_EQ(epoch(at(2300, 80), at(2300, 40)).wrong_peers, 0) << "at speed";
+}
+
+TEST_F(SharedJumpTest, AnAssistanceThatFollowsExcusesOnlyTheStepThatItMakesToo) {
+  follows_ = true;
+  limit_m_ = 300;
+  stay(3, 0);
+  run(3, std::nullopt);
+  assisted_m_ = 500;
+  run(3, std::nullopt);
+  EXPECT_FALSE(stay(10, 500));
+  run(6, std::nullopt);
+  EXPECT_TRUE(stay(10, 1000));
+}
+
+TEST_F(OwnSignalTest, APlaceThatPeersLeftLaterDoesNotHideTheOneBeforeATunnel) {
+  witnesses_ = crowd(10, 10);
+  run(15, at(0, 80), at(0, 40));
+  run(30, std::nullopt);
+  is_strong_ = true;
+  run(2, at(400, 50), at(400, 40));
+  // The strong signal and the peers now step together, and so leave a place that lies beside them.
+  const OwnSignal::Hypothesis moved = run(3, at(520, 50), at(520, 40));
+  ASSERT_TRUE(holds(moved.left, 400));
+  EXPECT_TRUE(holds(moved.left, 0));
 }
 
 TEST_F(SharedJumpTest, OpenARideThatStartsAndEndsAtOnceInAShortTunnelIsNone) {
@@ -1178,7 +1206,7 @@ TEST_F(OwnSignalTest, AStateThatIsCutShortIsNoPlace) {
   const Bytes state = signal_.state();
   for (std::size_t size = 0; size < state.size(); ++size) {
     restart({state.begin(), state.begin() + static_cast<std::ptrdiff_t>(size)}, 1);
-    EXPECT_FALSE(epoch(at(150, 60)).left) << size;
+    EXPECT_TRUE(epoch(at(150, 60)).left.empty()) << size;
   }
 }
 
