@@ -93,16 +93,26 @@ void PullIn::begin(const gnss::NavigationData& navigation, LocalNs middle, doubl
   has_failed_ = lanes_.empty();
 }
 
+// Satellites that share a call and their milliseconds share the filtering of the samples, so the blocks of
+// all go together, in order of time.
 void PullIn::advance(hal::Correlator& correlator) {
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  std::vector<std::pair<const hal::Replica*, hal::BlockGrid*>> ready;
   for (Lane& lane : lanes_) {
     const std::size_t from = lane.grids.size();
     lane.grids.resize(std::ranges::upper_bound(lane.replicas, last_start, {}, &hal::Replica::first_sample) -
                       lane.replicas.begin());
-    if (lane.grids.size() <= from) continue;
-    const std::span grids = std::span(lane.grids).subspan(from);
-    correlator.correlate(std::span(lane.replicas).subspan(from, grids.size()), grids);
+    for (std::size_t b = from; b < lane.grids.size(); ++b)
+      ready.emplace_back(&lane.replicas[b], &lane.grids[b]);
   }
+  if (ready.empty()) return;
+  std::ranges::stable_sort(ready, {}, [](const auto& block) { return block.first->first_sample; });
+  std::vector<hal::Replica> replicas;
+  replicas.reserve(ready.size());
+  for (const auto& block : ready) replicas.push_back(*block.first);
+  std::vector<hal::BlockGrid> grids(ready.size());
+  correlator.correlate(replicas, grids);
+  for (std::size_t b = 0; b < ready.size(); ++b) *ready[b].second = grids[b];
 }
 
 void PullIn::finish() {
