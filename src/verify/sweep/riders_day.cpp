@@ -96,6 +96,22 @@ void draw_riders_day(Dice& dice, Scenario& scenario) {
   if (dice.chance(0.5)) draw_group(dice, scenario);
 }
 
+void draw_short_hops(Dice& dice, world::Scenario& scenario) {
+  constexpr int kMostHops = 8;
+  if (std::ranges::count(scenario.events, world::EventKind::kCarry, &world::Event::kind) > 0 ||
+      std::ssize(scenario.events) + kMostHops > world::kMaxEvents || !dice.chance(0.3))
+    return;
+  world::Event hop;
+  hop.kind = world::EventKind::kCarry;
+  hop.group = "hops";
+  hop.share = dice.uniform(0.05, 0.6);
+  hop.at_s = dice.uniform(0.4, 0.8) * scenario.duration_s;
+  hop.for_s = dice.uniform(0.02, 0.09);
+  hop.speed_m_s = dice.signed_scale(30, 100);
+  for (int left = dice.integer(2, kMostHops); left > 0; --left, hop.at_s += 0.1)
+    scenario.events.push_back(hop);
+}
+
 std::vector<std::string> riders_day_kinds(const Scenario& scenario) {
   std::vector<std::string> kinds;
   if (scenario.device.used > 0) kinds.emplace_back("with used devices");

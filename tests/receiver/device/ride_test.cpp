@@ -37,6 +37,21 @@ event = [{kind = "carry", venue = "deaf", at_s = 11.1, for_s = 2, speed_m_s = 32
   EXPECT_GT(tally.claims.at("pool_ride").checked, 10);
 }
 
+// A sixth of the crowd is under a repeater, and rides off too gently to end its calm.
+TEST(Accelerometer, CalmClaimsHoldForGentleRidersUnderARepeater) {
+  const world::World world(world::parse_scenario(R"(
+duration_s = 19
+device = {accelerometer = true}
+ranging = {timestamps = false, range_m = 50, sigma_m = 1.5}
+venue = [{devices = 18, cn0_dbhz = [22, 26], radius_m = 35, floors = 1, churn_per_min = 0}]
+event = [{kind = "repeater", group = "g", share = 0.15, at_s = 0, for_s = 19, offset_m = 5, db = 0},
+         {kind = "carry", group = "g", share = 0.15, at_s = 12.3, for_s = 9, speed_m_s = 50, accel_m_s2 = 3}])"));
+  const check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_GT(verdict.tally.claims.at("calm_ride").checked, 30);
+}
+
 TEST(PooledVelocity, ADeafDeviceDoesNotStateThatOfAPoolThatRidesOff) {
   const check::Verdict verdict = run(19, R"(
 event = [{kind = "carry", venue = "hall", at_s = 13.55, for_s = 2.14, speed_m_s = 35, accel_m_s2 = 11}])");

@@ -118,6 +118,18 @@ TEST(Bound, AnAccelerometerLeavesTheRangesOnlyAnOlderRide) {
   EXPECT_NEAR(with_one_m, reach_m(0, Faults().felt_m) + 6, 0.1);
 }
 
+// In a lens that only the newest ranges close, the search for an older ride leaves more than they do.
+TEST(Bound, AnAccelerometerNeverWidensAReach) {
+  Trial trial{.scenario = "duration_s = 10\n[ranging]\nrange_m = 40\ntimestamps = false\n" +
+                          venue(24, "radius_m = 45"),
+              .undated_ride_m = 100};
+  const Outcomes without = run_trial(trial);
+  trial.felt_m = 6;
+  const Outcomes with = run_trial(trial);
+  ASSERT_GT(with.size(), 50);
+  EXPECT_TRUE(std::ranges::equal(with, without, std::less_equal(), &Outcome::ride_m, &Outcome::ride_m));
+}
+
 // The rides start just before a window, so the own window would not limit them.
 TEST(Bound, HoldsForARideThatIsOlderThanTheOwnWindow) {
   for (const int speed_m_s : {15, 45, 100}) {
