@@ -4,6 +4,7 @@
 
 #include "base/statistics.h"
 #include "base/work.h"
+#include "positioning/clock_kernels.h"
 
 namespace canopy::device {
 namespace {
@@ -14,12 +15,12 @@ using Profile = OwnPower::Profile;
 constexpr std::array<double, 13> kRingsM{0, 10, 20, 30, 40, 52, 66, 84, 110, 145, 190, 240, 300};
 constexpr int kHeadings = 24;
 // Without timestamps the own clock is not the pool's, and a repeater delays the pool's.
-constexpr int kClocks = 32;
+constexpr int kClocks = kProfileClocks;
 using Clocks = Eigen::Array<float, kClocks, 1>;
 // Beyond so many steps, a profile is empty at every clock.
 constexpr int kEmptySteps = OwnPower::kReachSteps + kClocks / 2 + 1;
 constexpr int kPaddedSteps = kEmptySteps + kClocks / 2;
-constexpr int kMostWrong = integrity::kSeveralSystems.wrong_satellites;
+static_assert(integrity::kSeveralSystems.wrong_satellites <= 2, "shortfall_by_clock() leaves out no more");
 
 // The true place's log-likelihood is this far under the highest in four epochs of a thousand.
 constexpr double kImplausible = 5.5;
@@ -66,10 +67,9 @@ struct Row {
   Vec3 direction = Vec3::Zero();  // less the rise that all satellites share, which the clock takes up
   Eigen::Array<float, 2 * kPaddedSteps + 1, 1> sums = decltype(sums)::Zero();
 
-  auto by_clock(const Vec3& place_m) const {
+  const float* by_clock(const Vec3& place_m) const {
     const long steps = std::lrint(direction.dot(place_m) / OwnPower::kStepM);
-    return sums.segment<kClocks>(kPaddedSteps - kClocks / 2 +
-                                 std::clamp<long>(steps, -kEmptySteps, kEmptySteps));
+    return sums.data() + kPaddedSteps - kClocks / 2 + std::clamp<long>(steps, -kEmptySteps, kEmptySteps);
   }
   float at(const Cell& cell) const { return by_clock(cell.place_m)[cell.clock]; }
 };
@@ -122,8 +122,7 @@ class Map {
   Cell best_of(std::span<const Vec3> places_m) const {
     Cell best;
     for (const Vec3& place_m : places_m) {
-      Clocks sums = Clocks::Zero();
-      for (const Row& row : rows_) sums += row.by_clock(place_m);
+      const Clocks sums(sum_by_clock(rows_at(place_m)).data());
       if (sums.maxCoeff() <= best.sum) continue;
       best.place_m = place_m;
       best.sum = sums.maxCoeff(&best.clock);
@@ -137,22 +136,22 @@ class Map {
     std::ranges::transform(rows_, at_cell.begin(), [&](const Row& row) { return row.at(cell); });
     double least = integrity::kUnbounded;
     for (const Vec3& place_m : places_m) {
-      Clocks sums = Clocks::Zero();
-      std::array<Clocks, kMostWrong> largest{Clocks::Zero(), Clocks::Zero()};
-      for (std::size_t i = 0; i < rows_.size(); ++i) {
-        const Clocks lacking = at_cell[i] - rows_[i].by_clock(place_m);
-        sums += lacking;
-        largest[1] = largest[1].max(largest[0].min(lacking));
-        largest[0] = largest[0].max(lacking);
-      }
-      for (int k = 0; k < wrong; ++k) sums -= largest.at(k);
+      const Clocks sums(shortfall_by_clock(rows_at(place_m), at_cell, wrong).data());
       least = std::min<double>(least, sums.minCoeff());
     }
     return least;
   }
 
  private:
+  // The view lasts until the next call.
+  std::span<const float* const> rows_at(const Vec3& place_m) const {
+    shifted_.resize(rows_.size());
+    std::ranges::transform(rows_, shifted_.begin(), [&](const Row& row) { return row.by_clock(place_m); });
+    return shifted_;
+  }
+
   std::vector<Row> rows_;
+  mutable std::vector<const float*> shifted_;
   Vec3 mean_ = Vec3::Zero();  // of the directions
   Vec2 slope_ = Vec2::Zero();
   Vec3 upward_ = Vec3::UnitZ();
