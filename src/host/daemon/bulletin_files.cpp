@@ -34,7 +34,8 @@ BulletinFiles::BulletinFiles(const std::vector<std::filesystem::path>& dropped,
       note_(std::move(note)),
       kept_{data / bulletin::kKeptFileName},
       heads_(read({.path = heads, .has_spare_room = true})),
-      looking_(dropped.size()) {
+      looking_(dropped.size()),
+      lookers_(dropped.size()) {
   for (const std::filesystem::path& path : dropped) dropped_.push_back(read({path}));
   for (const File* file : {&kept_, &heads_}) remove_drafts_of(file->path);
   if (os::has_content(kept_.path)) kept_ = read(kept_);
@@ -102,7 +103,7 @@ void BulletinFiles::poll(std::int64_t now_ns) {
       if (File found = looking_[k].get(); found.content != file.content || found.error != file.error)
         offer(file = std::move(found));
     }
-    if (is_look_due) looking_[k] = std::async(std::launch::async, read, file);
+    if (is_look_due) looking_[k] = lookers_[k].run([file] { return read(file); });
   }
   keep(now_ns);
   if (!writing_.valid()) settled_ns_ = now_ns;

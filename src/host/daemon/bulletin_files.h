@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <future>
 
+#include "daemon/worker.h"
 #include "device/device.h"
 
 namespace canopy::daemon {
@@ -52,6 +53,7 @@ class BulletinFiles {
   std::uint64_t kept_edition_ = 0;
   std::optional<std::int64_t> retry_at_ns_;  // while writes fail
   std::vector<std::future<File>> looking_;   // for each of dropped_
+  std::vector<Worker> lookers_;
   std::future<std::vector<File>> writing_;
 };
 

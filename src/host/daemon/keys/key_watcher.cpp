@@ -441,7 +441,7 @@ bool KeyWatcher::poll(std::int64_t now_ns) {
   }
   checked_ns_ = now_ns;
   keeper_.keep();
-  looking_ = std::async(std::launch::async, &KeyWatcher::look, this, seen_, earlier_.generations.empty());
+  looking_ = looker_.run(std::bind_front(&KeyWatcher::look, this, seen_, earlier_.generations.empty()));
   return false;
 }
 

@@ -112,7 +112,8 @@ class KeyWatcher {
   bool is_refused_ = false;
   bool needs_key_file_ = false;
   bool is_outdated_ = false;
-  std::future<Look> looking_;  // last, since its thread reads the members above
+  std::future<Look> looking_;
+  Worker looker_;  // last, since its thread reads the members above
 };
 
 }  // namespace canopy::daemon

@@ -137,8 +137,8 @@ void RecordKeeper::keep() {
   if (is_due_ || record_ == ListRecord{}) return;
   std::erase_if(written_.failed, [&](const auto& entry) { return extras_.contains(entry.first); });
   if (++writes_ % kWritesPerRetry == 0) extras_.merge(std::exchange(written_.failed, {}));
-  writing_ = std::async(std::launch::async, &RecordKeeper::write, this, record_, std::move(written_),
-                        std::exchange(extras_, {}));
+  writing_ = writer_.run(
+      std::bind_front(&RecordKeeper::write, this, record_, std::move(written_), std::exchange(extras_, {})));
 }
 
 void RecordKeeper::keep_beside(const fs::path& file, std::shared_ptr<const std::string> content) {

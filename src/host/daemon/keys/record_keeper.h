@@ -5,6 +5,7 @@
 #include <future>
 
 #include "daemon/keys/list_record.h"
+#include "daemon/worker.h"
 
 namespace canopy::daemon {
 
@@ -65,7 +66,8 @@ class RecordKeeper {
   unsigned writes_ = 0;
   bool has_merged_ = false;
   bool is_due_ = false;
-  std::future<Written> writing_;  // last, since its thread reads the members above
+  std::future<Written> writing_;
+  Worker writer_;  // last, since its thread reads the members above
 };
 
 }  // namespace canopy::daemon
