@@ -29,8 +29,6 @@ class Publisher {
   // brings a step of its own.
   std::optional<LocalNs> next_step(LocalNs present) const;
 
-  // At its last look at the log.
-  bool awaits_sync() const { return writer_.pending(); }
   bool has_served_peers() const { return phase_ >= Phase::kOwnPart; }
 
   // Looks at the log, and says whether a part has yet to become durable.
