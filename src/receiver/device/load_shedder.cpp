@@ -40,6 +40,9 @@ constexpr LocalNs kRestLeadNs = 8 * kNsPerMs;
 constexpr int kWorkMemoryEpochs = 4;
 constexpr LocalNs kFreeCoreAnswerNs = 50 * kNsPerMs;
 constexpr double kPressurePerMiss = 0.2;
+// Up to here, which takes three misses, the device only moves to earlier slots.
+constexpr double kRestFromPressure = 0.4;
+constexpr double kMostRestShare = 0.8;  // as far as kMostRestedEpochs allows
 // Pressure falls by a share of itself, so that devices on one machine come to rest equally often.
 constexpr double kTimelyMemory = 0.97;
 constexpr double kFreeCoreMemory = 0.92;
@@ -176,9 +179,10 @@ void LoadShedder::follow_haste(bool is_slow, bool is_behind) {
   epochs_behind_ += is_behind ? 1 : 0;
 }
 
-// An answer that misses its deadline has delayed all the others for nothing. So each miss raises the share of
-// epochs in which the device rests from the start, and each timely answer lowers it. Rests
-// are spread evenly, and steps of the golden ratio give each device early and late slots evenly.
+// An answer that misses its deadline has delayed all the others for nothing. So each miss raises a pressure,
+// and each timely answer lowers it. Under a low pressure the device takes earlier slots, and under a high one
+// it plans to rest in a share of its epochs. Rests are spread evenly, and so are slots, by steps of the
+// golden ratio.
 void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited_ns) {
   if (!mostly_waits_ || (!has_missed && waited_ns < kIdleWaitNs)) {
     pressure_ *= kIdleMemory;
@@ -187,13 +191,15 @@ void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited
   } else if (rested_epochs_ == 0) {
     pressure_ *= answer_ns < kFreeCoreAnswerNs ? kFreeCoreMemory : kTimelyMemory;
   }
-  // One miss alone is chance, and costs no rest.
-  const double rest_share = std::max(pressure_ - kPressurePerMiss, 0.0);
+  const double rest_share =
+      kMostRestShare * std::max(pressure_ - kRestFromPressure, 0.0) / (1 - kRestFromPressure);
   turn_ = std::fmod(turn_ + std::numbers::phi, 1);
   rest_due_ = rest_share > 0 ? rest_due_ + rest_share : turn_;
   plans_rest_ = rest_due_ >= 1 && rested_epochs_ < kMostRestedEpochs;
   rest_due_ -= std::floor(rest_due_);
-  slot_ = !mostly_waits_ ? 0 : has_missed ? turn_ * kEarlySlots : turn_;
+  const double last_slot =
+      has_missed ? kEarlySlots : std::max(1 - pressure_ / kRestFromPressure * (1 - kEarlySlots), kEarlySlots);
+  slot_ = mostly_waits_ ? turn_ * last_slot : 0;
 }
 
 // A search that loses its samples finds nothing, so devices that share a machine would keep one another
