@@ -12,10 +12,15 @@ class Lateness {
   // forgets a spell of lateness that has come only once.
   explicit Lateness(bool is_guest) : memory_(is_guest ? kShortMemory : kMemory) {}
 
-  // Once an epoch. Lateness that `may_last`, as a slow processor's does, is remembered for half a minute. A
-  // wait for a core ends with the other work, and a margin that outlasts it costs grids for nothing.
-  void add(double late_s, bool may_last = true) {
-    const double memory = may_last ? kMemory : kWaitMemory;
+  // The share of its lateness that a device remembers from one epoch to the next. A slow processor's lasts.
+  // On a crowded core, a device that forgot the queue's length would join the others in the last slot. Once
+  // the core is free, a margin costs grids for nothing.
+  static constexpr double kMemory = 0.97;
+  static constexpr double kCrowdedMemory = 0.95;
+  static constexpr double kFreeMemory = 0.88;
+
+  // Once an epoch.
+  void add(double late_s, double memory = kMemory) {
     before_spell_s_ = std::max(before_spell_s_ * memory, spell_s_.back());
     std::shift_right(spell_s_.begin(), spell_s_.end(), 1);
     spell_s_.front() = late_s;
@@ -26,8 +31,6 @@ class Lateness {
   double worst_s() const { return worst_s_; }
 
  private:
-  static constexpr double kMemory = 0.97;  // for each epoch
-  static constexpr double kWaitMemory = 0.88;
   static constexpr double kShortMemory = 0.6;
 
   double memory_;

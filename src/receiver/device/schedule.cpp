@@ -188,6 +188,7 @@ void Schedule::place_answer(Timetable& table, const Conditions& conditions) cons
   if (conditions.slot > 0 && !conditions.is_hurried && !conditions.is_alone && conditions.needs_ranges)
     first_s = std::max(first_s, kDeadlineS - conditions.lead_s - kMostSlotMarginS);
   table.is_hurried = conditions.is_hurried;
+  table.shares_core = conditions.slot > 0;
   // A head start ages every peer's ranges and window, which widens all their bounds. A device that answers
   // early only for lack of a core therefore does without the last grids.
   table.grids_by_s =
@@ -235,14 +236,17 @@ void Schedule::note_late_grid(double arrival_s, double end_s) {
 // If the whole delay counted, a margin would keep itself up. If none did, a late slot that found the queue
 // over would pass for an idle machine.
 void Schedule::close_slot(const Timetable& table, double late_s, bool is_hurried) {
-  close(late_s + table.slot_delay_s / 2, is_hurried);
+  constexpr double kDelayShare = 0.75;
+  close(late_s + kDelayShare * table.slot_delay_s, is_hurried, table.shares_core);
 }
 
-void Schedule::close(double late_s, bool is_hurried) {
+void Schedule::close(double late_s, bool is_hurried, bool shares_core) {
   // A longer wait would only keep the margin at its limit after the waits have ended.
   constexpr double kMostWaitS = (kMostMarginS - kSpareS) / kLatenessFactor;
   const double most_s = is_hurried ? kMostHurriedMarginS : is_guest_ ? kMostMarginS : kMostWaitS;
-  lateness_.add(std::min(late_s, most_s), is_hurried || is_guest_);
+  lateness_.add(std::min(late_s, most_s), is_hurried || is_guest_ ? Lateness::kMemory
+                                          : shares_core           ? Lateness::kCrowdedMemory
+                                                                  : Lateness::kFreeMemory);
   const double grids = timely_ + late_;
   // Among a few peers one late grid is chance, but two in a row are not.
   if (late_ > kHurryAboveShare * std::max(grids, kLeastGrids)) {

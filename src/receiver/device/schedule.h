@@ -38,6 +38,7 @@ struct Timetable {
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
   double slot_delay_s = 0;  // by which that is later than the first slot
+  bool shares_core = false;
   bool is_hurried = false;
   // A grid that arrives by then asks for no head start, even if it has missed an early answer.
   double grids_by_s = 0;
@@ -83,7 +84,7 @@ class Schedule {
   // A peer's latest grid asks for this head start.
   void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
-  void close(double late_s, bool is_hurried = false);
+  void close(double late_s, bool is_hurried = false, bool shares_core = false);
   // The same for an epoch that followed `table`, whose answer may have had a late slot.
   void close_slot(const Timetable& table, double late_s, bool is_hurried = false);
   void forget_lateness() { lateness_.forget(); }
