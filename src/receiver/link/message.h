@@ -26,6 +26,7 @@ struct Requests {
   bool predictions = false;
   unsigned head_start_blocks = 0;  // their grids should leave this much earlier than usual
   unsigned signal_blocks = 0;      // and hold at least so many blocks
+  bool rounds = false;  // only ranges limit its ride, so they should range in a round just before they send
 
   friend bool operator==(const Requests&, const Requests&) = default;
 };
@@ -45,7 +46,8 @@ struct Message {
   std::optional<std::uint8_t> rangings{};
   // For guests: how far a ride can have taken the sender unseen by the window of its grid.
   std::optional<std::uint8_t> ride_reach_m{};
-  std::optional<Bytes> datum{};  // of the height in the report, with which it goes. It may be empty
+  std::optional<Bytes> datum{};        // of the height in the report, with which it goes. It may be empty
+  std::optional<std::uint8_t> calm{};  // for how long before the report the accelerometer has felt no jolt
 };
 
 struct Received {

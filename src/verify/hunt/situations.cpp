@@ -138,6 +138,76 @@ void Faults::felt_ride() {
   add(carry);
 }
 
+void Faults::calm_ride() {
+  enum { kGentle, kSteady, kOthersStop, kHops, kLift };
+  enum { kSound, kRepeater, kLiar, kForgers, kFaint };
+  constexpr double kSettledS = 13;
+  if (std::ranges::count(scenario_.events, EventKind::kCarry, &Event::kind) > 0) return;
+  scenario_.device.accelerometer = true;
+  scenario_.ranging.timestamps = genome_.chance("calm has timestamps", 0.3);
+  const double range_m = genome_.scale("calm ranging", 35, 150);
+  scenario_.ranging.range_m = range_m;
+  // Calm narrows only the bounds of a compact crowd with a fair signal.
+  Venue& hall = scenario_.venues.front();
+  hall.radius_m = std::min(hall.radius_m, std::round(1.3 * range_m));
+  const double level_dbhz = genome_.integer("calm level", 16, 24);
+  for (Venue& venue : scenario_.venues) venue.cn0_dbhz = {level_dbhz, level_dbhz + 5};
+  scenario_.duration_s = std::max(scenario_.duration_s, 2 * kSettledS);
+
+  const int how = genome_.pick("calm way", {5, 3, 2, 3, 1});
+  const int cover = genome_.pick("calm cover", {2, 4, 1, 3, 2});
+  Event riders = for_a_fifth(EventKind::kCarry, "calm riders");
+  if (cover != kRepeater && cover != kLiar && genome_.chance("many ride calmly", 0.6)) {
+    riders.venue.clear();
+    riders.share = genome_.uniform("calm share", 0.2, 0.8);
+  }
+  riders.group = "calm";
+  riders.heading_deg = genome_.integer("calm heading", 0, 359);
+  Event carry = riders;
+  carry.at_s = kSettledS + genome_.uniform("calm start", 0, 5);
+  carry.for_s = scenario_.duration_s;
+  carry.speed_m_s = genome_.scale("calm speed", 4, how == kGentle ? world::kMaxCarryMS : 45);
+  if (how == kGentle || how == kLift) carry.accel_m_s2 = genome_.scale("calm acceleration", 0.8, 6);
+  carry.vertical = how == kLift;
+  if (how == kOthersStop) {
+    Event others = event(EventKind::kCarry, "calm crowd", {0, 0, 1, 0});
+    others.heading_deg = carry.heading_deg;
+    others.speed_m_s = carry.speed_m_s;
+    others.at_s = 0;
+    others.for_s = carry.at_s;
+    add(others);
+  }
+  if (how == kHops) {
+    carry.speed_m_s = genome_.uniform("calm hop speed", 30, world::kMaxCarryMS);
+    carry.for_s = genome_.uniform("calm hop lasts", 0.02, 0.09);
+    for (int more = genome_.integer("calm hops", 1, 12); more > 0; --more, carry.at_s += 0.1) add(carry);
+  }
+  add(carry);
+
+  Event hiding = riders;
+  hiding.at_s = 0;
+  hiding.for_s = scenario_.duration_s;
+  hiding.offset_m = genome_.scale("calm offset", 1, 60);
+  if (cover == kRepeater || cover == kLiar) {
+    hiding.kind = cover == kRepeater ? EventKind::kRepeater : EventKind::kLiar;
+    add(hiding);
+  } else if (cover == kForgers) {
+    Event forge = for_a_fifth(EventKind::kForge, "calm forgers");
+    forge.at_s = 0;
+    forge.for_s = scenario_.duration_s;
+    forge.grids = world::Forgery::kHonest;
+    forge.reports = world::Forgery::kShifted;
+    forge.offset_m = 0;
+    add(forge);
+  } else if (cover == kFaint) {
+    hiding.kind = EventKind::kFade;
+    hiding.offset_m = 0;
+    hiding.at_s = carry.at_s - 2;
+    hiding.db = genome_.scale("calm fade", 3, 60);
+    add(hiding);
+  }
+}
+
 // Everyone is picked up at once while newcomers keep coming, so that some have no history of the pool's
 // power.
 void Faults::first_fix() {

@@ -14,6 +14,9 @@ inline constexpr double kAccelerometerShare = 0.25;
 // Adds some of them to a finished scenario. Give it dice that nothing else uses.
 void draw_riders_day(Dice& dice, world::Scenario& scenario);
 
+// May add a series of hops that are shorter than an accelerometer's reading, to a scenario that has no ride.
+void draw_short_hops(Dice& dice, world::Scenario& scenario);
+
 // The rows of the totals for those that the scenario has.
 std::vector<std::string> riders_day_kinds(const world::Scenario& scenario);
 
