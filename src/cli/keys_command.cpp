@@ -94,6 +94,7 @@ void revoke(const Arguments& arguments) {
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   folder.revoke(ids);
   show_result(folder);
+  fmt::print("Their key files in {} are deleted.\n", folder.devices().string());
   // No list can change the keys of an operator's key that the folder lacks or disputes.
   const link::Membership& list = folder.membership();
   const bool waits_for_roll =

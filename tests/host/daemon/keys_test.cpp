@@ -1400,6 +1400,27 @@ TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
   EXPECT_FALSE(read_member_list(members_).is_issued_by(link::issuer_of(shared).public_key()));
 }
 
+// `canopy keys revoke` deletes the key files, which daemons on the operator's machine may be using.
+TEST_F(Keys, ADaemonWhoseKeyFileIsGoneOrDamagedStillObeysANewList) {
+  keys("certify", {"1-4"});
+  KeyWatcher sound = watcher(1);
+  KeyWatcher revoked = watcher(3);
+  const std::string key = testing::read_text(key_of(1));
+  dir_.write(key_of(1), "damaged");
+  EXPECT_THAT(next_note(sound), HasSubstr("The keys in use stay"));
+  EXPECT_THAT(keys("revoke", {"3-4"}).out, HasSubstr("are deleted"));
+
+  EXPECT_THAT(next_note(revoked), HasSubstr("device 3 is revoked"));
+  EXPECT_THAT(revoked.keyring(), ::testing::IsEmpty());
+  EXPECT_THAT(next_note(sound), ::testing::AllOf(HasSubstr("revision 2"), HasSubstr("1.key")));
+  EXPECT_TRUE(sound.keyring().at(0).public_key_of(2));
+  EXPECT_FALSE(sound.keyring().at(0).public_key_of(4));
+  EXPECT_TRUE(sound.is_list_old());
+  dir_.write(key_of(1), key);
+  next_note(sound);
+  EXPECT_FALSE(sound.is_list_old());
+}
+
 TEST_F(Keys, RunningDaemonsLoseNoFixToARevocationOrARoll) {
   // The command takes no time that has passed.
   generate(4, 40, 28, "start = 2079-03-01T08:00:00Z\n");

@@ -188,8 +188,8 @@ KeyWatcher::Earlier KeyWatcher::load_kept(const fs::path& file, std::span<const 
   }
 }
 
-KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_earlier) const {
-  const KeyFile content = read_own_key();
+KeyWatcher::Loaded KeyWatcher::load(const KeyFile& content, std::vector<link::Notice>& ends,
+                                    bool needs_earlier) const {
   const auto* shared = std::get_if<link::NetworkKey>(&content);
   const DeviceKeys own = device_keys_of(content, id_);
   const std::string warning = key_.string() +
@@ -261,12 +261,24 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends, bool needs_
   return loaded;
 }
 
-KeyWatcher::Look KeyWatcher::look(const std::optional<Stamps>& seen, bool needs_earlier) const {
+KeyWatcher::Look KeyWatcher::look(const std::optional<Stamps>& seen, bool needs_earlier,
+                                  const std::optional<LastRead>& last) const {
   Look found{{stamp_of(key_), stamp_of(members_)}, std::nullopt, ""};
+  if (found.stamps == seen) return found;
   try {
-    if (found.stamps != seen) found.loaded = load(found.ends, needs_earlier);
+    found.own_key = read_own_key();
   } catch (const InputError& error) {
     found.error = error.what();
+    // The keys in use stay, so a new list must still be able to revoke them, and those of other devices.
+    if (!last || last->list_stamp == found.stamps[1]) return found;
+    found.own_key = last->own_key;
+  }
+  try {
+    found.loaded = load(*found.own_key, found.ends, needs_earlier);
+    if (!found.error.empty())
+      found.loaded->description += ". That is by the key as last read: " + found.error;
+  } catch (const InputError& error) {
+    if (found.error.empty()) found.error = error.what();
   }
   return found;
 }
@@ -285,6 +297,7 @@ std::string KeyWatcher::take(const Look& found) {
   const std::string refusal = keeper_.record().consider(loaded.offer, clock_ ? clock_() : 0);
   is_refused_ = !refusal.empty();
   if (!is_refused_) use(loaded);
+  if (found.own_key && !is_refused_) last_read_ = {*found.own_key, found.stamps[1]};
   follow_record();
   if (!is_refused_) return {};
   return fmt::format("{} {}", (loaded.list ? members_ : key_).string(), refusal);
@@ -441,7 +454,8 @@ bool KeyWatcher::poll(std::int64_t now_ns) {
   }
   checked_ns_ = now_ns;
   keeper_.keep();
-  looking_ = looker_.run(std::bind_front(&KeyWatcher::look, this, seen_, earlier_.generations.empty()));
+  looking_ =
+      looker_.run(std::bind_front(&KeyWatcher::look, this, seen_, earlier_.generations.empty(), last_read_));
   return false;
 }
 

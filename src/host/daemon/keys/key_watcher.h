@@ -29,7 +29,9 @@ class KeyWatcher {
   std::uint32_t revision() const { return keeper_.record().last ? keeper_.record().last->revision : 0; }
   // Whether the operator has to act: the files cannot be read or are refused, neighbours have shown them to
   // be old, a new key file is due, or a new operator's key has forgotten something.
-  bool is_list_old() const { return is_refused_ || needs_key_file_ || is_outdated_ || !forgotten_.empty(); }
+  bool is_list_old() const {
+    return is_refused_ || !reported_error_.empty() || needs_key_file_ || is_outdated_ || !forgotten_.empty();
+  }
   // Takes the notices that neighbours have passed on. True if keyring() may have changed.
   bool obey(std::span<const link::Notice> notices);
   // Takes the epoch of a fix, which no wrong clock has moved. True if keyring() may have changed.
@@ -68,15 +70,22 @@ class KeyWatcher {
     Stamps stamps;
     std::optional<Loaded> loaded;  // if the files have changed, and can be read
     std::string error;
+    std::optional<KeyFile> own_key{};  // if the key file has been read
     std::vector<link::Notice> ends{};  // of the device's keys, from a list that none of them has signed
+  };
+  // The key file that the keys in use came from, and the stamp of the list that went with it.
+  struct LastRead {
+    KeyFile own_key;
+    Stamps::value_type list_stamp;
   };
 
   // These run on another thread.
   KeyFile read_own_key() const;
   static Earlier load_kept(const std::filesystem::path& file, std::span<const link::DeviceKey> keys,
                            const Loaded& loaded);
-  Loaded load(std::vector<link::Notice>& ends, bool needs_earlier) const;
-  Look look(const std::optional<Stamps>& seen, bool needs_earlier) const;
+  Loaded load(const KeyFile& content, std::vector<link::Notice>& ends, bool needs_earlier) const;
+  Look look(const std::optional<Stamps>& seen, bool needs_earlier,
+            const std::optional<LastRead>& last = {}) const;
 
   // Why the files are refused, or nothing.
   std::string take(const Look& found);
@@ -99,6 +108,7 @@ class KeyWatcher {
   const std::filesystem::path interim_list_file_;
   const std::filesystem::path earlier_keys_file_;
   std::optional<Stamps> seen_;
+  std::optional<LastRead> last_read_;
   std::string reported_error_;
   std::string record_damage_;  // empty if a copy could be read, or there was none
   bool is_reload_due_ = false;
