@@ -37,7 +37,7 @@ Player::Player(const Trial& trial, const Receiver& receiver, const Options& opti
       receiver_(receiver),
       start_(receiver.start()),
       samples_(receiver.settings.samples, warn),
-      hardware_(trial, receiver),
+      hardware_(trial, receiver, warn),
       correlator_(samples_, trial.systems.codes),
       log_(disk_, receiver.id),
       keeper_(std::move(keeper)),

@@ -15,19 +15,19 @@ constexpr LocalNs kNavigationPeriodNs = 600 * kNsPerSecond;
 
 }  // namespace
 
-RecordedHardware::RecordedHardware(const Trial& trial, const Receiver& receiver)
+RecordedHardware::RecordedHardware(const Trial& trial, const Receiver& receiver, const recording::Warn& warn)
     : trial_(trial), receiver_(receiver) {
   pending_.site = std::make_shared<const hal::Site>(trial.site);
   const std::filesystem::path& file = receiver.settings.sensors;
   if (file.empty()) return;
   log_.open(file, std::ios::binary);
   if (!log_) os::fail("cannot read " + file.string());
-  read_through();
+  read_through(warn);
   next_line_ = read_line();
 }
 
 // A line waits until it is due, so one that is dated too late would hold back all after it.
-void RecordedHardware::read_through() {
+void RecordedHardware::read_through(const recording::Warn& warn) {
   const std::string file = receiver_.settings.sensors;
   std::optional<LocalNs> last_at;
   while (const std::optional<standalone::SensorLine> line = read_line()) {
@@ -39,7 +39,10 @@ void RecordedHardware::read_through() {
     if (const auto* motion = std::get_if<hal::MotionSample>(&line->reading)) moves_.add(*motion);
     if (const auto* height = std::get_if<hal::BarometerSample>(&line->reading)) moves_.add(*height);
   }
-  if (!last_at) throw InputError(file + " holds no readings");
+  if (!last_at) throw InputError(skipped_ > 0 ? first_fault_ : file + " holds no readings");
+  if (skipped_ > 0 && warn)
+    warn(fmt::format("{}. That line is skipped{}", first_fault_,
+                     skipped_ > 1 ? fmt::format(", and so are {} more", skipped_ - 1) : ""));
   log_.clear();
   if (!log_.seekg(0)) throw InputError(file + " must be a file, since it is read several times");
   line_number_ = 0;
@@ -96,23 +99,35 @@ void RecordedHardware::add_logged_readings() {
   }
 }
 
+void RecordedHardware::skip(std::string_view why) {
+  if (skipped_++ == 0)
+    first_fault_ = fmt::format("{}:{}: {}", receiver_.settings.sensors.string(), line_number_, why);
+}
+
+// As in the daemon, a bad line costs only its own reading.
+std::optional<standalone::SensorLine> RecordedHardware::parse(std::string_view text) {
+  std::optional<standalone::SensorLine> line;
+  try {
+    line = standalone::parse_sensor_line(os::without_byte_order_mark(text));
+  } catch (const InputError& error) {
+    skip(error.what());
+    line = standalone::salvage_sensor_line(text);
+  }
+  if (!line || !line->is_live()) return line;
+  skip("a recording's line has `at_ns`, in place of `boot_id` and `boottime_ns`");
+  return std::nullopt;
+}
+
 // Lists of neighbours are passed over: every receiver that is recording is one.
 std::optional<standalone::SensorLine> RecordedHardware::read_line() {
-  const std::string file = receiver_.settings.sensors;
   line_.resize(standalone::kMaxSensorLineBytes + 1);
   while (log_.getline(line_.data(), std::ssize(line_))) {
     ++line_number_;
     const std::string_view text(line_.data(), log_.gcount() - (log_.eof() ? 0 : 1));
     if (standalone::is_blank_line(text)) continue;
-    try {
-      standalone::SensorLine line = standalone::parse_sensor_line(os::without_byte_order_mark(text));
-      if (line.is_live())
-        throw InputError("a recording's line has `at_ns`, in place of `boot_id` and `boottime_ns`");
-      if (!line.is_list()) return line;
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}:{}: {}", file, line_number_, error.what()));
-    }
+    if (std::optional<standalone::SensorLine> line = parse(text); line && !line->is_list()) return line;
   }
+  const std::string file = receiver_.settings.sensors;
   if (log_.bad()) os::fail("cannot read " + file);
   if (!log_.eof()) {
     throw InputError(fmt::format(

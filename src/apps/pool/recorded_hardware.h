@@ -12,8 +12,8 @@ namespace canopy::pool {
 
 class RecordedHardware final : public hal::Hardware {
  public:
-  // Throws InputError.
-  RecordedHardware(const Trial& trial, const Receiver& receiver);
+  // Throws InputError. Lines of the sensor log that cannot be read are skipped, and `warn` is told.
+  RecordedHardware(const Trial& trial, const Receiver& receiver, const recording::Warn& warn = {});
 
   void set_now(LocalNs now) { now_ = now; }
   void set_neighbours(std::vector<DeviceId> neighbours) {
@@ -30,11 +30,13 @@ class RecordedHardware final : public hal::Hardware {
   void request_ranging(DeviceId peer, hal::RangingToken token) override;
 
  private:
-  void read_through();
+  void read_through(const recording::Warn& warn);
   void add_assistance();
   void add_logged_readings();
   void add_standing_readings();
   std::optional<standalone::SensorLine> read_line();
+  std::optional<standalone::SensorLine> parse(std::string_view text);
+  void skip(std::string_view why);
 
   const Trial& trial_;
   const Receiver& receiver_;
@@ -46,6 +48,8 @@ class RecordedHardware final : public hal::Hardware {
   std::ifstream log_;
   std::vector<char> line_;
   std::size_t line_number_ = 0;
+  std::size_t skipped_ = 0;
+  std::string first_fault_;  // of those lines
   std::optional<standalone::RoughPosition> position_;
   std::optional<standalone::SensorLine> next_line_;
   standalone::RecordedStamps stamps_;

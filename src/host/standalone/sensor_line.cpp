@@ -20,21 +20,41 @@ constexpr double kMostPositionLimitM = 30'000;
 constexpr double kLeastDistanceM = -20;  // noise can make a distance negative
 constexpr double kMostDistanceM = 50'000;
 
+// JSON has one kind of number, and some writers give a whole one a point or an exponent. Such a number has
+// been through a double, so it counts only up to `exact_up_to`.
+bool read(simdjson::simdjson_result<simdjson::dom::element> member, std::int64_t& value, double exact_up_to) {
+  if (member.get(value) == simdjson::SUCCESS) return true;
+  double real = 0;
+  if (member.get(real) != simdjson::SUCCESS || real != std::trunc(real) || std::abs(real) > exact_up_to)
+    return false;
+  value = static_cast<std::int64_t>(real);
+  return true;
+}
+
+bool read(simdjson::simdjson_result<simdjson::dom::element> member, double& value, double /*exact_up_to*/) {
+  return member.get(value) == simdjson::SUCCESS;
+}
+
 template <typename T>
-T number(Object object, std::string_view name, T least, T most) {
+T number(Object object, std::string_view name, T least, T most, double exact_up_to = 0x1p53) {
   T value{};
-  if (object.at_key(name).get(value) != simdjson::SUCCESS || value < least || value > most) {
+  if (!read(object.at_key(name), value, exact_up_to) || value < least || value > most) {
     throw InputError(fmt::format("`{}` must be {} from {} to {}", name,
                                  std::is_integral_v<T> ? "an integer" : "a number", least, most));
   }
   return value;
 }
 
+// A double rounds it by 128 ns at most. That would spoil a ranging timestamp, but not the date of a reading.
 LocalNs instant(Object object, std::string_view name) {
-  return number<std::int64_t>(object, name, 0, kMaxNs);
+  return number<std::int64_t>(object, name, 0, kMaxNs, kMaxNs);
 }
 
-bool has(Object object, std::string_view name) { return object.at_key(name).error() == simdjson::SUCCESS; }
+// A writer that has no value for an optional member may give null.
+bool has(Object object, std::string_view name) {
+  const auto member = object.at_key(name);
+  return member.error() == simdjson::SUCCESS && !member.is_null();
+}
 
 // It is text, because many tools round a large number.
 std::optional<hal::RangingToken> parse_token(Object object) {

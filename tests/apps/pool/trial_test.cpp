@@ -95,6 +95,23 @@ TEST_F(TrialFile, BadReadingsAreNoMove) {
   EXPECT_THAT(remove_movers(trial), ::testing::IsEmpty());
 }
 
+TEST_F(TrialFile, ABadSensorLineIsNamedAndCostsOnlyItsOwnReading) {
+  const std::string bad = R"({"at_ns":1,"kind":"ranging","peer":2,"distance_m":-21.4}
+{"at_ns":2,"kind":"motion","east_m_s":NaN,"north_m_s":0}
+)";
+  const std::string height = R"({"at_ns":0,"kind":"barometer","height_m":20})"
+                             "\n";
+  dir_.write("log.jsonl", height + bad + height);
+  const Trial trial = read("", "sensors = 'log.jsonl'");
+  std::string warning;
+  RecordedHardware hardware(trial, trial.receivers.at(0), [&](const std::string& text) { warning += text; });
+  EXPECT_THAT(warning, AllOf(HasSubstr("log.jsonl:2: `distance_m`"), HasSubstr("1 more")));
+  EXPECT_EQ(hardware.poll().barometer.size(), 2);
+  dir_.write("log.jsonl", bad);
+  EXPECT_THAT(refusal([&] { RecordedHardware(trial, trial.receivers.at(0)); }),
+              HasSubstr("log.jsonl:1: `distance_m`"));
+}
+
 TEST_F(TrialFile, HeightsCountFromOneOriginWhateverEachRoughPosition) {
   const Trial trial = read("", "offset_m = [0, 0, 5]\nposition = [47.6, -122.34, 25]",
                            "offset_m = [0, 0, 45]\nposition = [47.6, -122.34, 70]");

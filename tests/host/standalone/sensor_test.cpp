@@ -101,6 +101,35 @@ TEST(SensorLine, AnAccelerationKeepsItsSpan) {
       20 * kNsPerMs);
 }
 
+TEST(SensorLine, AWholeNumberMayHaveAPointUnlessThatHasRoundedATimestamp) {
+  const auto again = [](std::string_view text) { return sensor_json(parse_sensor_line(text)); };
+  EXPECT_EQ(again(R"({"at_ns":54626646.0,"kind":"ranging","peer":2.0,"sent_ns":5e7,"distance_m":3})"),
+            again(R"({"at_ns":54626646,"kind":"ranging","peer":2,"sent_ns":50000000,"distance_m":3})"));
+  EXPECT_EQ(parse_sensor_line(R"({"at_ns":1e17,"kind":"barometer","height_m":3})").at,
+            100'000'000 * kNsPerSecond);
+  const auto stamped = [](std::string_view stamp) {
+    return fmt::format(R"({{"at_ns":1,"kind":"ranging","peer":2,"sent_ns":1,"received_ns":900,)"
+                       R"("peer_received_ns":{0},"peer_replied_ns":{0}}})",
+                       stamp);
+  };
+  EXPECT_EQ(again(stamped("9e15")), again(stamped("9000000000000000")));
+  EXPECT_THROW(parse_sensor_line(stamped("1.7e18")), InputError);
+}
+
+TEST(SensorLine, AnOptionalMemberThatIsNullIsAbsent) {
+  const auto again = [](std::string_view members, std::string_view more) {
+    return sensor_json(parse_sensor_line(fmt::format(R"({{"at_ns":5,{}{}}})", members, more)));
+  };
+  for (const auto& [members, nulls] : {
+           std::pair{R"("kind":"barometer","height_m":30,"reference_height_m":20,"reference_error_m":3.5)",
+                     R"(,"temperature_c":null,"pressure_pa":null,"boot_id":null)"},
+           {R"("kind":"ranging","peer":2,"distance_m":3)", R"(,"token":null,"sent_ns":null)"},
+           {R"("kind":"position","lat_deg":1,"lon_deg":2,"limit_m":30)", R"(,"height_m":null)"},
+       })
+    EXPECT_EQ(again(members, nulls), again(members, ""));
+  EXPECT_THROW(again(R"("kind":"barometer")", R"(,"height_m":null)"), InputError);
+}
+
 TEST(SensorLine, FaultsAreNamed) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"kind":"motion"})", "`at_ns`"},
