@@ -23,3 +23,16 @@ My guess that a range which is left out only widens a bound was wrong. The last 
 That ranges lost at random could do the same is a lead, which was not followed.
 
 The fourth cure, 46cb6ee3, left out only exact repeats, from a radio that had scattered. [It starved precise radios](vetter-01-decimetre-radio-loses-its-true-ranges.md), and was undone too.
+
+## The fifth cure
+
+The first of any value must count, since a ride gives the same fall. So this one judges only exact repeats for one peer, and only where a sound radio would not give them:
+
+- a distance that is over 30 m longer has come in between, which no ride undoes to the last digit; or
+- the radio has given some peer two distances under 4.5 cm apart, so its steps are finer than any radio's noise.
+
+A value that a near one has borne out keeps that verdict for all its repeats, and so does one that has failed. That spares a driver which smooths its distances, and a radio that rounds to 0.1 m never meets the second rule.
+The device also drops the first of a failed value, if it has not yet reported it.
+
+`FailureValue.NorIsALongOneWithAFraction` was the expected failure, and passes. The simulated radio never repeats a distance, so no scenario changes, and no run with such a driver was made.
+`FailureValue.OpenNorIsTheFirst…` has what is left. Only a bound that outlasts one short range would end that.

@@ -38,9 +38,33 @@ TEST(FailureValue, NorIsItForOnePeerOrBesideANearOne) {
   EXPECT_EQ(reported({2.3, 31.2, 2.1, 1, 2.2, 1}, 2), 4);
 }
 
-TEST(FailureValue, OpenNorIsALongOneWithAFraction) {
-  const std::size_t ranges = reported({131.2, 65.535, 130.7, 65.535}, 1);
-  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 2); });
+TEST(FailureValue, NorIsALongOneWithAFraction) { EXPECT_EQ(reported({131.2, 65.535, 130.7, 65.535}, 1), 2); }
+
+// The second peer is out of reach throughout.
+TEST(FailureValue, NorIsOneThatARadioWithFineStepsGivesAgainAndAgain) {
+  EXPECT_EQ(reported({31.21, 65.535, 31.24, 65.535, 31.18, 65.535}, 2), 3);
+}
+
+TEST(FailureValue, ARepeatKeepsItsVerdictWhenTheEvidenceHasBeenForgotten) {
+  const auto is_failed_at_last = [](std::vector<double> distances_m) {
+    distances_m.resize(200, distances_m.back());
+    FailureValue guard;
+    for (const double distance_m : distances_m) guard.note({.peer = 2, .distance_m = distance_m});
+    return guard.is_in({.peer = 2, .distance_m = distances_m.back()});
+  };
+  EXPECT_TRUE(is_failed_at_last({65.535, 131.2, 65.535}));
+  // A driver that smooths its distances may hold one for long.
+  EXPECT_FALSE(is_failed_at_last({31.21, 31.22}));
+}
+
+// A ride of 66 m towards the peer gives the same two distances, and must not be hidden.
+TEST(FailureValue, OpenNorIsTheFirstOfALongOneWithAFraction) {
+  const std::size_t ranges = reported({131.2, 65.535}, 1);
+  testing::expect_failure("ranges", [&] { EXPECT_EQ(ranges, 1); });
+}
+
+TEST(FailureValue, ADistanceThatARideHasShortenedMayStay) {
+  EXPECT_EQ(reported({131.2, 131.3, 65.4, 65.4, 65.4}, 1), 5);
 }
 
 TEST(FailureValue, ANearPeerCostsOneRange) {
