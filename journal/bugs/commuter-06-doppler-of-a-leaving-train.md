@@ -34,3 +34,20 @@ These are fixes whose median shift was over 15 Hz off, in virtual time.
 The third row is a gain at no cost that we saw, and is the next thing to build. It is 17b505c2, which a968b8e2 undoes, since it came after the last check of the promises had begun, and has no test. A fix must have Doppler shifts, so it cannot leave them out as it does its velocity.
 
 **Tests:** `FellowRider.StatesItsOwnDopplerShifts…`. `Open.DopplerShiftsAreTrueBeside…` had 19 Hz at the 97th percentile, against 8. That run now passes by chance, so the test has a second seed, with 12 Hz at the 99th.
+
+## The third row was no gain
+
+It was built again, and tried on riders whose ranging reaches 45 m. Their ranges do not tie them either. These are fixes whose median shift was over 15 Hz off, on six seeds with and without timestamps for those who stay.
+The faint riders go at 20 m/s, or in a tram at 9 m/s under a third of the sky.
+
+| The ground's shifts, where nothing ties the device and its carriers lean against the pool | Those who stay | Faint riders |
+|---|---|---|
+| Never, on the first seeds | 19 of 526 | 0 of 1,817 |
+| Always, as in 17b505c2 | 8 | **64**, by 62 Hz and for good |
+| Never, on new seeds | 33 of 512 | 2 of 891 in the tram |
+| If the window has lost its signal, the ground fits better than noise, and the pool is under 12 m/s | 18 | **21** to 23 |
+| **And the pool has just sped up** | 25 | 2 |
+
+The last is kept, with the test `FellowRider.ThatHasParted…`. Most errors that are left are 15 to 30 Hz, and the worst was 47.
+A trace showed why no choice among velocities ends them. The window follows the pool, so by the time the layout lets go, the own signal has left it, and under a third of the sky the rest fits several velocities alike.
+The cure is to keep the window at the device's own velocity until its own carriers have followed the pool's.

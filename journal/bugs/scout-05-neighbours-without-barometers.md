@@ -8,4 +8,4 @@
 
 **Fix:** None was tried, since it came after the last change that could be tested. **It is open.** The pool's height should count as evidence only as far as the rise to the pool is measured.
 
-**Test:** None. The simulated world gives every device a barometer.
+**Later:** [It is mended](barometers-that-are-stuck-or-absent.md), and the world can make such a group.

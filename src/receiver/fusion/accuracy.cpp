@@ -165,10 +165,10 @@ Accuracy expected_accuracy(const ErrorModel& model) {
 }
 
 // The truth lies about the signal's own height. Away from that, nearly all of the tail is on one side.
-double height95_by_signal_m(const Solution& solution, double geometry_m2) {
+double height95_by_signal_m(const Solution& solution, double geometry_m2, std::optional<double> up_m) {
   constexpr double kOneSided95Sigmas = 1.645;
   const double sigma_m = std::sqrt(square(solution.signal_up_sigma_m) + geometry_m2);
-  const double apart_m = std::abs(solution.position_m.z() - solution.signal_up_m);
+  const double apart_m = std::abs(up_m.value_or(solution.position_m.z()) - solution.signal_up_m);
   return std::max(kLine95Sigmas * sigma_m, apart_m + kOneSided95Sigmas * sigma_m);
 }
 

@@ -37,8 +37,8 @@ struct Outcome {
 Accuracy expected_accuracy(std::span<const Outcome> outcomes);
 Accuracy expected_accuracy(const ErrorModel& model);
 // The vertical error that 95% of such solutions stay within, however wrong their barometer is. `geometry_m2`
-// is what the peers' relative heights add.
-double height95_by_signal_m(const Solution& solution, double geometry_m2);
+// is what the peers' relative heights add, and `up_m` is the stated height if that is not the solution's.
+double height95_by_signal_m(const Solution& solution, double geometry_m2, std::optional<double> up_m = {});
 
 struct Bounds {
   double horizontal_m = 0;

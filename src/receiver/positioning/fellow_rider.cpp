@@ -60,7 +60,7 @@ double fellow_rider_log_odds(const Contribution& own, const Sum& pool, const Sky
 // A few faint carriers always fit some far velocity, so only two are tried: the ground's, and that at which
 // the own window looked.
 std::optional<Vec2> likelier_velocity_m_s(const Contribution& own, const Sum& pool, const Sky& sky,
-                                          const Vec2& aligned_m_s) {
+                                          const Vec2& aligned_m_s, bool has_parted) {
   // The log odds against each, before the carriers.
   constexpr double kGroundLoss = 2.5;
   constexpr double kWindowLoss = 4;
@@ -68,7 +68,14 @@ std::optional<Vec2> likelier_velocity_m_s(const Contribution& own, const Sum& po
   constexpr double kLaggedMS = 12;
   // Carriers that have faded fit every velocity by chance, and pass this and a loss once in 3,000 windows.
   constexpr double kNoiseFit = 5.5;
+  // A rider whose signal has faded parts in the same way, and its noise passes this once in 20 windows.
+  constexpr double kLeastPartedFit = 3;
   const std::vector<Carrier> carriers = carriers_of(own, sky);
+  // Under a part of the sky, the carriers cannot choose among velocities. The ground's is then the likeliest
+  // of those that are not the pool's, for as long as the layout may lag a train's start.
+  if (has_parted && (aligned_m_s + pool.solution.velocity_m_s).norm() < kLaggedMS &&
+      fit_at(carriers, -aligned_m_s) > kLeastPartedFit)
+    return Vec2::Zero();
   const double ground =
       fit_at(carriers, -aligned_m_s) - kGroundLoss - square(square(aligned_m_s.norm() / kLaggedMS));
   const double window = fit_at(carriers, -own.alignment.velocity_m_s) - kWindowLoss;

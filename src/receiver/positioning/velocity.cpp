@@ -3,6 +3,7 @@
 #include "positioning/velocity.h"
 
 #include "positioning/fellow_rider.h"
+#include "positioning/height.h"
 
 namespace canopy::device {
 namespace {
@@ -59,6 +60,14 @@ bool has_lasted(const Setting& setting, const Vec2& velocity_m_s) {
   });
 }
 
+// As a train does that leaves. An earlier velocity that is unknown does not count.
+bool has_sped_up(const Setting& setting, const Vec2& velocity_m_s) {
+  constexpr double kLeastGainMS = 1.5;
+  return std::ranges::any_of(setting.earlier_m_s, [&](const Vec2& earlier_m_s) {
+    return velocity_m_s.norm() > earlier_m_s.norm() + kLeastGainMS;
+  });
+}
+
 bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const Velocity& velocity) {
   const Solution* own = own_carriers(setting, sums);
   // Carriers that show a climb which the barometer denies may have wrapped, and then err in every direction.
@@ -85,14 +94,22 @@ bool knows_level(const Setting& setting, const Sums& sums, const Sum& sum, const
 bool knows_climb(const Setting& setting, const Sums& sums, double up_m_s) {
   const Solution* own = own_carriers(setting, sums);
   if (own != nullptr && own->measures_climb(kMostSigmaMS) && !own->contradicts_climb(up_m_s)) return true;
-  return setting.has_barometer && up_m_s == sensed_climb_m_s(setting);
+  // A barometer that is stuck in a lift reads no climb. The ranges then put its height in doubt, or carriers
+  // that are too vague to give the climb still lean away from it.
+  constexpr double kLeaningSigmas = 2.5;
+  const bool leans = own != nullptr && std::abs(own->climb_m_s - up_m_s) >
+                                           std::max(kMostChangeMS, kLeaningSigmas * own->climb_sigma_m_s);
+  return setting.has_barometer && up_m_s == sensed_climb_m_s(setting) && !leans &&
+         !is_rise_in_doubt(setting, sums);
 }
 
 std::optional<Vec2> apart_from_pool_m_s(const Setting& setting, const Sums& sums, const Sum& sum) {
   if (!sums.pool || &sum != &*sums.pool || setting.doubt.is_displaced) return std::nullopt;
   for (const Contribution* grid : sums.grids()) {
-    if (grid->id.device == setting.self)
-      return likelier_velocity_m_s(*grid, sum, setting.sky, setting.velocity_m_s);
+    if (grid->id.device != setting.self) continue;
+    const bool has_parted = has_sped_up(setting, level_m_s(setting, sum)) && !is_tied_to_pool(setting) &&
+                            setting.lacks_own_signal && setting.fellow_rider_log_odds < 0;
+    return likelier_velocity_m_s(*grid, sum, setting.sky, setting.velocity_m_s, has_parted);
   }
   return std::nullopt;
 }

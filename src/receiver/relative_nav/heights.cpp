@@ -206,6 +206,7 @@ void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const 
   end_unfounded_levellings(survey);
   apply_corrections(survey);
   level_one_gap(survey);
+  find_own_doubt(survey);
 }
 
 // At a step the barometer has gone wrong, and the device is at the height that it had. The barometer has come
@@ -327,6 +328,42 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
         std::abs(by_m) < kLeastGapM ? Correction() : Correction{by_m, {}, levellings_, chosen->is_stray};
   }
   apply_corrections(survey);
+}
+
+// A short range shows that the barometer at one of its ends is wrong, and not which. The devices at the ends
+// that a levelling left alone may be the wrong ones, unless they are many or other ranges hold them.
+double RelativeHeights::doubt_by_levelling_m(const Survey& survey, std::uint64_t levelling) const {
+  constexpr std::size_t kMostLeftPerMoved = 2;
+  const auto has_heights = [&](const Edge& edge) { return readings_[edge.from] && readings_[edge.to]; };
+  SlotSet moved;
+  SlotSet left;
+  double by_m = 0;
+  for (int slot = 0; slot < kSlots; ++slot) moved[slot] = corrections_[slot].levelling == levelling;
+  for (const Edge& edge : survey.edges()) {
+    if (!has_heights(edge) || moved[edge.from] == moved[edge.to] ||
+        !refutes(survey, edge, stepped_rise_m(survey, edge)))
+      continue;
+    left.set(moved[edge.from] ? edge.to : edge.from);
+    by_m = corrections_[moved[edge.from] ? edge.from : edge.to].by_m;
+  }
+  if (!(moved | left)[kSelf] || left.count() > kMostLeftPerMoved * moved.count()) return 0;
+  for (const Edge& edge : survey.edges()) {
+    if (edge.rank > 0 || !has_heights(edge) || moved[edge.from] || moved[edge.to] ||
+        left[edge.from] == left[edge.to])
+      continue;
+    if (refutes(survey, edge, stepped_rise_m(survey, edge) + (left[edge.to] ? -by_m : by_m))) return 0;
+  }
+  return std::abs(by_m);
+}
+
+void RelativeHeights::find_own_doubt(const Survey& survey) {
+  std::set<std::uint64_t> levellings;
+  for (const Correction& correction : corrections_) {
+    if (correction.levelling != 0) levellings.insert(correction.levelling);
+  }
+  own_doubt_m_ = 0;
+  for (const std::uint64_t levelling : levellings)
+    own_doubt_m_ = std::max(own_doubt_m_, doubt_by_levelling_m(survey, levelling));
 }
 
 void BarometerClimb::add(const hal::BarometerSample& sample) {

@@ -27,6 +27,9 @@ class RelativeHeights {
   void observe_own_error(double error_m, double sigma_m);
   const BySlot<std::optional<double>>& heights_m() const { return heights_m_; }
   bool is_corrected(int slot) const { return corrections_[slot].by_m != 0; }
+  // How far this device's height is off if a levelling has moved the wrong side of a gap at which it stands.
+  // Zero unless that is likely.
+  double own_doubt_m() const { return own_doubt_m_; }
 
  private:
   struct Reading {
@@ -48,11 +51,14 @@ class RelativeHeights {
   void end_unfounded_levellings(const Survey& survey);
   void apply_corrections(const Survey& survey);
   void level_one_gap(const Survey& survey);
+  double doubt_by_levelling_m(const Survey& survey, std::uint64_t levelling) const;
+  void find_own_doubt(const Survey& survey);
 
   BySlot<std::optional<Reading>> readings_;  // the last that each barometer gave
   BySlot<Correction> corrections_;
   std::uint64_t levellings_ = 0;
   BySlot<std::optional<double>> heights_m_;
+  double own_doubt_m_ = 0;
 };
 
 // How fast this device climbs, by its barometer.

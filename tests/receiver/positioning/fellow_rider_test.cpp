@@ -74,6 +74,21 @@ TEST(FellowRider, StatesItsOwnDopplerShiftsOnBoardAndOnThePlatform) {
   }
 }
 
+TEST(FellowRider, ThatHasPartedFromAStartingTrainTakesTheGroundUnlessItsSignalHasFaded) {
+  Cluster cluster(1, some_sky(12));
+  cluster.add_scattered(8, 30);
+  const Sum pool = cluster.sums(cluster.all()).pool.value_or(Sum{});
+  Contribution own = *cluster.all().front();
+  const auto takes_ground = [&](double pools_m_s, bool has_parted) {
+    return likelier_velocity_m_s(own, pool, cluster.sky, {pools_m_s, 0}, has_parted) == Vec2::Zero();
+  };
+  EXPECT_TRUE(takes_ground(5, true));
+  EXPECT_FALSE(takes_ground(5, false));
+  EXPECT_FALSE(takes_ground(20, true));
+  for (ShiftedSlice& slice : own.slices) slice.turn = 0;
+  EXPECT_FALSE(takes_ground(5, true));
+}
+
 // Its levels still expect the signal from before the fade.
 TEST(FellowRider, ThatHasLostItsSignalDoesNotTakeNoiseForTheGround) {
   Cluster cluster(1, some_sky(12));

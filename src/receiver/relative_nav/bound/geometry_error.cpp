@@ -152,7 +152,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
             (travel_m2 + square(weights.mean(reaches.unplaced_m, link_range_m)) / 4) * Mat2::Identity(),
         .overbound_m2 = (bound.term.variance_m2 + travel_m2) * Mat2::Identity(),
         .ambiguity_m = bound.term.offset_m + unplaced_m,
-        .expected_up_m2 = height.expected_m2(weights),
+        .expected_up_m2 = height.expected_m2(weights) + doubted_height_m2(estimates, weights, ride.climb_m),
         .vertical_sigma_m = std::sqrt(vertical.variance_m2),
         .vertical_bias_m = vertical.offset_m + climb_m,
         .ride_m = ride_m,

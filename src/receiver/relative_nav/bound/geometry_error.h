@@ -19,6 +19,7 @@ struct Estimates {
   Steadiness& steadiness;
   bool is_first;  // of the epoch's questions. It allows for all that can be wrong, so `steadiness` notes its
                   // ties
+  double height_doubt_m = 0;  // as RelativeHeights::own_doubt_m()
 };
 
 // One error for each of `ladder`, whose members differ only in their rising counts of peers.

@@ -104,6 +104,43 @@ double HeightBound::unmeasured_share(const Weights& weights) const {
   return share / std::max(1 - weights.own(), 1e-9);
 }
 
+// The error is then either small or about as large as the ranges say, so the 95% radius must reach that far.
+double doubted_height_m2(const Estimates& estimates, const Weights& weights, double climb_m) {
+  // Noise and blocked paths alone give a solid layout up to this much height, or this share of the ranges
+  // that join a device to its pool.
+  constexpr double kLeastHiddenM = 15;
+  constexpr double kLeastSlope = 0.6;
+  // Ranges that are older than usual leave room for a longer climb than this, at the envelope's speed.
+  constexpr double kLeastUnseenM = 150;
+  // Of that speed. Few lifts are faster than 10 m/s.
+  constexpr double kLiftsShare = 0.1;
+  // Under the 1.96 of a 95% radius, since the ranges give the size only roughly, and a second late.
+  constexpr double kDeviations = 1.6;
+  const LayoutTracker& tracker = estimates.tracker;
+  const BySlot<std::optional<double>>& heights_m = estimates.heights_m;
+  double hidden_m = 0;
+  for (const SolidLayout& solid : tracker.solids()) {
+    // A solid layout may be upside down, so only the sizes of the two rises compare.
+    double by_ranges_m = 0;
+    double by_barometers_m = 0;
+    for (int slot = 1; slot < kSlots; ++slot) {
+      if (!tracker.layout().places[slot].placed || !heights_m[slot] || !heights_m[kSelf]) continue;
+      by_ranges_m += weights.peers[slot] * (solid[slot].z() - solid[kSelf].z());
+      by_barometers_m += weights.peers[slot] * (*heights_m[slot] - *heights_m[kSelf]);
+    }
+    hidden_m = std::max(hidden_m, std::abs(std::abs(by_ranges_m) - std::abs(by_barometers_m)));
+  }
+  double joined_m = 0;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (tracker.layout().places[slot].placed)
+      joined_m += weights.peers[slot] * std::min(tracker.bottlenecks_m()[slot], tracker.longest_range_m());
+  }
+  if (hidden_m < std::max(kLeastHiddenM, kLeastSlope * joined_m)) hidden_m = 0;
+  // A lift takes its rider out of ranging's reach, and the last ranges may then have been all height.
+  if (climb_m > kLeastUnseenM) hidden_m = std::max(hidden_m, joined_m) + kLiftsShare * climb_m;
+  return square(std::max(hidden_m, (1 - weights.own()) * estimates.height_doubt_m) / kDeviations);
+}
+
 // All peers may be on the other level together, so their deviations add up without averaging.
 Term HeightBound::bound(const Weights& weights, const Faults& faults) const {
   const Weights sound = with_largest_mean(weights, faults, levels_m_, link_range_m_);

@@ -27,4 +27,8 @@ class HeightBound {
   double link_range_m_;
 };
 
+// What to add to the expected square of the error, where the ranges speak against the rise that the
+// barometers show between this device and its pool. `climb_m` is as UnseenRide::climb_m.
+double doubted_height_m2(const Estimates& estimates, const Weights& weights, double climb_m);
+
 }  // namespace canopy::relative_nav
