@@ -6,6 +6,7 @@
 #include "sweep/daemon_inputs.h"
 #include "sweep/random_anchors.h"
 #include "sweep/random_events.h"
+#include "sweep/random_heights.h"
 #include "sweep/random_rooms.h"
 #include "sweep/riders_day.h"
 #include "world/envelope.h"
@@ -239,6 +240,11 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   }
   if (Dice rooms_dice(world::Key(seed).with("rooms")); focus.empty() && rooms_dice.chance(kRoomsShare))
     divide_into_rooms(rooms_dice, scenario);
+  if (Dice lift_dice(world::Key(seed).with("lift")); focus.empty() && lift_dice.chance(kLiftShare))
+    add_lift(lift_dice, scenario);
+  if (Dice barometer_dice(world::Key(seed).with("barometers"));
+      focus.empty() && barometer_dice.chance(kFewBarometersShare))
+    remove_barometers(barometer_dice, scenario);
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   if (Dice hop_dice(world::Key(seed).with("hops")); scenario.device.accelerometer && focus.empty())
     draw_short_hops(hop_dice, scenario);

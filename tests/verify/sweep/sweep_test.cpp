@@ -79,6 +79,20 @@ TEST(RandomScenario, SomeHaveEachKeyOfARidersDay) {
   for (const auto& [key, count] : seen) EXPECT_GE(count, 15) << key;
 }
 
+TEST(RandomScenario, SomeHaveLiftsOrLackBarometers) {
+  std::map<std::string, int> seen;
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    const world::Scenario scenario = random_scenario(seed);
+    for (const world::Event& event : scenario.events) {
+      seen["lift"] += event.vertical ? 1 : 0;
+      seen["stuck"] += event.stuck ? 1 : 0;
+      seen["silent"] += event.kind == world::EventKind::kBadBarometer && event.silent ? 1 : 0;
+    }
+    for (const world::Venue& venue : scenario.venues) seen["no barometers"] += venue.barometers == 0 ? 1 : 0;
+  }
+  for (const auto& [key, count] : seen) EXPECT_GE(count, 4) << key;
+}
+
 TEST(RandomScenario, HalfHaveWhatAUsersDaemonGets) {
   constexpr int kScenarios = 400;
   std::map<std::string, int> seen;
