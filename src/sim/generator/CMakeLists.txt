@@ -1,2 +1,4 @@
 canopy_library(generator canopy_base canopy_gnss canopy_hal canopy_world hwy::hwy fmt::fmt)
-canopy_kernels(mix_kernels.cpp noise.cpp)
+# Transposing needs 128-bit vectors, so the last resort is Highway's emulation of them, not its one-lane target.
+set_source_files_properties(sparse_kernels.cpp PROPERTIES COMPILE_DEFINITIONS HWY_BROKEN_EMU128=0)
+canopy_kernels(mix_kernels.cpp sparse_kernels.cpp noise.cpp)

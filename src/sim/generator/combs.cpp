@@ -8,7 +8,7 @@ namespace canopy::generator {
 namespace {
 
 // Beyond any Doppler shift that a receiver searches.
-constexpr double kLeastAliasDistanceKhz = 30;
+constexpr double kLeastAliasDistanceHz = 30e3;
 // A band-limited code has no trace of the chip rate's higher multiples.
 constexpr int kChipRateMultiples = 4;
 
@@ -20,19 +20,9 @@ using Square = std::array<Row, kSide>;
 int divide_up(int count, int size) { return (count + size - 1) / size; }
 
 int combs_for(int samples_per_frame) {
-  const auto suits = [&](int combs) {
-    const double spacing_khz = static_cast<double>(samples_per_frame) / combs;
-    for (int multiple = 1; multiple <= kChipRateMultiples; ++multiple) {
-      const double alias = std::round(multiple * gnss::kChipsPerMs / spacing_khz);
-      if (alias < combs &&
-          std::abs(alias * spacing_khz - multiple * gnss::kChipsPerMs) < kLeastAliasDistanceKhz)
-        return false;
-    }
-    return samples_per_frame % combs != 0;
-  };
   // Primes that divide no code's period in milliseconds.
   for (const int combs : {23, 19, 17, 13, 11, 7, 3}) {
-    if (suits(combs)) return combs;
+    if (keeps_aliases_clear(samples_per_frame, combs, kLeastAliasDistanceHz)) return combs;
   }
   return 1;
 }
@@ -48,6 +38,15 @@ Square shuffled(const Square& rows) {
 }
 
 }  // namespace
+
+bool keeps_aliases_clear(int samples_per_frame, int stride, double clear_hz) {
+  const double spacing_hz = 1000.0 * samples_per_frame / stride;
+  for (int multiple = 1; multiple <= kChipRateMultiples; ++multiple) {
+    const double alias = std::round(multiple * gnss::kChipRateHz / spacing_hz);
+    if (alias < stride && std::abs(alias * spacing_hz - multiple * gnss::kChipRateHz) < clear_hz) return false;
+  }
+  return samples_per_frame % stride != 0;
+}
 
 Combs::Combs(int samples_per_frame)
     : count_(combs_for(samples_per_frame)),

@@ -8,6 +8,10 @@ namespace canopy::generator {
 // Over a burst each code is held at its nominal rate, and is right in the middle.
 inline constexpr int kBurstFrames = 5;
 
+// Whether the aliases of a signal on every `stride`th sample stay this far from the multiples of the chip rate,
+// near which they would look like the signal at another Doppler shift. The stride is a prime.
+bool keeps_aliases_clear(int samples_per_frame, int stride, double clear_hz);
+
 class Combs {
  public:
   // A stretch of one comb: the burst's samples first, first + count(), and so on.
@@ -17,8 +21,7 @@ class Combs {
     int place = 0;   // of its first sample, with one comb stored after another
   };
 
-  // Picks a count that keeps the aliases of a signal on one comb away from the multiples of the chip rate,
-  // where they would look like the signal at another Doppler shift.
+  // Picks a count that keeps the aliases clear by 30 kHz.
   explicit Combs(int samples_per_frame);
 
   int count() const { return count_; }

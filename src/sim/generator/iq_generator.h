@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "generator/mixer.h"
+#include "generator/sparse_mixer.h"
 #include "hal/samples.h"
 #include "world/world.h"
 
@@ -11,7 +12,7 @@ namespace canopy::generator {
 
 inline constexpr int kMinSampleRateHz = 2'000'000;
 inline constexpr int kMaxSampleRateHz = 25'000'000;
-// What one weak code's aliases may take of the thermal noise's power: see mixer.h.
+// What one weak code's aliases may take of the thermal noise's power: see sources.h.
 inline constexpr double kAliasShare = 1e-3;
 
 // A frame depends only on the seed, the device and its index, so frames can be skipped or made again. They
@@ -20,7 +21,9 @@ class IqGenerator {
  public:
   // The world must outlive it. Throws InputError unless the rate is a multiple of 1 kHz within the limits.
   IqGenerator(const world::World& world, DeviceId device, double alias_share = kAliasShare);
-  IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, double alias_share = kAliasShare);
+  // A receiver will look for a signal at most `reach_hz` from its true Doppler shift.
+  IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, double alias_share = kAliasShare,
+ double reach_hz = 0);
 
   int samples_per_frame() const { return samples_per_frame_; }
 
@@ -30,7 +33,6 @@ class IqGenerator {
 
  private:
   void enter_slot(std::int64_t index);
-  void make_burst(std::int64_t index);
 
   std::unique_ptr<Channel> channel_;
   world::Key noise_;
@@ -38,9 +40,9 @@ class IqGenerator {
   std::int64_t slot_index_ = -1;
   std::unique_ptr<Slot> slot_;  // stays in place for the mixer when this moves
   Mixer mixer_;
-  double unit_ = 1;  // the amplitude that gain control turns into 1, before jammers
+  std::unique_ptr<SparseMixer> sparse_;  // null if a receiver could find its aliases
+  bool is_sparse_ = false;  // in this slot
   std::int64_t burst_index_ = -1;
-  std::vector<hal::Sample> burst_;
 };
 
 }  // namespace canopy::generator

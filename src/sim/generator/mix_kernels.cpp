@@ -4,57 +4,18 @@
 #define HWY_TARGET_INCLUDE "generator/mix_kernels.cpp"
 #include <hwy/foreach_target.h>
 // This must come after foreach_target.h.
-#include <hwy/cache_control.h>
-#include <hwy/highway.h>
+#include "generator/fixed-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::generator::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
-namespace hn = hwy::HWY_NAMESPACE;
-
-using Tag = hn::CappedTag<std::int16_t, kChunkSamples>;
-using Vector = hn::Vec<Tag>;
-constexpr int kLanes = hn::MaxLanes(Tag());
-
-struct Pair {
-  Vector re;
-  Vector im;
-};
-
-HWY_INLINE Vector splat(int value) { return hn::Set(Tag(), static_cast<std::int16_t>(value)); }
-HWY_INLINE Pair splat(Fixed value) { return {splat(value.re), splat(value.im)}; }
-
-HWY_INLINE Vector times(Vector a, Vector b) {
-#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
-  // Highway 1.0's plain version shifts by 16 bits instead of 15.
-  const Vector high = hn::MulHigh(a, b);
-  const auto low = hn::BitCast(hn::RebindToUnsigned<Tag>(), hn::Mul(a, b));
-  const Vector carry = hn::ShiftRight<1>(hn::Add(hn::BitCast(Tag(), hn::ShiftRight<14>(low)), splat(1)));
-  return hn::Add(hn::Add(high, high), carry);
-#else
-  return hn::MulFixedPoint15(a, b);
-#endif
-}
-
-HWY_INLINE Pair times(const Pair& a, const Pair& b) {
-  return {hn::Sub(times(a.re, b.re), times(a.im, b.im)), hn::Add(times(a.re, b.im), times(a.im, b.re))};
-}
 
 HWY_INLINE void add_to(std::int16_t* at, Vector value) {
   hn::Store(hn::SaturatedAdd(hn::Load(Tag(), at), value), Tag(), at);
 }
 
-void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chunk> chunks) {
-  const hn::Rebind<std::int8_t, Tag> bytes;
-  const std::array<const std::int8_t*, kRays> codes = waveform.codes;
-  const std::array<const std::int8_t*, kRays> next_codes = next.codes;
-  // Not an array of pairs, whose implicit constructor GCC would compile for another instruction set.
-  Vector gains_re[kRays];
-  Vector gains_im[kRays];
-  for (int ray = 0; ray < kRays; ++ray) {
-    gains_re[ray] = splat(waveform.ray_gains[ray].re);
-    gains_im[ray] = splat(waveform.ray_gains[ray].im);
-  }
-  const Pair step = splat(waveform.carrier->step);
+void add_waveform(const Waveform& waveform, const FixedCarrier& tone, const Waveform& next, std::span<Chunk> chunks) {
+  const RaySum rays(waveform, next);
+  const Pair step = splat(tone.step);
   const Vector first_edge = splat(waveform.edges[0]);
   const Vector second_edge = splat(waveform.edges[1]);
   const Vector first_gain = splat(waveform.gains[0]);
@@ -62,20 +23,12 @@ void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chun
   const Vector third_gain = splat(waveform.gains[2]);
 
   for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
-    Pair carrier{hn::Load(Tag(), &waveform.carrier->first.i[lane]),
-                 hn::Load(Tag(), &waveform.carrier->first.q[lane])};
+    Pair carrier{hn::Load(Tag(), &tone.first.i[lane]),
+                 hn::Load(Tag(), &tone.first.q[lane])};
     Vector index = hn::Iota(Tag(), lane);
     std::size_t at = lane;
     for (Chunk& chunk : chunks) {
-      Pair baseband{splat(0), splat(0)};
-#pragma GCC unroll 4
-      for (int ray = 0; ray < kRays; ++ray) {
-        hwy::Prefetch(next_codes[ray] + at);
-        const Vector code = hn::PromoteTo(Tag(), hn::LoadU(bytes, codes[ray] + at));
-        baseband = {hn::Add(baseband.re, hn::Mul(code, gains_re[ray])),
-                    hn::Add(baseband.im, hn::Mul(code, gains_im[ray]))};
-      }
-      const Pair wave = times(baseband, carrier);
+      const Pair wave = times(rays.at(at, true), carrier);
       const Vector gain = hn::IfThenElse(hn::Lt(index, first_edge), first_gain,
                                          hn::IfThenElse(hn::Lt(index, second_edge), second_gain, third_gain));
       add_to(&chunk.i[lane], times(wave.re, gain));
@@ -136,8 +89,8 @@ HWY_EXPORT(add_waveform);
 HWY_EXPORT(set_noise);
 HWY_EXPORT(quantise);
 
-void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chunk> chunks) {
-  HWY_DYNAMIC_DISPATCH(add_waveform)(waveform, next, chunks);
+void add_waveform(const Waveform& waveform, const FixedCarrier& carrier, const Waveform& next, std::span<Chunk> chunks) {
+  HWY_DYNAMIC_DISPATCH(add_waveform)(waveform, carrier, next, chunks);
 }
 
 void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks) {

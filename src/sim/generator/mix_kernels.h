@@ -3,6 +3,8 @@
 #pragma once
 
 #include <array>
+#include <cmath>
+#include <complex>
 #include <span>
 
 #include "generator/channel.h"
@@ -13,6 +15,11 @@ namespace canopy::generator {
 inline constexpr int kChunkSamples = 32;
 // The analogue signal is held in this fraction of a step of the quantiser.
 inline constexpr int kFineBits = 7;
+
+// The amplitude that gain control turns into 1 in a Chunk, if all the power is this many times the thermal noise.
+inline double unit_amplitude(double power, int sample_rate_hz) {
+  return std::sqrt(power * sample_rate_hz / 2) / (hal::kSampleRms * (1 << kFineBits));
+}
 
 using Lanes = std::array<std::int16_t, kChunkSamples>;
 
@@ -25,6 +32,10 @@ struct Fixed {
   std::int16_t re = 0;
   std::int16_t im = 0;
 };
+
+inline Fixed to_fixed(std::complex<float> value) {
+  return {static_cast<std::int16_t>(std::lrint(value.real())), static_cast<std::int16_t>(std::lrint(value.imag()))};
+}
 
 // Rounding in the carrier's recurrence stays under 0.2% for this many chunks.
 inline constexpr int kMaxChunksInRun = 64;
@@ -40,7 +51,7 @@ struct FixedCarrier {
 struct Waveform {
   std::array<const std::int8_t*, kRays> codes{};
   std::array<Fixed, kRays> ray_gains;
-  const FixedCarrier* carrier = nullptr;
+  std::size_t carrier = 0;  // the index of its satellite's
   // Symbols: gain(k) is the first before edges[0], the second before edges[1], and then the third.
   std::array<std::int16_t, 3> gains{};
   std::array<std::int16_t, 2> edges{};
@@ -48,7 +59,7 @@ struct Waveform {
 
 // For at most kMaxChunksInRun chunks. Meanwhile it fetches the codes of `next`, which are too short a stretch
 // for the processor to foresee.
-void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chunk> chunks);
+void add_waveform(const Waveform& waveform, const FixedCarrier& carrier, const Waveform& next, std::span<Chunk> chunks);
 
 // Sets each value to +-magnitude * gain / 32768. `signs` has a bit for each value, and `magnitudes` a value.
 struct NoiseDraw {

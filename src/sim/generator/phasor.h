@@ -25,6 +25,17 @@ inline Complex phasor(double cycles) {
   return kPhasors[static_cast<std::int64_t>(cycles * kPhasorSteps + kOffset) & (kPhasorSteps - 1)];
 }
 
+// A phase in 2^-32 cycles, which wraps around by itself.
+inline std::uint32_t to_phase(double cycles) {
+  return static_cast<std::uint32_t>(static_cast<std::int64_t>(cycles * 0x1p32));
+}
+
+// The nearest element of kPhasors.
+inline std::uint32_t phasor_index(std::uint32_t phase) {
+  constexpr std::uint32_t kStep = (std::uint64_t{1} << 32) / kPhasorSteps;
+  return (phase + kStep / 2) / kStep;
+}
+
 // sin(pi x) / (pi x).
 inline float sinc(double x) {
   const auto angle = static_cast<float>(kPi * x);

@@ -59,22 +59,42 @@ const SampledCode& SampledCode::of(const gnss::Code& code, gnss::Modulation modu
   static std::mutex mutex;
   static std::map<std::tuple<std::vector<std::uint64_t>, gnss::Modulation, int, int>, SampledCode> tables;
   const std::scoped_lock lock(mutex);
-  return tables
-      .try_emplace({{code.words().begin(), code.words().end()}, modulation, samples_per_ms, stride}, code,
-                   modulation, samples_per_ms, stride)
-      .first->second;
+  auto key = std::tuple(std::vector(code.words().begin(), code.words().end()), modulation, samples_per_ms, 0);
+  const auto any = tables.lower_bound(key);
+  const bool has_any = any != tables.end() && std::get<0>(any->first) == std::get<0>(key) &&
+                       std::get<1>(any->first) == modulation && std::get<2>(any->first) == samples_per_ms;
+  std::get<3>(key) = stride;
+  return (has_any ? tables.try_emplace(key, any->second, stride)
+                  : tables.try_emplace(key, code, modulation, samples_per_ms, stride)).first->second;
+}
+
+void SampledCode::invert(int stride) {
+  std::uint64_t inverse = 1;
+  while (inverse * stride % period_ != 1) ++inverse;
+  // The quotient of inverse * 2^64 and the period, rounded up, by long division in two steps.
+  const std::uint64_t high = inverse << 32;
+  inverse_stride_ = (high / period_ << 32) + (high % period_ << 32) / period_ + 1;
+}
+
+SampledCode::SampledCode(const SampledCode& other, int stride) : SampledCode(other) {
+  invert(stride);
+  for (int k = 0; k < row_size(); ++k) {
+    const auto first = static_cast<std::uint32_t>(std::int64_t{k} * stride % period_ * phases_);
+    for (int phase = 0; phase < phases_; ++phase) values_[phase * row_size() + k] = *other.from(first + phase);
+  }
 }
 
 SampledCode::SampledCode(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms, int stride)
     : period_(code.size() / gnss::kChipsPerMs * samples_per_ms),
       phases_((kLeastStepsPerMs + samples_per_ms - 1) / samples_per_ms),
+      per_phase_((std::uint64_t{1} << kPerPhaseBits) / phases_ + 1),
       values_(phases_ * row_size()) {
-  while (inverse_stride_ * stride % period_ != 1) ++inverse_stride_;
+  invert(stride);
   const std::vector<float> points = band_limited(code, modulation, period_);
   for (const float point : points) power_ += square(point) / static_cast<double>(points.size());
   const double points_per_step = static_cast<double>(points.size()) / static_cast<double>(steps_per_period());
   for (int k = 0; k < row_size(); ++k) {
-    const int sample = k * stride % period_;
+    const auto sample = static_cast<int>(std::int64_t{k} * stride % period_);
     for (int phase = 0; phase < phases_; ++phase) {
       values_[phase * row_size() + k] =
           saturate<std::int8_t>(kUnit * cubic_at(points, (sample * phases_ + phase) * points_per_step));

@@ -19,24 +19,32 @@ class SampledCode {
                                int stride);
 
   SampledCode(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms, int stride);
+  // The same values, for another stride.
+  SampledCode(const SampledCode& other, int stride);
 
   // Positions are counted in steps, of which there are about 32 in a chip.
   std::int64_t steps_per_period() const { return std::int64_t{period_} * phases_; }
   int steps_per_sample() const { return phases_; }
-  // The code at `step`, then every `stride` samples on, for kMaxChunksInRun chunks.
-  const std::int8_t* from(std::int64_t step) const {
-    const std::int64_t sample = step / phases_;
-    return &values_[(step - sample * phases_) * row_size() + sample * inverse_stride_ % period_];
+  // The code at `step`, which is under 2^27, then every `stride` samples on, for kMaxChunksInRun chunks.
+  const std::int8_t* from(std::uint32_t step) const {
+    // Binary fractions divide, and take a product modulo the period, without a division.
+    const std::uint64_t sample = step * per_phase_ >> kPerPhaseBits;
+    const std::uint64_t place = ((sample * inverse_stride_ >> 32) + 1) * period_ >> 32;
+    return &values_[(step - sample * phases_) * row_size() + place];
   }
   // The share of the code's power that lies in the band.
   double power() const { return power_; }
 
  private:
+  static constexpr int kPerPhaseBits = 32;
+
+  void invert(int stride);
   std::int64_t row_size() const { return period_ + kMaxChunksInRun * kChunkSamples; }
 
   int period_;  // in samples
   int phases_;
-  int inverse_stride_ = 1;  // modulo the period
+  std::uint64_t per_phase_;
+  std::uint64_t inverse_stride_ = 0;  // modulo the period, as a share of it
   double power_ = 0;
   std::vector<std::int8_t> values_;
 };

@@ -1,6 +1,7 @@
 #include "generator/thermal_noise.h"
 
 #include "generator/noise.h"
+#include "generator/sparse_kernels.h"
 
 namespace canopy::generator {
 namespace {
@@ -27,7 +28,32 @@ std::vector<std::int16_t> make_magnitudes() {
   return table;
 }
 
+std::vector<std::int8_t> make_byte_magnitudes() {
+  std::vector<std::int8_t> table;
+  for (const std::int16_t magnitude : make_magnitudes()) {
+    // Half the ties round down.
+    table.push_back(static_cast<std::int8_t>(std::lrint(magnitude * hal::kSampleRms / kTableSigma)));
+  }
+  return table;
+}
+
 }  // namespace
+
+void set_thermal_noise(world::Key key, std::span<hal::Sample> samples) {
+  static const std::vector<std::int8_t> kTable = make_byte_magnitudes();
+  constexpr std::size_t kStretchSamples = kRunSamples / sizeof(hal::Sample);
+  constexpr std::size_t kStretches = 4;
+  alignas(64) std::array<std::uint64_t, kStretches * kRunSamples / 64> signs;
+  std::uint64_t places = 0;
+  for (std::size_t at = 0, k = 0; at < samples.size(); at += kStretchSamples, ++k, places >>= 16) {
+    if (k % kStretches == 0) {
+      fill_random_bits(key.with(k), signs);
+      places = key.with("places").with(k).bits();
+    }
+    set_byte_noise(&kTable[places % kMagnitudes], &signs[k % kStretches * kRunSamples / 64],
+                   samples.subspan(at, std::min(kStretchSamples, samples.size() - at)));
+  }
+}
 
 void set_thermal_noise(world::Key key, double sigma, std::span<Chunk> chunks) {
   static const std::vector<std::int16_t> kTable = make_magnitudes();

@@ -11,4 +11,7 @@ namespace canopy::generator {
 // correlated.
 void set_thermal_noise(world::Key key, double sigma, std::span<Chunk> chunks);
 
+// The same, rounded to bytes, with a standard deviation of hal::kSampleRms.
+void set_thermal_noise(world::Key key, std::span<hal::Sample> samples);
+
 }  // namespace canopy::generator

@@ -8,7 +8,7 @@
 namespace canopy::generator {
 namespace {
 
-std::int16_t to_fixed(float value) {
+std::int16_t to_fraction(float value) {
   const float scaled = std::clamp(value * 32768, -32767.0F, 32767.0F);
   return static_cast<std::int16_t>(scaled + std::copysign(0.5F, scaled));
 }
@@ -61,7 +61,7 @@ FixedCarrier fixed_carrier(double cycles_per_sample) {
   FixedCarrier carrier;
   store_rounded(ramp.re, carrier.first.i);
   store_rounded(ramp.im, carrier.first.q);
-  carrier.step = {to_fixed(ramp.step.real()), to_fixed(ramp.step.imag())};
+  carrier.step = {to_fraction(ramp.step.real()), to_fraction(ramp.step.imag())};
   return carrier;
 }
 

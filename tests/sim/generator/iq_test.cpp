@@ -4,6 +4,7 @@
 #include <set>
 
 #include "generator/noise.h"
+#include "generator/phasor.h"
 #include "support.h"
 
 namespace canopy::generator {
@@ -138,7 +139,8 @@ TEST(Iq, FollowsThePlainWaveform) {
   }
 }
 
-// The two runs have the same thermal noise, to scale, so what is left of one after the other is aliases.
+// A run has the same thermal noise as one without a signal, to scale. So what is left of one generator's signal
+// after the other's is aliases.
 TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
   constexpr int kFrames = 200;
   constexpr int kWideHz = 4'096'000;
@@ -148,14 +150,20 @@ TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
           steady_generator({.arrivals = {with_echoes({system, 20}, cn0_dbhz)}}, kWideHz, alias_share), 0,
           kFrames);
     };
-    const std::vector<Value> noise = samples_of(-100, 0);
     const std::vector<Value> signal = samples_of(115, 0);
-    // By 50 microseconds, the product with the signal, less the thermal noise.
-    const auto products = [&](const std::vector<Value>& samples) {
-      std::vector<Value> sums(samples.size() / 200);
+    // By 50 microseconds, the product with the signal, less the thermal noise. Each sum has a triangular window,
+    // as a square one would fold the aliases from 46 kHz into the 10 that are looked at.
+    const auto products = [&](double alias_share) {
+      const std::vector<Value> samples = samples_of(22, alias_share);
+      const std::vector<Value> noise = samples_of(-100, alias_share);
+      std::vector<Value> sums(samples.size() / 200 + 1);
       const Value noise_gain = split(samples, noise).gain;
-      for (std::size_t k = 0; k < samples.size(); ++k)
-        sums[k / 200] += (samples[k] - noise_gain * noise[k]) * std::conj(signal[k]);
+      for (std::size_t k = 0; k < samples.size(); ++k) {
+        const Value product = (samples[k] - noise_gain * noise[k]) * std::conj(signal[k]);
+        const double late = static_cast<double>(k % 200) / 200;
+        sums[k / 200] += (1 - late) * product;
+        sums[k / 200 + 1] += late * product;
+      }
       return sums;
     };
     const auto at_hz = [&](const std::vector<Value>& sums, int offset_hz) {
@@ -164,12 +172,12 @@ TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
         sum = sum * turn(offset_hz * 200.0 / kWideHz) + *each;
       return sum;
     };
-    const std::vector<Value> whole = products(samples_of(22, 0));
-    const std::vector<Value> thinned = products(samples_of(22, kAliasShare));
+    const std::vector<Value> whole = products(0);
+    const std::vector<Value> thinned = products(kAliasShare);
     ASSERT_NE(whole, thinned);
     for (int offset_hz = -10'000; offset_hz <= 10'000; offset_hz += 5) {
       ASSERT_LT(std::abs(at_hz(thinned, offset_hz) - at_hz(whole, offset_hz)),
-                0.04 * std::abs(at_hz(whole, 0)))
+                0.04 * std::abs(at_hz(whole, 0)) * sinc(offset_hz * 200.0 / kWideHz))
           << offset_hz;
     }
   }
