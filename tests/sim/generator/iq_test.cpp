@@ -143,6 +143,7 @@ TEST(Iq, FollowsThePlainWaveform) {
 // after the other's is aliases.
 TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
   constexpr int kFrames = 200;
+  constexpr int kSummed = 100;
   constexpr int kWideHz = 4'096'000;
   for (const gnss::System system : gnss::kSystems) {
     const auto samples_of = [&](double cn0_dbhz, double alias_share) {
@@ -151,25 +152,25 @@ TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
           kFrames);
     };
     const std::vector<Value> signal = samples_of(115, 0);
-    // By 50 microseconds, the product with the signal, less the thermal noise. Each sum has a triangular window,
+    // By 25 microseconds, the product with the signal, less the thermal noise. Each sum has a triangular window,
     // as a square one would fold the aliases from 46 kHz into the 10 that are looked at.
     const auto products = [&](double alias_share) {
       const std::vector<Value> samples = samples_of(22, alias_share);
       const std::vector<Value> noise = samples_of(-100, alias_share);
-      std::vector<Value> sums(samples.size() / 200 + 1);
+      std::vector<Value> sums(samples.size() / kSummed + 1);
       const Value noise_gain = split(samples, noise).gain;
       for (std::size_t k = 0; k < samples.size(); ++k) {
         const Value product = (samples[k] - noise_gain * noise[k]) * std::conj(signal[k]);
-        const double late = static_cast<double>(k % 200) / 200;
-        sums[k / 200] += (1 - late) * product;
-        sums[k / 200 + 1] += late * product;
+        const double late = static_cast<double>(k % kSummed) / kSummed;
+        sums[k / kSummed] += (1 - late) * product;
+        sums[k / kSummed + 1] += late * product;
       }
       return sums;
     };
     const auto at_hz = [&](const std::vector<Value>& sums, int offset_hz) {
       Value sum;
       for (auto each = sums.rbegin(); each != sums.rend(); ++each)
-        sum = sum * turn(offset_hz * 200.0 / kWideHz) + *each;
+        sum = sum * turn(offset_hz * double{kSummed} / kWideHz) + *each;
       return sum;
     };
     const std::vector<Value> whole = products(0);
@@ -177,7 +178,7 @@ TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
     ASSERT_NE(whole, thinned);
     for (int offset_hz = -10'000; offset_hz <= 10'000; offset_hz += 5) {
       ASSERT_LT(std::abs(at_hz(thinned, offset_hz) - at_hz(whole, offset_hz)),
-                0.04 * std::abs(at_hz(whole, 0)) * sinc(offset_hz * 200.0 / kWideHz))
+                0.04 * std::abs(at_hz(whole, 0)) * sinc(offset_hz * double{kSummed} / kWideHz))
           << offset_hz;
     }
   }
