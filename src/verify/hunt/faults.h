@@ -55,6 +55,9 @@ class Faults {
   void guests();
   // Rides of devices with accelerometers, within their full scale or already steady, often under a fade.
   void felt_ride();
+  // Rides that accelerometers take for calm, or hops between their readings, where only ranges show them. The
+  // riders are often under a repeater, or beside forgers who state that they are calm.
+  void calm_ride();
   // Any phase of a storm that rises in 600 s to 50 m and 3.7 m a degree, often behind reflections.
   void storm();
   // Such a storm of up to 7 m a degree, beside a surveyed receiver whose statements age or are withheld.
