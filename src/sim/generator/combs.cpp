@@ -43,7 +43,8 @@ bool keeps_aliases_clear(int samples_per_frame, int stride, double clear_hz) {
   const double spacing_hz = 1000.0 * samples_per_frame / stride;
   for (int multiple = 1; multiple <= kChipRateMultiples; ++multiple) {
     const double alias = std::round(multiple * gnss::kChipRateHz / spacing_hz);
-    if (alias < stride && std::abs(alias * spacing_hz - multiple * gnss::kChipRateHz) < clear_hz) return false;
+    if (alias < stride && std::abs(alias * spacing_hz - multiple * gnss::kChipRateHz) < clear_hz)
+      return false;
   }
   return samples_per_frame % stride != 0;
 }

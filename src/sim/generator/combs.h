@@ -8,8 +8,8 @@ namespace canopy::generator {
 // Over a burst each code is held at its nominal rate, and is right in the middle.
 inline constexpr int kBurstFrames = 5;
 
-// Whether the aliases of a signal on every `stride`th sample stay this far from the multiples of the chip rate,
-// near which they would look like the signal at another Doppler shift. The stride is a prime.
+// Whether the aliases of a signal on every `stride`th sample stay this far from the multiples of the chip
+// rate, near which they would look like the signal at another Doppler shift. The stride is a prime.
 bool keeps_aliases_clear(int samples_per_frame, int stride, double clear_hz);
 
 class Combs {

@@ -47,7 +47,8 @@ HWY_INLINE Pair times(const Pair& a, const Pair& b) {
 // stretch for the processor to foresee.
 class RaySum {
  public:
-  HWY_INLINE RaySum(const Waveform& waveform, const Waveform& next) : codes_(waveform.codes), next_codes_(next.codes) {
+  HWY_INLINE RaySum(const Waveform& waveform, const Waveform& next)
+      : codes_(waveform.codes), next_codes_(next.codes) {
 #pragma GCC unroll 4
     for (int ray = 0; ray < kRays; ++ray) {
       gains_re_[ray] = splat(waveform.ray_gains[ray].re);

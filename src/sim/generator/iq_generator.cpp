@@ -36,7 +36,8 @@ IqGenerator::IqGenerator(const world::World& world, DeviceId device, double alia
     : IqGenerator(std::make_unique<WorldChannel>(world, device), world.key("thermal noise").with(device),
                   alias_share, search_reach_hz(world.scenario())) {}
 
-IqGenerator::IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, double alias_share, double reach_hz)
+IqGenerator::IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, double alias_share,
+                         double reach_hz)
     : channel_(std::move(channel)),
       noise_(noise),
       samples_per_frame_(samples_per_ms(channel_->sample_rate_hz())),

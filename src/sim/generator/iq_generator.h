@@ -23,7 +23,7 @@ class IqGenerator {
   IqGenerator(const world::World& world, DeviceId device, double alias_share = kAliasShare);
   // A receiver will look for a signal at most `reach_hz` from its true Doppler shift.
   IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, double alias_share = kAliasShare,
- double reach_hz = 0);
+              double reach_hz = 0);
 
   int samples_per_frame() const { return samples_per_frame_; }
 
@@ -41,7 +41,7 @@ class IqGenerator {
   std::unique_ptr<Slot> slot_;  // stays in place for the mixer when this moves
   Mixer mixer_;
   std::unique_ptr<SparseMixer> sparse_;  // null if a receiver could find its aliases
-  bool is_sparse_ = false;  // in this slot
+  bool is_sparse_ = false;               // in this slot
   std::int64_t burst_index_ = -1;
 };
 

@@ -1,5 +1,7 @@
 #include "generator/mix_kernels.h"
 
+#include <algorithm>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "generator/mix_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -13,7 +15,8 @@ HWY_INLINE void add_to(std::int16_t* at, Vector value) {
   hn::Store(hn::SaturatedAdd(hn::Load(Tag(), at), value), Tag(), at);
 }
 
-void add_waveform(const Waveform& waveform, const FixedCarrier& tone, const Waveform& next, std::span<Chunk> chunks) {
+void add_waveform(const Waveform& waveform, const FixedCarrier& tone, const Waveform& next,
+                  std::span<Chunk> chunks) {
   const RaySum rays(waveform, next);
   const Pair step = splat(tone.step);
   const Vector first_edge = splat(waveform.edges[0]);
@@ -23,8 +26,7 @@ void add_waveform(const Waveform& waveform, const FixedCarrier& tone, const Wave
   const Vector third_gain = splat(waveform.gains[2]);
 
   for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
-    Pair carrier{hn::Load(Tag(), &tone.first.i[lane]),
-                 hn::Load(Tag(), &tone.first.q[lane])};
+    Pair carrier{hn::Load(Tag(), &tone.first.i[lane]), hn::Load(Tag(), &tone.first.q[lane])};
     Vector index = hn::Iota(Tag(), lane);
     std::size_t at = lane;
     for (Chunk& chunk : chunks) {
@@ -79,6 +81,19 @@ void quantise(std::span<const Chunk> chunks, hal::Sample* out) {
   }
 }
 
+void copy_past_cache(const std::uint8_t* from, std::size_t bytes, std::uint8_t* to) {
+  const hn::ScalableTag<std::uint32_t> d;
+  constexpr std::size_t kLine = 64;
+  const std::size_t first = std::min(bytes, (kLine - reinterpret_cast<std::uintptr_t>(to) % kLine) % kLine);
+  const std::size_t end = first + (bytes - first) / kLine * kLine;
+  std::copy_n(from, first, to);
+  for (std::size_t at = first; at < end; at += hn::Lanes(d) * sizeof(std::uint32_t))
+    hn::Stream(hn::LoadU(d, reinterpret_cast<const std::uint32_t*>(from + at)), d,
+               reinterpret_cast<std::uint32_t*>(to + at));
+  std::copy_n(from + end, bytes - end, to + end);
+  hwy::FlushStream();
+}
+
 }  // namespace canopy::generator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -88,8 +103,10 @@ namespace canopy::generator {
 HWY_EXPORT(add_waveform);
 HWY_EXPORT(set_noise);
 HWY_EXPORT(quantise);
+HWY_EXPORT(copy_past_cache);
 
-void add_waveform(const Waveform& waveform, const FixedCarrier& carrier, const Waveform& next, std::span<Chunk> chunks) {
+void add_waveform(const Waveform& waveform, const FixedCarrier& carrier, const Waveform& next,
+                  std::span<Chunk> chunks) {
   HWY_DYNAMIC_DISPATCH(add_waveform)(waveform, carrier, next, chunks);
 }
 
@@ -99,6 +116,12 @@ void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks) {
 
 void quantise(std::span<const Chunk> chunks, hal::Sample* out) {
   HWY_DYNAMIC_DISPATCH(quantise)(chunks, out);
+}
+
+void copy_past_cache(std::span<const hal::Sample> samples, hal::Sample* out) {
+  HWY_DYNAMIC_DISPATCH(copy_past_cache)
+  (reinterpret_cast<const std::uint8_t*>(samples.data()), samples.size_bytes(),
+   reinterpret_cast<std::uint8_t*>(out));
 }
 
 }  // namespace canopy::generator

@@ -16,7 +16,8 @@ inline constexpr int kChunkSamples = 32;
 // The analogue signal is held in this fraction of a step of the quantiser.
 inline constexpr int kFineBits = 7;
 
-// The amplitude that gain control turns into 1 in a Chunk, if all the power is this many times the thermal noise.
+// The amplitude that gain control turns into 1 in a Chunk, if all the power is this many times the thermal
+// noise.
 inline double unit_amplitude(double power, int sample_rate_hz) {
   return std::sqrt(power * sample_rate_hz / 2) / (hal::kSampleRms * (1 << kFineBits));
 }
@@ -34,7 +35,8 @@ struct Fixed {
 };
 
 inline Fixed to_fixed(std::complex<float> value) {
-  return {static_cast<std::int16_t>(std::lrint(value.real())), static_cast<std::int16_t>(std::lrint(value.imag()))};
+  return {static_cast<std::int16_t>(std::lrint(value.real())),
+          static_cast<std::int16_t>(std::lrint(value.imag()))};
 }
 
 // Rounding in the carrier's recurrence stays under 0.2% for this many chunks.
@@ -59,7 +61,8 @@ struct Waveform {
 
 // For at most kMaxChunksInRun chunks. Meanwhile it fetches the codes of `next`, which are too short a stretch
 // for the processor to foresee.
-void add_waveform(const Waveform& waveform, const FixedCarrier& carrier, const Waveform& next, std::span<Chunk> chunks);
+void add_waveform(const Waveform& waveform, const FixedCarrier& carrier, const Waveform& next,
+                  std::span<Chunk> chunks);
 
 // Sets each value to +-magnitude * gain / 32768. `signs` has a bit for each value, and `magnitudes` a value.
 struct NoiseDraw {
@@ -72,5 +75,9 @@ void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks);
 
 // Rounds and clips to 8 bits.
 void quantise(std::span<const Chunk> chunks, hal::Sample* out);
+
+// Copies samples that are not read soon. Where the processor can, it neither fetches nor keeps their new
+// place.
+void copy_past_cache(std::span<const hal::Sample> samples, hal::Sample* out);
 
 }  // namespace canopy::generator

@@ -9,7 +9,9 @@
 namespace canopy::generator {
 
 Mixer::Mixer(const Channel& channel, double alias_share)
-    : rate_hz_(channel.sample_rate_hz()), combs_(rate_hz_ / 1000), sources_(channel, combs_.count(), alias_share) {}
+    : rate_hz_(channel.sample_rate_hz()),
+      combs_(rate_hz_ / 1000),
+      sources_(channel, combs_.count(), alias_share) {}
 
 void Mixer::enter_slot(const Slot& slot) {
   slot_ = &slot;
@@ -19,7 +21,8 @@ void Mixer::enter_slot(const Slot& slot) {
   sources_.weigh(slot);
   sources_.enter_slot(slot, unit_);
   carriers_.resize(slot.arrivals.size());
-  for (std::size_t k = 0; k < carriers_.size(); ++k) carriers_[k] = fixed_carrier(sources_.comb_cycles(slot.arrivals[k]));
+  for (std::size_t k = 0; k < carriers_.size(); ++k)
+    carriers_[k] = fixed_carrier(sources_.comb_cycles(slot.arrivals[k]));
 }
 
 // Each source takes neighbouring combs from a random one on. A counting sort puts them with their runs.
@@ -60,7 +63,8 @@ void Mixer::enter_burst(std::int64_t index, world::Key key) {
     const std::span<Chunk> chunks(room.data(), run.chunks);
     set_thermal_noise(key.with(run.first), sigma, chunks);
     for (std::size_t w = draws.firsts[k]; w < draws.firsts[k + 1]; ++w)
-      add_waveform(draws.waveforms[w], carriers_[draws.waveforms[w].carrier], draws.waveforms[std::min(w + 1, draws.waveforms.size() - 1)], chunks);
+      add_waveform(draws.waveforms[w], carriers_[draws.waveforms[w].carrier],
+                   draws.waveforms[std::min(w + 1, draws.waveforms.size() - 1)], chunks);
     // Jammers come in last, so that a strong one cannot push the satellites below a Chunk's resolution.
     if (!slot_->jammers.empty()) {
       add_jammers(slot_->jammers, start_s + static_cast<double>(run.first) / rate_hz_,

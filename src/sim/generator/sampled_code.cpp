@@ -65,7 +65,8 @@ const SampledCode& SampledCode::of(const gnss::Code& code, gnss::Modulation modu
                        std::get<1>(any->first) == modulation && std::get<2>(any->first) == samples_per_ms;
   std::get<3>(key) = stride;
   return (has_any ? tables.try_emplace(key, any->second, stride)
-                  : tables.try_emplace(key, code, modulation, samples_per_ms, stride)).first->second;
+                  : tables.try_emplace(key, code, modulation, samples_per_ms, stride))
+      .first->second;
 }
 
 void SampledCode::invert(int stride) {
@@ -80,7 +81,8 @@ SampledCode::SampledCode(const SampledCode& other, int stride) : SampledCode(oth
   invert(stride);
   for (int k = 0; k < row_size(); ++k) {
     const auto first = static_cast<std::uint32_t>(std::int64_t{k} * stride % period_ * phases_);
-    for (int phase = 0; phase < phases_; ++phase) values_[phase * row_size() + k] = *other.from(first + phase);
+    for (int phase = 0; phase < phases_; ++phase)
+      values_[phase * row_size() + k] = *other.from(first + phase);
   }
 }
 

@@ -33,7 +33,10 @@ int whole_gain(double gain) { return round_up(std::clamp(gain, 1.0, 32767.0)); }
 }  // namespace
 
 Sources::Sources(const Channel& channel, int stride, double alias_share)
-    : stride_(stride), per_stride_(1.0F / static_cast<float>(stride)), sample_s_(1.0 / channel.sample_rate_hz()), alias_share_(alias_share) {
+    : stride_(stride),
+      per_stride_(1.0F / static_cast<float>(stride)),
+      sample_s_(1.0 / channel.sample_rate_hz()),
+      alias_share_(alias_share) {
   std::size_t arrival = 0;
   for (const gnss::SatelliteId id : channel.satellites()) {
     const gnss::Signal& signal = gnss::signal_of(id);
@@ -43,7 +46,8 @@ Sources::Sources(const Channel& channel, int stride, double alias_share)
       sources_.push_back({arrival, &code, std::move(secondary), std::sqrt(share), cycles});
     };
     add(gnss::Component::kData, {}, signal.data_share, kDataCycles[index_of(id.system)]);
-    if (signal.has_pilot()) add(gnss::Component::kPilot, channel.codes().secondary(id), signal.pilot_share, 0);
+    if (signal.has_pilot())
+      add(gnss::Component::kPilot, channel.codes().secondary(id), signal.pilot_share, 0);
     ++arrival;
   }
 }
@@ -51,7 +55,8 @@ Sources::Sources(const Channel& channel, int stride, double alias_share)
 void Sources::weigh(const Slot& slot) {
   alias_power_ = 0;
   for (Source& source : sources_) {
-    const double power = slot.arrivals.at(source.arrival).power_hz * square(source.share) * source.code->power() * sample_s_;
+    const double power =
+        slot.arrivals.at(source.arrival).power_hz * square(source.share) * source.code->power() * sample_s_;
     source.combs = power > 0 ? round_up(stride_ * (power / (power + alias_share_))) : 0;
     if (source.combs > 0) alias_power_ += (static_cast<double>(stride_) / source.combs - 1) * power;
   }
@@ -64,7 +69,8 @@ double Sources::scale_of(const Source& source, double unit) const {
 int Sources::largest_gain(const Slot& slot, double unit) const {
   double largest = 0;
   for (const Source& source : sources_) {
-    if (source.combs > 0) largest = std::max(largest, needed_gain(slot.arrivals[source.arrival], scale_of(source, unit)));
+    if (source.combs > 0)
+      largest = std::max(largest, needed_gain(slot.arrivals[source.arrival], scale_of(source, unit)));
   }
   return whole_gain(largest);
 }
@@ -91,22 +97,25 @@ void Sources::enter_slot(const Arrival& arrival, double unit, int least_gain, So
     const Wave& wave = arrival.rays[k].carrier;
     auto steps = static_cast<std::int64_t>((first_chips - arrival.rays[k].delay_chips) * chip_steps);
     if (steps < 0) steps %= period;
-    source.paths[k] = {.steps = steps + 2 * period,
-                       .phase = to_phase(wave.cycles + source.cycles + (wave.frequency_hz - direct_hz) * (kBurstS / 2)),
-                       .burst_turn = to_phase(wave.frequency_hz * kBurstS),
-                       .amplitude = static_cast<float>(wave.amplitude * ray_scale)};
+    source.paths[k] = {
+        .steps = steps + 2 * period,
+        .phase = to_phase(wave.cycles + source.cycles + (wave.frequency_hz - direct_hz) * (kBurstS / 2)),
+        .burst_turn = to_phase(wave.frequency_hz * kBurstS),
+        .amplitude = static_cast<float>(wave.amplitude * ray_scale)};
   }
   source.burst_steps = static_cast<std::int64_t>(arrival.chip_rate_hz * kBurstS * chip_steps);
   source.sample_turn = to_phase(direct_hz * sample_s_);
 
   // Echoes are too little late to move a symbol's edge, but a reflection may not be.
   const double per_chip = 1.0 / chips_per_symbol(arrival.id.system);
-  source.symbols = static_cast<float>(1 + first_chips * per_chip - std::min(arrival.rays[0].delay_chips * per_chip, 0.5));
+  source.symbols =
+      static_cast<float>(1 + first_chips * per_chip - std::min(arrival.rays[0].delay_chips * per_chip, 0.5));
   source.burst_symbols = static_cast<float>(arrival.chip_rate_hz * kBurstS * per_chip);
   source.symbol_strides = static_cast<float>(1 / (per_chip * gnss::kChipRateHz * sample_s_ * stride_));
   const int size = source.secondary.size();
   if (size == 0) {
-    for (int k = 0; k < kSymbolsPerSlot; ++k) source.gains[k] = static_cast<std::int16_t>(gain * arrival.data[k]);
+    for (int k = 0; k < kSymbolsPerSlot; ++k)
+      source.gains[k] = static_cast<std::int16_t>(gain * arrival.data[k]);
     return;
   }
   auto chip = static_cast<int>((arrival.symbol + size - 1) % size);
@@ -125,8 +134,8 @@ void Sources::enter_burst(std::int64_t index) {
 void Sources::draw(std::size_t which, int first, Waveform& waveform) const {
   const Source& source = sources_[which];
   waveform.carrier = source.arrival;
-  const std::int64_t steps =
-      burst_ * source.burst_steps + dither_ + first * source.code->steps_per_sample() * (std::int64_t{1} << kFractionBits);
+  const std::int64_t steps = burst_ * source.burst_steps + dither_ +
+                             first * source.code->steps_per_sample() * (std::int64_t{1} << kFractionBits);
   const std::uint32_t turn = static_cast<std::uint32_t>(first) * source.sample_turn;
   for (int k = 0; k < kRays; ++k) {
     const Path& path = source.paths[k];
@@ -139,7 +148,8 @@ void Sources::draw(std::size_t which, int first, Waveform& waveform) const {
   std::copy_n(&source.gains[symbol], waveform.gains.size(), waveform.gains.begin());
   const float first_strides = static_cast<float>(first) * per_stride_;
   for (int k = 0; k < std::ssize(waveform.edges); ++k) {
-    const float strides = (static_cast<float>(symbol + k + 1) - symbols) * source.symbol_strides - first_strides;
+    const float strides =
+        (static_cast<float>(symbol + k + 1) - symbols) * source.symbol_strides - first_strides;
     waveform.edges[k] = static_cast<std::int16_t>(std::clamp(strides + 1, 0.0F, 32767.0F));
   }
 }

@@ -1,8 +1,8 @@
 // The satellites' codes as waveforms on combs, which are every so many samples of a burst.
 //
-// A strong signal is drawn on all of a burst's combs. A weak one is drawn on a few, at an amplitude that makes
-// up for the rest. Every correlation then has the right mean, and what the gaps add are aliases, spread over
-// the band, which stand in for a small share of the thermal noise.
+// A strong signal is drawn on all of a burst's combs. A weak one is drawn on a few, at an amplitude that
+// makes up for the rest. Every correlation then has the right mean, and what the gaps add are aliases, spread
+// over the band, which stand in for a small share of the thermal noise.
 #pragma once
 
 #include "generator/combs.h"
@@ -13,12 +13,14 @@ namespace canopy::generator {
 // A source is the data channel or the pilot of one satellite.
 class Sources {
  public:
-  // A comb is every `stride`th sample. The aliases of one code have at most `alias_share` of the thermal noise's
-  // power, and zero draws every sample.
+  // A comb is every `stride`th sample. The aliases of one code have at most `alias_share` of the thermal
+  // noise's power, and zero draws every sample.
   Sources(const Channel& channel, int stride, double alias_share);
 
   // In cycles from one sample of a comb to the next.
-  double comb_cycles(const Arrival& arrival) const { return arrival.rays[0].carrier.frequency_hz * sample_s_ * stride_; }
+  double comb_cycles(const Arrival& arrival) const {
+    return arrival.rays[0].carrier.frequency_hz * sample_s_ * stride_;
+  }
   std::size_t size() const { return sources_.size(); }
 
   // Settles how many combs each source needs in this slot.
@@ -27,8 +29,8 @@ class Sources {
   // The power of all the aliases, over that of the thermal noise.
   double alias_power() const { return alias_power_; }
 
-  // For the slot that was weighed. A value of 1 will stand for an amplitude of `unit`. No waveform's gain is under
-  // `least_gain`, so with largest_gain() they all have the same.
+  // For the slot that was weighed. A value of 1 will stand for an amplitude of `unit`. No waveform's gain is
+  // under `least_gain`, so with largest_gain() they all have the same.
   void enter_slot(const Slot& slot, double unit, int least_gain = 1);
   int largest_gain(const Slot& slot, double unit) const;
   // The index counts from the oscillator's start.
@@ -51,7 +53,7 @@ class Sources {
     std::size_t arrival = 0;
     const SampledCode* code = nullptr;
     gnss::Code secondary{};  // empty for a data channel
-    double share = 0;  // of the amplitude
+    double share = 0;        // of the amplitude
     double cycles = 0;       // of the channel's phase
     // For the slot.
     int combs = 0;

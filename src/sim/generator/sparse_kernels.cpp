@@ -50,7 +50,9 @@ void add_waveforms(std::span<const Waveform> waveforms, std::span<const Comb> ca
     const Waveform& next = waveforms[std::min(w + kFetchedAhead, waveforms.size() - 1)];
     const RaySum rays(waveform, next);
     for (const std::int8_t* const code : next.codes) hwy::Prefetch(code + kCombRows - 1);
-    const auto edge = [&](int k) { return waveform.gains[k] != waveform.gains[k + 1] ? waveform.edges[k] : kCombRows; };
+    const auto edge = [&](int k) {
+      return waveform.gains[k] != waveform.gains[k + 1] ? waveform.edges[k] : kCombRows;
+    };
     const std::int16_t* const first_flips = flips_at(edge(0), waveform.gains[0] < 0);
     const std::int16_t* const second_flips = flips_at(edge(1), false);
     const Comb& carrier = carriers[waveform.carrier];
@@ -61,10 +63,12 @@ void add_waveforms(std::span<const Waveform> waveforms, std::span<const Comb> ca
         const int row = line + k;
         const int chunk = line / kChunkSamples + k / kChunkSamples;
         const int lane = k % kChunkSamples;
-        const Vector sign = hn::Xor(hn::LoadU(Tag(), first_flips + row), hn::LoadU(Tag(), second_flips + row));
+        const Vector sign =
+            hn::Xor(hn::LoadU(Tag(), first_flips + row), hn::LoadU(Tag(), second_flips + row));
         const Pair code = rays.at(row, k == 0);
-        const Pair wave = times({hn::Xor(code.re, sign), hn::Xor(code.im, sign)},
-                                {hn::Load(Tag(), &carrier[chunk].i[lane]), hn::Load(Tag(), &carrier[chunk].q[lane])});
+        const Pair wave =
+            times({hn::Xor(code.re, sign), hn::Xor(code.im, sign)},
+                  {hn::Load(Tag(), &carrier[chunk].i[lane]), hn::Load(Tag(), &carrier[chunk].q[lane])});
         hn::Store(hn::Add(hn::Load(Tag(), &sum[chunk].i[lane]), wave.re), Tag(), &sum[chunk].i[lane]);
         hn::Store(hn::Add(hn::Load(Tag(), &sum[chunk].q[lane]), wave.im), Tag(), &sum[chunk].q[lane]);
       }
@@ -112,7 +116,8 @@ void take_rows(const std::uint16_t* random, CombSums& sums, CombRows& rows) {
         transpose(square);
 #pragma GCC unroll 8
         for (int k = 0; k < kSide; ++k)
-          hn::Store(square[k], d, reinterpret_cast<std::uint16_t*>(&rows.samples[half][k][chunk * kChunkSamples + lane]));
+          hn::Store(square[k], d,
+                    reinterpret_cast<std::uint16_t*>(&rows.samples[half][k][chunk * kChunkSamples + lane]));
       }
     }
   }
@@ -142,7 +147,8 @@ void add_rows(const CombRows& rows, int first, int stride, std::span<hal::Sample
 }
 
 // Byte n of a run takes bit n / 64 of byte n % 64 of the run's signs.
-void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, std::int8_t* out, std::size_t bytes) {
+void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, std::int8_t* out,
+                    std::size_t bytes) {
   const Bytes d;
   constexpr std::size_t kPlane = kSignedBytes / 8;
   const auto set_run = [&](std::size_t from, std::int8_t* to) HWY_ATTR {
@@ -150,7 +156,8 @@ void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, s
       const auto bits = hn::LoadU(d, reinterpret_cast<const std::int8_t*>(signs) + from / 8 + lane);
 #pragma GCC unroll 8
       for (int bit = 0; bit < 8; ++bit) {
-        const auto negative = hn::VecFromMask(d, hn::TestBit(bits, hn::Set(d, static_cast<std::int8_t>(1 << bit))));
+        const auto negative =
+            hn::VecFromMask(d, hn::TestBit(bits, hn::Set(d, static_cast<std::int8_t>(1 << bit))));
         const auto size = hn::LoadU(d, magnitudes + from + bit * kPlane + lane);
         hn::StoreU(hn::Sub(hn::Xor(size, negative), negative), d, to + bit * kPlane + lane);
       }
@@ -211,7 +218,8 @@ void add_rows(const CombRows& rows, int first, int stride, std::span<hal::Sample
 }
 
 void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, std::span<hal::Sample> out) {
-  HWY_DYNAMIC_DISPATCH(set_byte_noise)(magnitudes, signs, reinterpret_cast<std::int8_t*>(out.data()), out.size_bytes());
+  HWY_DYNAMIC_DISPATCH(set_byte_noise)
+  (magnitudes, signs, reinterpret_cast<std::int8_t*>(out.data()), out.size_bytes());
 }
 
 }  // namespace canopy::generator

@@ -14,8 +14,8 @@ inline constexpr int kCombRows = 256;
 using Comb = std::array<Chunk, kCombRows / kChunkSamples>;
 using CombSums = std::array<Comb, kSparseCombs>;
 
-// A source's combs lie four samples apart. On neighbouring ones its aliases would crowd into its own band, and
-// do more harm than the white noise that they stand in for.
+// A source's combs lie four samples apart. On neighbouring ones its aliases would crowd into its own band,
+// and do more harm than the white noise that they stand in for.
 constexpr int comb_of(std::size_t waveform) {
   constexpr std::size_t kApart = 4;
   return static_cast<int>(waveform % kApart * kApart + waveform / kApart % kApart);
@@ -31,7 +31,9 @@ void add_waveforms(std::span<const Waveform> waveforms, std::span<const Comb> ca
 struct CombRows {
   static constexpr int kSide = 8;
 
-  const hal::Sample* half(int row, int which) const { return &samples[which][row % kSide][row - row % kSide]; }
+  const hal::Sample* half(int row, int which) const {
+    return &samples[which][row % kSide][row - row % kSide];
+  }
 
   alignas(64) hal::Sample samples[kSparseCombs / kSide][kSide][kCombRows];
 };

@@ -36,8 +36,8 @@ bool SparseMixer::enter_slot(const Slot& slot) {
   for (std::size_t source = 0; source < sources_.size(); ++source) {
     if (sources_.combs(source) > kSparseCombs) return false;
   }
-  // The bytes of thermal noise have one level, so the signals are raised where Mixer would lower the noise. The
-  // samples then come out up to 3% louder than gain control aims at.
+  // The bytes of thermal noise have one level, so the signals are raised where Mixer would lower the noise.
+  // The samples then come out up to 3% louder than gain control aims at.
   const double unit = unit_amplitude(1 - sources_.alias_power(), rate_hz_);
   // A weak signal is about as loud on its combs as a stronger one, which has more. So one gain suits all.
   const int gain = sources_.largest_gain(slot, unit);
@@ -45,7 +45,8 @@ bool SparseMixer::enter_slot(const Slot& slot) {
   carriers_.resize(slot.arrivals.size());
   for (std::size_t k = 0; k < carriers_.size(); ++k) {
     if (slot.arrivals[k].power_hz > 0)
-      fill_tone(sources_.comb_cycles(slot.arrivals[k]), kCarrierLevel * static_cast<float>(gain), carriers_[k]);
+      fill_tone(sources_.comb_cycles(slot.arrivals[k]), kCarrierLevel * static_cast<float>(gain),
+                carriers_[k]);
   }
   return true;
 }

@@ -12,6 +12,7 @@ namespace {
 
 using Value = std::complex<double>;
 constexpr int kRateHz = 2'048'000;
+constexpr int kWideHz = 4'096'000;
 
 Value turn(double cycles) { return std::polar(1.0, 2 * kPi * cycles); }
 
@@ -139,12 +140,11 @@ TEST(Iq, FollowsThePlainWaveform) {
   }
 }
 
-// A run has the same thermal noise as one without a signal, to scale. So what is left of one generator's signal
-// after the other's is aliases.
+// A run has the same thermal noise as one without a signal, to scale. So what is left of one generator's
+// signal after the other's is aliases.
 TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
   constexpr int kFrames = 200;
   constexpr int kSummed = 100;
-  constexpr int kWideHz = 4'096'000;
   for (const gnss::System system : gnss::kSystems) {
     const auto samples_of = [&](double cn0_dbhz, double alias_share) {
       return generate(
@@ -152,8 +152,8 @@ TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
           kFrames);
     };
     const std::vector<Value> signal = samples_of(115, 0);
-    // By 25 microseconds, the product with the signal, less the thermal noise. Each sum has a triangular window,
-    // as a square one would fold the aliases from 46 kHz into the 10 that are looked at.
+    // By 25 microseconds, the product with the signal, less the thermal noise. Each sum has a triangular
+    // window, as a square one would fold the aliases from 46 kHz into the 10 that are looked at.
     const auto products = [&](double alias_share) {
       const std::vector<Value> samples = samples_of(22, alias_share);
       const std::vector<Value> noise = samples_of(-100, alias_share);
@@ -240,8 +240,7 @@ TEST(Iq, CarrierToNoiseRatioIsCalibrated) {
   }
 }
 
-TEST(Iq, NoiseIsWhiteAndNormal) {
-  const std::vector<Value> samples = generate(steady_generator({}, kRateHz), 0, 500);
+void expect_white_and_normal(const std::vector<Value>& samples) {
   Moments parts;
   for (const Value& sample : samples) {
     parts.add(sample.real() / hal::kSampleRms);
@@ -250,7 +249,7 @@ TEST(Iq, NoiseIsWhiteAndNormal) {
   EXPECT_NEAR(parts.mean(), 0, 0.003);
   EXPECT_NEAR(parts.variance(), 1, 0.005);
   EXPECT_NEAR(parts.raw(4), 3, 0.03);
-  for (const std::size_t lag : {0, 1, 2, 4, 23, 32, 64, 256, 2048, 10240}) {
+  for (const std::size_t lag : {0, 1, 2, 4, 23, 32, 41, 64, 256, 1024, 2048, 10240}) {
     Value plain;
     Value conjugate;
     for (std::size_t k = lag; k < samples.size(); ++k) {
@@ -261,6 +260,11 @@ TEST(Iq, NoiseIsWhiteAndNormal) {
     EXPECT_LT(std::abs(plain), 4 * sigma) << lag;
     EXPECT_TRUE(lag == 0 || std::abs(conjugate) < 4 * sigma) << lag;
   }
+}
+
+TEST(Iq, NoiseIsWhiteAndNormal) {
+  for (const double alias_share : {0.0, kAliasShare})
+    expect_white_and_normal(generate(steady_generator({}, kRateHz, alias_share), 0, 500));
 }
 
 TEST(Iq, GainControlHoldsAJammerAtItsRatioToTheNoise) {
@@ -277,15 +281,101 @@ TEST(Iq, GainControlHoldsAJammerAtItsRatioToTheNoise) {
 }
 
 TEST(Iq, EveryInstructionSetGivesTheSameSamples) {
-  const Slot slot{.arrivals = {clean_arrival(gps(3), 20, 5, 100),
-                               with_echoes({gnss::System::kGalileo, 2}, 60),
-                               clean_arrival({gnss::System::kGalileo, 3}, 20, 5, 100)}};
-  const std::vector<Value> best = generate(steady_generator(slot, 2'600'000), 0, 25);
+  // The first is for Mixer, and the others for SparseMixer, with and without a part of a vector at a frame's
+  // end.
+  for (const auto& [cn0_dbhz, rate_hz] : {std::pair(60, 2'600'000), {27, kWideHz}, {27, 4'092'000}}) {
+    const Slot slot{.arrivals = {clean_arrival(gps(3), 20, 5, 100),
+                                 with_echoes({gnss::System::kGalileo, 2}, cn0_dbhz),
+                                 clean_arrival({gnss::System::kGalileo, 3}, 20, 5, 100)}};
+    const std::vector<Value> best = generate(steady_generator(slot, rate_hz), 0, 25);
+    for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      EXPECT_TRUE(generate(steady_generator(slot, rate_hz), 0, 25) == best) << hwy::TargetName(target);
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+TEST(Iq, SamplesAreCopiedToAnyPlaceOnEveryInstructionSet) {
+  std::vector<hal::Sample> from(200);
+  for (int k = 0; k < std::ssize(from); ++k) from[k] = {1, static_cast<std::int8_t>(k)};
   for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    EXPECT_TRUE(generate(steady_generator(slot, 2'600'000), 0, 25) == best) << hwy::TargetName(target);
+    for (int at = 0; at < 40; ++at) {
+      const int count = 5 * at;
+      std::vector<hal::Sample> to(300);
+      copy_past_cache(std::span(from).first(count), &to[at]);
+      for (int k = 0; k < std::ssize(to); ++k) {
+        const hal::Sample wanted = k >= at && k < at + count ? from[k - at] : hal::Sample();
+        ASSERT_TRUE(to[k].i == wanted.i && to[k].q == wanted.q) << at << " " << k;
+      }
+    }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+// The samples of a weak signal less those without it, which have the same thermal noise. It is the slot's
+// last.
+std::vector<Value> sparse_signal(const Slot& slot, int rate_hz, int frames, double reach_hz = 0) {
+  const auto samples_of = [&](const Slot& of) {
+    return generate({std::make_unique<SteadyChannel>(of, rate_hz), world::Key(7), kAliasShare, reach_hz}, 0,
+                    frames);
+  };
+  std::vector<Value> signal = samples_of(slot);
+  const std::vector<Value> noise = samples_of({.arrivals = {slot.arrivals.begin(), slot.arrivals.end() - 1}});
+  for (std::size_t k = 0; k < signal.size(); ++k) signal[k] -= noise[k];
+  return signal;
+}
+
+// Both have a code's symbols, rays and carrier, and the plain generator's are held to the plain waveform
+// above.
+TEST(Sparse, KeepsEverySignalsAmplitudeAndPhase) {
+  constexpr int kFrames = 120;
+  for (const int rate_hz : {kRateHz, 4'092'000, kWideHz}) {
+    for (const gnss::System system : gnss::kSystems) {
+      const Slot loud{.arrivals = {with_echoes({system, 20}, 115)}};
+      const std::vector<Value> plain = generate(steady_generator(loud, rate_hz, 0), 0, kFrames);
+      for (const double cn0_dbhz : {8.0, 20.0, 28.0}) {
+        // The other satellite sets the gain that all share.
+        const Slot slot{.arrivals = {clean_arrival(gps(3), 17, 5, 100), with_echoes({system, 20}, cn0_dbhz)}};
+        const Value gain = split(sparse_signal(slot, rate_hz, kFrames), plain).gain;
+        const double wanted = std::sqrt(slot.arrivals[1].power_hz / rate_hz);
+        SCOPED_TRACE(to_string(loud.arrivals[0].id) + " at " + std::to_string(rate_hz) + ", " +
+                     std::to_string(cn0_dbhz));
+        EXPECT_LT(std::abs(gain / wanted - 1.0), cn0_dbhz < 10 ? 0.05 : 0.025);
+      }
+    }
+  }
+}
+
+TEST(Sparse, ServesOnlyWeakSignalsAndNarrowSearches) {
+  // Mixer's noise falls by the aliases' power, which changes some samples on every comb.
+  const auto touched = [](const Slot& slot, double reach_hz) {
+    std::set<std::size_t> combs;
+    const std::vector<Value> signal = sparse_signal(slot, kWideHz, kBurstFrames, reach_hz);
+    for (std::size_t k = 0; k < signal.size(); ++k) {
+      if (signal[k] != 0.0) combs.insert(k % SparseMixer::stride_for(kWideHz / 1000).value_or(1));
+    }
+    return std::ssize(combs);
+  };
+  const Slot weak{.arrivals = {clean_arrival(gps(3), 28, 5, 100)}};
+  EXPECT_LE(touched(weak, SparseMixer::kClearHz), kSparseCombs);
+  EXPECT_GT(touched(weak, SparseMixer::kClearHz + 1), kSparseCombs);
+  EXPECT_GT(touched({.arrivals = {clean_arrival(gps(3), 31, 5, 100)}}, 0), kSparseCombs);
+  EXPECT_GT(touched({.arrivals = weak.arrivals, .jammers = {{100, 0, 1e5}}}, 0), kSparseCombs);
+}
+
+TEST(Sparse, AScenarioWithAWideSearchKeepsTheGeneralMixer) {
+  const auto is_general = [](const std::string& limits) {
+    const world::World world(venue(1, "", kAllSystems + limits));
+    const std::int64_t first = slot_at(world.device(1), 9) * kMsPerSlot;
+    IqGenerator general(std::make_unique<WorldChannel>(world, 1),
+                        world.key("thermal noise").with(DeviceId{1}), kAliasShare, 1e6);
+    return generate(IqGenerator(world, 1), first, 1) == generate(std::move(general), first, 1);
+  };
+  EXPECT_FALSE(is_general("\nassist.frequency_ppm = 2\nclock.carrier_offset_hz = [-1200, 1200]"));
+  EXPECT_TRUE(is_general("\nassist.frequency_ppm = 3"));
+  EXPECT_TRUE(is_general("\nclock.carrier_offset_hz = [-5000, 0]"));
 }
 
 TEST(Iq, FramesDoNotDependOnWhatWasMadeBefore) {

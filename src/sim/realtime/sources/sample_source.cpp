@@ -88,10 +88,15 @@ class SampleSource final : public SignalSource {
     const auto dead_at = [&](double time_s) { return rig.truth.process_conditions(time_s).dead; };
     if (!dead_at(now_s) || !dead_at(now_s + kAheadFrames * 1e-3 + kTopUpS)) {
       const std::int64_t first = std::max(stream.next_frame, oldest);
+      // A frame is made in the cache. Its place in the ring is far away, and fetching that costs more than a
+      // copy.
+      thread_local std::vector<hal::Sample> samples;
+      samples.resize(stream.generator.samples_per_frame());
       for (std::int64_t frame = first; frame < end; ++frame) {
         if (plan.around(frame) != nullptr) {
           rig.feeder.sleep_through(frame);
-        } else if (stream.generator.fill(frame, rig.feeder.begin_frame(frame))) {
+        } else if (stream.generator.fill(frame, samples)) {
+          generator::copy_past_cache(samples, rig.feeder.begin_frame(frame).data());
           rig.feeder.commit_frame(frame);
         }
       }
