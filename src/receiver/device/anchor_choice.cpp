@@ -190,8 +190,17 @@ void AnchorChoice::put_first(const Quorum& quorum, std::vector<Candidate>& ancho
   }
 }
 
+// Requests that went unanswered at another place, as in a tunnel, must not keep an anchor resting at this
+// one.
+void AnchorChoice::forget_misses_elsewhere(const Vec3& ecef) {
+  if ((ecef - missed_at_ecef_).norm() < 2 * kLeastReachM) return;
+  missed_at_ecef_ = ecef;
+  for (auto& [id, contact] : contacts_) contact.misses = 0;
+}
+
 // It starts from the nearest, and then adds the exchange that gains most, until the round is good enough.
 std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wish& wish) {
+  forget_misses_elsewhere(wish.clues.likely_ecef);
   const Quorum enough = quorum(listed);
   if (enough.lacking > 0) return search(listed, wish);
   std::vector<Candidate> anchors = candidates(listed, wish);

@@ -41,7 +41,7 @@ class AnchorChoice {
     int asked_s = kLongAgoS;
     int answered_s = kLongAgoS;
     int patience = 0;  // further requests that it gets without an answer
-    int misses = 0;    // requests since the last answer
+    int misses = 0;    // requests since the last answer, at about this place
     double range_m = 0;
   };
   struct Candidate {
@@ -64,10 +64,12 @@ class AnchorChoice {
   double reach_m() const;
   std::vector<Candidate> candidates(const ListedAnchors& listed, const Wish& wish) const;
   std::vector<DeviceId> search(const ListedAnchors& listed, const Wish& wish);
+  void forget_misses_elsewhere(const Vec3& ecef);
   void put_first(const Quorum& quorum, std::vector<Candidate>& anchors) const;
 
   int now_s_ = 0;
   AnchorSearch search_;
+  Vec3 missed_at_ecef_ = Vec3::Zero();  // about where the contacts' misses were counted
   bool searches_far_first_ = true;
   std::map<DeviceId, Contact> contacts_;
 };

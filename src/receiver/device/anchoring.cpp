@@ -20,6 +20,10 @@ constexpr int kWatchEpochs = 3;
 constexpr int kOwnPlaceFixes = 8;
 // A fix says where to find anchors for this long.
 constexpr int kFixLifeEpochs = 5;
+// Within this many epochs after a tunnel, the anchors in reach have been tried and their sessions are open.
+constexpr int kEmergingEpochs = 6;
+// A narrower group can hardly show that it is under no repeater, so only anchors give it a narrow bound.
+constexpr double kTightSpanM = 60;
 // The turns that peers keep. A small group has few pairs to range. A crowd's layout needs more, and so does a
 // search for the signal.
 constexpr int kGroupTurns = 1;
@@ -51,8 +55,10 @@ void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
   if (readings.assistance) {
     assistance_ = *readings.assistance;
     // A crowd's partners come and go, which leaves a place for a try.
-    if (int& places = readings.assistance->ranging_partners; places > 0)
-      places = std::max(places - (is_crowd_ && answering() == 0 ? 0 : choice_.sessions()), 1);
+    if (int& places = readings.assistance->ranging_partners; places > 0) {
+      const int held = is_crowd_ && answering() == 0 ? 0 : choice_.sessions();
+      places = std::max(places - std::max(held, keeps_sessions_free() ? places / 2 : 0), 1);
+    }
   }
   std::erase_if(readings.ranging, [&](const hal::RangingResult& result) {
     failure_value_.note(result);
@@ -66,6 +72,12 @@ void Anchoring::take_from(hal::Readings& readings, LocalNs now) {
     }
     return true;
   });
+}
+
+// A session lapses only after 10 s, so those that anchors will need after a tunnel must be freed in it. A
+// wider group keeps them, since it has more to lose from a loose layout, and can bound itself.
+bool Anchoring::keeps_sessions_free() const {
+  return !listed_.empty() && emerging_epochs_ > 0 && span_m_ < kTightSpanM;
 }
 
 // The last fix, unless it lies far from the discs of all the anchors that answer.
@@ -87,7 +99,8 @@ void Anchoring::begin(Epoch epoch, LocalNs fix_at, const Radio& radio) {
   exposure_.begin(epoch, fix_at);
   choice_.tick();
   const bool had_fix = fix_ecef_ && epochs_since_fix_++ == 0;
-  for (int* left : {&wide_epochs_, &disputed_epochs_}) *left = std::max(*left - 1, 0);
+  for (int* left : {&wide_epochs_, &disputed_epochs_, &emerging_epochs_}) *left = std::max(*left - 1, 0);
+  if (epochs_since_fix_ > kFixLifeEpochs) emerging_epochs_ = kEmergingEpochs;
   round_.clear();
   turns_ = saved_turns_ = 0;
   is_crowd_ = radio.peers >= integrity::kEnvelope.sound_neighbours;
@@ -142,7 +155,8 @@ std::vector<DeviceId> Anchoring::take_round(int most) {
 // A solo device knows of no neighbour, and beacons list none whose datagrams are all lost. So all whom it
 // hears may be a crowd's wrong fifth. Only ten neighbours and a signal of its own make that far-fetched.
 void Anchoring::prepare(const integrity::Witnesses& witnesses, bool has_own_place,
-                        const integrity::FeltRide& felt) {
+                        const integrity::FeltRide& felt, double span_m) {
+  span_m_ = span_m;
   const auto crowd = static_cast<double>(integrity::kEnvelope.sound_neighbours);
   if (has_own_place) own_place_fixes_ = kOwnPlaceFixes;
   may_miss_crowd_ =

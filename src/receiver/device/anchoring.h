@@ -35,8 +35,9 @@ class Anchoring {
   // The anchors to ask now, of which the radio has time for `most`.
   std::vector<DeviceId> take_round(int most);
 
-  // Before the epoch's fix.
-  void prepare(const integrity::Witnesses& witnesses, bool has_own_place, const integrity::FeltRide& felt);
+  // Before the epoch's fix. `span_m` is the width of the layout of the device and its peers.
+  void prepare(const integrity::Witnesses& witnesses, bool has_own_place, const integrity::FeltRide& felt,
+               double span_m);
   // The device takes `fix_at` for the fix's instant, and may be `doubt_s` off.
   AnchorEvidence evidence(LocalNs fix_at, double doubt_s) const;
   // If the epoch has a fix.
@@ -51,6 +52,7 @@ class Anchoring {
  private:
   bool is_disputed() const { return disputed_epochs_ > 0 || exposure_.round(); }
   bool needs_every_round() const { return may_miss_crowd_ || is_disputed(); }
+  bool keeps_sessions_free() const;
   bool save_turns(int round, double share);
   Vec3 likely_ecef() const;
 
@@ -69,6 +71,7 @@ class Anchoring {
   int saved_turns_ = 0;
   double savings_ = 0;
   bool is_crowd_ = false;
+  double span_m_ = 0;
   int epochs_since_round_ = 0;
   std::uint64_t results_ = 0;
   std::uint64_t dropped_results_ = 0;
@@ -76,6 +79,7 @@ class Anchoring {
   AnchorState state_ = AnchorState::kTooFew;  // at the last fix
   std::optional<Vec3> fix_ecef_;
   int epochs_since_fix_ = 0;
+  int emerging_epochs_ = 0;  // counts down from the end of a spell without fixes
   // Each counts down from the last fix that was so.
   int wide_epochs_ = 0;
   int disputed_epochs_ = 0;

@@ -63,6 +63,20 @@ Region region_about(const Reference& reference, const integrity::Place& place) {
   return {reference.offset_to(there), place.level_m, place.vertical_m};
 }
 
+// From the device that is farthest from this one, to the one that is farthest from that.
+double span_of(std::span<const integrity::Observed> devices) {
+  const auto farthest_from = [&](const Vec2& from_m) {
+    Vec2 farthest_m = from_m;
+    for (const integrity::Observed& device : devices) {
+      const Vec2 place_m = device.ranged.layout_m.value_or(Vec2::Zero());
+      if ((place_m - from_m).squaredNorm() > (farthest_m - from_m).squaredNorm()) farthest_m = place_m;
+    }
+    return farthest_m;
+  };
+  const Vec2 end_m = farthest_from(Vec2::Zero());
+  return (farthest_from(end_m) - end_m).norm();
+}
+
 }  // namespace
 
 bool Monitor::is_witness(const Grid& grid) {
@@ -377,6 +391,7 @@ void Monitor::test_for_repeater(const Observation& observation) {
   const std::vector<DeviceId> exposing = is_wide ? witnesses_.present : std::vector<DeviceId>();
   std::vector<integrity::Observed> devices =
       ranged_devices(self_, census_.neighbours(), exposing, observation.neighbourhood);
+  span_m_ = span_of(devices);
   add_signals(devices, grids, observation.reference, observation.sky, observation.places);
   repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.unlisted : 0);
 

@@ -107,6 +107,8 @@ class Monitor {
     return has_nothing_against_own_signal() ||
            (witnesses_.known < 3 && !may_be_repeated() && !hypothesis(own_).is_displaced);
   }
+  // About the longest distance between two of the devices that ranges place.
+  double span_m() const { return span_m_; }
   bool has_own_place() const { return own_.has_value(); }
   double most_confidence(Epoch epoch, int peers) const { return recent_.most_confidence(epoch, peers); }
 
@@ -195,6 +197,7 @@ class Monitor {
   std::optional<Vec2> sighted_m_s_;
   integrity::RepeaterVerdict repeater_;
   std::vector<DeviceId> strong_peers_;
+  double span_m_ = 0;
   std::optional<integrity::Place> in_reach_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };

@@ -132,6 +132,34 @@ TEST(Anchors, ShareTheSessionsOfARadioThatGivesOnlyDistances) {
   EXPECT_THAT(outcome.fixes(24), ::testing::Contains(::testing::Field(&check::Second::peers, 2)));
 }
 
+// The share of the riders' seconds that have a narrow bound, from 3 to 11 s after a tunnel. They have ridden
+// 320 m, to a halt with six anchors.
+double narrow_share_after_a_tunnel(int riders) {
+  const Outcome outcome = run(world::parse_scenario(fmt::format(R"(
+      duration_s = 37
+      link = {{multicast = true, listed = false}}
+      ranging = {{range_m = 80, timestamps = false, partners = 8}}
+      assist = {{position_m = 700, follows = false}}
+      device = {{accelerometer = true}}
+      bulletin = {{reach = 1}}
+      venue = [{{name = "car", devices = {}, cn0_dbhz = [22, 26], north_m = -320, radius_m = 10, floors = 1, churn_per_min = 0}},
+               {{name = "halt", devices = 1, radius_m = 30, floors = 1, churn_per_min = 0, anchors = 6}}]
+      event = [{{kind = "carry", venue = "car", at_s = 6, for_s = 16, speed_m_s = 20, accel_m_s2 = 5, heading_deg = 0}},
+               {{kind = "fade", venue = "car", at_s = 7, for_s = 19, db = 99}},
+               {{kind = "kill", venue = "halt", at_s = 0, for_s = 99}}])",
+                                                                riders)));
+  const auto narrow =
+      std::ranges::count_if(outcome.fixes(29), [](const check::Second& fix) { return fix.bound_h_m <= 75; });
+  return static_cast<double>(narrow) / (8 * riders);
+}
+
+// Their requests to the anchors have gone unanswered throughout the tunnel.
+TEST(Anchors, AreReachedAtOnceByAFewRidersAfterATunnel) { EXPECT_GT(narrow_share_after_a_tunnel(3), 0.8); }
+
+TEST(Anchors, AreReachedAfterATunnelByRidersWhoCouldFillEachOthersSessions) {
+  EXPECT_GT(narrow_share_after_a_tunnel(12), 0.3);
+}
+
 // The train passes the middle of the hall at 20 s, and hears its anchors for 4 s on each side.
 TEST(Anchors, HoldRidersAtTheFastestSpeedWhoseResultsComeLate) {
   const Outcome outcome = run(world::parse_scenario(R"(
@@ -263,6 +291,31 @@ TEST(Anchoring, SilentAnchorsTakeNoSessionOfACrowd) {
     EXPECT_EQ(readings.assistance.value_or(assistance).ranging_partners, 8);
     anchors.begin(epoch, (epoch + 1) * kNsPerSecond, {8, 24});
     EXPECT_EQ(anchors.take_round(8).size(), 1);
+  }
+}
+
+TEST(Anchoring, OnlyATightGroupFreesSessionsInATunnel) {
+  hal::Assistance assistance;
+  assistance.ranging_partners = 8;
+  bulletin::Venues venues(1);
+  for (DeviceId id = 100; id < 104; ++id)
+    venues[0].anchors.anchors.push_back({id, gnss::to_ecef(assistance.position)});
+  for (const double span_m : {30.0, 100.0}) {
+    Anchoring anchors(false);
+    anchors.set_venues(std::make_shared<const bulletin::Venues>(venues));
+    std::vector<int> places;
+    for (Epoch epoch = 0; epoch < 30; ++epoch) {
+      anchors.begin(epoch, (epoch + 1) * kNsPerSecond, {8, 24});
+      anchors.prepare({}, false, {}, span_m);
+      if (epoch < 5 || epoch >= 20) anchors.note({}, {});
+      hal::Readings readings;
+      readings.assistance = assistance;
+      anchors.take_from(readings, epoch * kNsPerSecond);
+      places.push_back(readings.assistance.value_or(assistance).ranging_partners);
+    }
+    EXPECT_EQ(places[4], 8);
+    EXPECT_EQ(places[15], span_m < 60 ? 4 : 8);
+    EXPECT_EQ(places[29], 8);
   }
 }
 
