@@ -40,6 +40,7 @@ class Navigator {
     steering_.append_to(state);
     return state;
   }
+  bool is_state_urgent() const { return monitor_.is_state_urgent(); }
   void restore(ByteView state) { monitor_.restore(steering_.restore(state)); }
   // Whether the open epoch's grid holds enough signal to make this device a witness.
   bool is_witness() const {

@@ -139,6 +139,8 @@ class Monitor {
     recent_.append_to(state);
     return state;
   }
+  // Whether a restart before the next grid's sync would miss some of it.
+  bool is_state_urgent() const { return recent_.is_unforeseen(epoch_); }
   void restore(ByteView state) { own_signal_.restore(recent_.restore(state)); }
 
  private:

@@ -24,6 +24,7 @@ class RecentFixes {
 
   // As in StatedConfidences.
   double most_confidence(Epoch epoch, int peers) const { return confidences_.most(epoch, peers); }
+  bool is_unforeseen(Epoch epoch) const { return confidences_.is_unforeseen(epoch); }
   void append_to(Bytes& state) const { confidences_.append_to(state); }
   ByteView restore(ByteView state) { return confidences_.restore(state); }
 

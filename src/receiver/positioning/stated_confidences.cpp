@@ -17,6 +17,19 @@ void StatedConfidences::add(Epoch epoch, int peers, double confidence) {
   entries_.front() = {epoch, peers, confidence};
 }
 
+// Wide enough that few fixes fall outside it, since each of those costs a sync.
+StatedConfidences::Entry StatedConfidences::foreseen_after(const Entry& last) {
+  constexpr double kLeastShare = 0.85;
+  return {last.epoch + 1, last.peers + last.peers / 2, kLeastShare * last.confidence};
+}
+
+bool StatedConfidences::is_unforeseen(Epoch epoch) const {
+  const Entry& fix = entries_[0];
+  const Entry foreseen = foreseen_after(entries_[1]);
+  return fix.epoch == epoch && fix.peers > 0 &&
+         (fix.epoch != foreseen.epoch || fix.peers > foreseen.peers || fix.confidence < foreseen.confidence);
+}
+
 double StatedConfidences::most(Epoch epoch, int peers) const {
   constexpr double kLossFactor = 0.98;
   constexpr double kLeastFall = 1e-6;  // the last digit that is printed
@@ -44,9 +57,9 @@ ByteView StatedConfidences::restore(ByteView state) {
   std::optional<ByteReader> in = take_last(state, entries_.size() * kEntryBytes, kTag);
   if (!in) return state;
   for (Entry& fix : entries_) fix = {in->get<Epoch>(), in->get<std::int32_t>(), in->get<double>()};
-  // A state is synced with the next grid, so one more fix may have left. It is taken to be like the last.
-  const Entry last = entries_.front();
-  add(last.epoch + 1, last.peers, last.confidence);
+  // A state is synced with the next grid, so one more fix may have left.
+  const Entry unsynced = foreseen_after(entries_.front());
+  add(unsynced.epoch, unsynced.peers, unsynced.confidence);
   return state;
 }
 

@@ -15,6 +15,10 @@ class StatedConfidences {
   // remaining peers look better. The count is the one that a client sees, so the own grid is no part of it.
   double most(Epoch epoch, int peers) const;
 
+  // Whether this epoch's fix limits later ones more than restore() allows for, by the state before it. Its
+  // own state must then not wait for the next grid's sync.
+  bool is_unforeseen(Epoch epoch) const;
+
   void append_to(Bytes& state) const;
   // Returns the state without this part.
   ByteView restore(ByteView state);
@@ -26,6 +30,9 @@ class StatedConfidences {
     std::int32_t peers = 0;
     double confidence = 0;
   };
+  // The most peers and the least confidence that the next fix usually has.
+  static Entry foreseen_after(const Entry& last);
+
   std::array<Entry, kEpochs> entries_{};  // the latest first
 };
 

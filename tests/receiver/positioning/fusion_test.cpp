@@ -211,9 +211,35 @@ TEST(RecentFixes, ConfidenceFallsWithThePeersAcrossARestart) {
   after.restore(before.state());
   EXPECT_LT(after.most_confidence(4, 3), 0.9);
   EXPECT_LT(after.most_confidence(6, 3), 0.9);
-  EXPECT_EQ(after.most_confidence(4, 5), 1);
+  EXPECT_EQ(after.most_confidence(4, 7), 1);
   EXPECT_EQ(after.most_confidence(7, 3), 1);
   EXPECT_EQ(after.most_confidence(-100, 3), 1);
+}
+
+// The process ends after a fix, and before the next grid's sync.
+TEST(RecentFixes, ConfidenceFallsBelowThatOfAnyLastFixBeforeARestart) {
+  int urgent = 0;
+  for (const Epoch epoch : {11, 13}) {
+    for (const int peers : {1, 4, 6, 7, 20}) {
+      for (const double confidence : {0.99, 0.86, 0.8, 0.3}) {
+        StatedConfidences before;
+        before.add(10, 4, 0.99);
+        Bytes synced;
+        before.append_to(synced);
+        before.add(epoch, peers, confidence);
+        if (before.is_unforeseen(epoch)) {
+          ++urgent;
+          synced.clear();
+          before.append_to(synced);
+        }
+        EXPECT_FALSE(before.is_unforeseen(epoch + 1));
+        StatedConfidences after;
+        after.restore(synced);
+        EXPECT_LT(after.most(epoch + 5, peers / 2), confidence) << epoch << ' ' << peers;
+      }
+    }
+  }
+  EXPECT_EQ(urgent, 34) << "a fix like the last costs no sync";
 }
 
 TEST(RecentFixes, LosingExactlyHalfOfThePeersLowersTheConfidence) {
