@@ -82,9 +82,12 @@ double information_kept(const integrity::Pseudorange& range, const integrity::Va
 // cannot check keeps its prior.
 HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> ranges,
                                    const integrity::BestFit& fit, const integrity::VarianceFactors& factors) {
-  constexpr double kOdds = 0.02;  // for each range
+  // That one of the ranges is a reflection. Few satellites mostly mean walls, and a lower prior would give a
+  // high confidence that only the prior supports.
+  constexpr double kOdds = 3;
   constexpr std::array kExcessesM{20.0, 30.0, 45.0, 70.0, 100.0, 150.0};
   constexpr double kMostLogRatio = 50;
+  const double prior = kOdds / static_cast<double>(ranges.size() * kExcessesM.size());
   double odds = 0;
   Mat2 sum_m2 = Mat2::Zero();
   for (const integrity::Pseudorange& range : ranges) {
@@ -96,7 +99,7 @@ HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> range
     for (const double excess_m : kExcessesM) {
       const double log_ratio = excess_m * (late_m - shown * excess_m / 2) / variance_m2;
       if (log_ratio < -kMostLogRatio) continue;
-      const double each = kOdds / kExcessesM.size() * std::exp(std::min(log_ratio, kMostLogRatio));
+      const double each = prior * std::exp(std::min(log_ratio, kMostLogRatio));
       odds += each;
       sum_m2 += each * square(excess_m) * gain.head<2>() * gain.head<2>().transpose();
     }

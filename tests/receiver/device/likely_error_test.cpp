@@ -38,6 +38,8 @@ struct Held {
   double overclaim = 0;
   // What the device sees of those, as means: its confidence, radius95_m, satellites and their C/N0.
   Eigen::Array4d seen = Eigen::Array4d::Zero();
+  double surely_wrong =
+      0;  // the share of all fixes that state a confidence of 0.7 or more, and err by over 15 m
 };
 
 // Lone devices, each in a venue of its own.
@@ -62,6 +64,7 @@ Held run(const std::string& keys, const std::string& venue, int devices = 12, do
       EXPECT_LE(fix.radius95_m, fix.bound_h_m);
       EXPECT_LE(fix.height95_m, fix.bound_v_m);
       ++fixes;
+      held.surely_wrong += fix.confidence >= 0.7 && error_m.head<2>().norm() > 15 ? 1 : 0;
       if (fix.confidence < 0.6 || fix.confidence > most_confidence) continue;
       held.overclaim += fix.confidence - (error_m.head<2>().norm() <= 15 ? 1 : 0);
       const auto satellites = static_cast<double>(fix.satellites.size());
@@ -73,7 +76,7 @@ Held run(const std::string& keys, const std::string& venue, int devices = 12, do
   }
   EXPECT_GT(fixes, 200);
   return {held.radius / fixes, held.height / fixes, held.overclaim / std::max(confident, 1.0),
-          held.seen / std::max(confident, 1.0)};
+          held.seen / std::max(confident, 1.0), held.surely_wrong / fixes};
 }
 
 TEST(LikelyError, AllowsForTheSlopeOfATropicalIonosphere) {
@@ -173,12 +176,20 @@ TEST(LikelyError, AFewSpoofedPeersDoNotTakeAFaintCrowdsConfidence) {
   EXPECT_LT(10 * doubted, near);
 }
 
+// Few fixes are confident, and those have the inputs of a device without a reflection, whose fix is right.
 TEST(LikelyError, OpenConfidenceHoldsUnderAReflectionThatFewSatellitesHide) {
   const Held held = run(R"(systems = ['G']
       event = [{kind = 'reflection', at_s = 0, for_s = 30, excess_m = 40}])",
                         "cn0_dbhz = [35, 40]\nsky_blocked_deg = [150, 250]", 16);
-  EXPECT_GT(held.radius, 0.87);
+  EXPECT_GT(held.radius, 0.95);
+  EXPECT_LT(held.surely_wrong, 0.1);
   testing::expect_failure("held.overclaim", [&] { EXPECT_LT(held.overclaim, 0.05); });
+}
+
+// The twin of the test above, so a lower confidence would mend one venue and spoil the other.
+TEST(LikelyError, TheSameConfidencesAreTooLowWithoutTheReflection) {
+  EXPECT_LT(run("systems = ['G']", "cn0_dbhz = [35, 40]\nsky_blocked_deg = [150, 250]", 10, 0.8).overclaim,
+            -0.05);
 }
 
 // Those whose lasting residuals happen to be small have the inputs of a device in a typical venue.
