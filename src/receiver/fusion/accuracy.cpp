@@ -82,12 +82,19 @@ double information_kept(const integrity::Pseudorange& range, const integrity::Va
 // cannot check keeps its prior.
 HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> ranges,
                                    const integrity::BestFit& fit, const integrity::VarianceFactors& factors) {
-  // That one of the ranges is a reflection. Few satellites mostly mean walls, and a lower prior would give a
-  // high confidence that only the prior supports.
-  constexpr double kOdds = 3;
+  // The odds for each range under an open sky. Fewer satellites mean walls, and there a high confidence would
+  // rest on this prior alone. So it doubles with each satellite less, to even odds at the fewest that give a
+  // fix.
+  constexpr double kOpenSkyOdds = 0.02;
+  constexpr int kFewest = 5;
   constexpr std::array kExcessesM{20.0, 30.0, 45.0, 70.0, 100.0, 150.0};
   constexpr double kMostLogRatio = 50;
-  const double prior = kOdds / static_cast<double>(ranges.size() * kExcessesM.size());
+  // Beside each peak that only just shows, another is too faint to read, and is behind no wall.
+  const auto faint = std::ranges::count_if(ranges, [](const integrity::Pseudorange& range) {
+    return range.deflection < integrity::kSureDeflection;
+  });
+  const int spare = std::max(static_cast<int>(std::ssize(ranges) + faint) - kFewest, 0);
+  const double prior = std::max(std::ldexp(1.0, -spare), kOpenSkyOdds) / kExcessesM.size();
   double odds = 0;
   Mat2 sum_m2 = Mat2::Zero();
   for (const integrity::Pseudorange& range : ranges) {

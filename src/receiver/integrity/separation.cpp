@@ -291,6 +291,17 @@ double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s
                   evidence(sloping.best_without(wrong), level.best_without(wrong)));
 }
 
+double storm_shift_m(std::span<const Pseudorange> ranges, double time_limit_s) {
+  const Subset calm = NormalEquations(ranges, time_limit_s).solve().subset;
+  const double share = venue_of(ranges, {}).expected_share;
+  const Subset stormy = storm_fit(ranges, share, time_limit_s, {kMostSteepness}).all();
+  // A storm that shows is steep enough to bend, and a plane then finds only about two thirds of its shift.
+  constexpr double kBendFactor = 1.5;
+  // The fit also leaves a part of the plane, of which only the variance is known.
+  return kBendFactor * std::sqrt((stormy.position_m - calm.position_m).head<2>().squaredNorm() +
+                                 share * std::max(stormy.plane_m2.trace() - calm.plane_m2.trace(), 0.0));
+}
+
 double storm_by_misfit(std::vector<Pseudorange> ranges, double time_limit_s) {
   const int wrong = wrong_among(ranges);
   const auto freedom = static_cast<double>(std::ssize(ranges) - kTime - wrong);

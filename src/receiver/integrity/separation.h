@@ -63,6 +63,9 @@ inline constexpr double kPlainStormEvidence = 4;
 // The log odds by which the ranges favour the slopes of an ionospheric storm.
 double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s);
 
+// How far a storm has probably moved the horizontal position of these ranges, if there is one.
+double storm_shift_m(std::span<const Pseudorange> ranges, double time_limit_s);
+
 // No plane fits a storm that leaves half of the sky calm, and a fit takes the satellites that show it best
 // for outliers. So a misfit that neither the envelope's harshest venue nor its reflections explain counts as
 // a storm. This gives it on the scale of storm_evidence(). The `ranges` include the outliers that cannot be

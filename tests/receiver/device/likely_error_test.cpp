@@ -176,6 +176,14 @@ TEST(LikelyError, AFewSpoofedPeersDoNotTakeAFaintCrowdsConfidence) {
   EXPECT_LT(10 * doubted, near);
 }
 
+// The storm moves every fix by about 80 m.
+TEST(LikelyError, AllowsForAStormThatTheRangesShow) {
+  const Held held =
+      run("ionosphere = {extra_m = 40, east_m_deg = 5, north_m_deg = -5}", "cn0_dbhz = [25, 30]", 8);
+  EXPECT_LT(held.surely_wrong, 0.1);
+  EXPECT_GT(held.radius, 0.7);
+}
+
 // Few fixes are confident, and those have the inputs of a device without a reflection, whose fix is right.
 TEST(LikelyError, OpenConfidenceHoldsUnderAReflectionThatFewSatellitesHide) {
   const Held held = run(R"(systems = ['G']
