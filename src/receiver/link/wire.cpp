@@ -89,15 +89,18 @@ void put_requests(Bytes& body, const Requests& requests) {
   out.put_flag(requests.predictions);
   out.put(std::min(requests.head_start_blocks, (1U << Requests::kHeadStartBits) - 1),
           Requests::kHeadStartBits);
-  if (requests.signal_blocks > 0)
+  if (requests.signal_blocks > 0 || requests.rounds) {
     out.put(std::min(requests.signal_blocks, (1U << Requests::kSignalBits) - 1), Requests::kSignalBits);
+    out.put_flag(requests.rounds);
+  }
   put_section(body, SectionType::kRequests, content);
 }
 
 Requests get_requests(ByteView content) {
   BitReader in(content);
   return {in.get_flag(), in.get_flag(), static_cast<unsigned>(in.get(Requests::kHeadStartBits)),
-          content.size() > 1 ? static_cast<unsigned>(in.get(Requests::kSignalBits)) : 0};
+          content.size() > 1 ? static_cast<unsigned>(in.get(Requests::kSignalBits)) : 0,
+          content.size() > 1 && in.get_flag()};
 }
 
 // False if the section does not by itself make a message that this release knows.
@@ -132,6 +135,9 @@ bool take_section(Message& message, const Section& section, std::uint32_t second
       return false;
     case SectionType::kDatum:
       if (section.content.size() <= kMaxFieldBytes) message.datum = get_field(section.content);
+      return false;
+    case SectionType::kCalm:
+      if (!section.content.empty()) message.calm = section.content.front();
       return false;
     default:
       return false;
@@ -199,6 +205,7 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   if (message.rangings) put_section(body, kRangings, {&*message.rangings, 1});
   if (message.grid && message.ride_reach_m) put_section(body, kRideReach, {&*message.ride_reach_m, 1});
   if (!message.report.empty() && message.datum) put_section(body, kDatum, within_limit(*message.datum));
+  if (!message.report.empty() && message.calm) put_section(body, kCalm, {&*message.calm, 1});
   return body;
 }
 
