@@ -83,18 +83,18 @@ double information_kept(const integrity::Pseudorange& range, const integrity::Va
 HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> ranges,
                                    const integrity::BestFit& fit, const integrity::VarianceFactors& factors) {
   // The odds for each range under an open sky. Fewer satellites mean walls, and there a high confidence would
-  // rest on this prior alone. So it doubles with each satellite less, to even odds at the fewest that give a
-  // fix.
+  // rest on this prior alone. So it triples with each satellite under nine, and is about even at six.
   constexpr double kOpenSkyOdds = 0.02;
-  constexpr int kFewest = 5;
+  constexpr std::ptrdiff_t kOpenSkyRanges = 9;
+  constexpr double kGrowth = 3;
   constexpr std::array kExcessesM{20.0, 30.0, 45.0, 70.0, 100.0, 150.0};
   constexpr double kMostLogRatio = 50;
   // Beside each peak that only just shows, another is too faint to read, and is behind no wall.
   const auto faint = std::ranges::count_if(ranges, [](const integrity::Pseudorange& range) {
     return range.deflection < integrity::kSureDeflection;
   });
-  const int spare = std::max(static_cast<int>(std::ssize(ranges) + faint) - kFewest, 0);
-  const double prior = std::max(std::ldexp(1.0, -spare), kOpenSkyOdds) / kExcessesM.size();
+  const auto blocked = std::max<std::ptrdiff_t>(kOpenSkyRanges - std::ssize(ranges) - faint, 0);
+  const double prior = kOpenSkyOdds * std::pow(kGrowth, blocked) / kExcessesM.size();
   double odds = 0;
   Mat2 sum_m2 = Mat2::Zero();
   for (const integrity::Pseudorange& range : ranges) {
