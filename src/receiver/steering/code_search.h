@@ -39,6 +39,9 @@ class CodeSearch {
   std::optional<Find> find(const Tracker& tracker, bool has_followers) const;
   // Whether a clear signal has shown in the last epochs, and deserves a few more before the search goes on.
   bool has_new_find() const;
+  // A hit of this epoch that its pull-in will most likely confirm. A window there can read the time
+  // meanwhile.
+  std::optional<Reference> likely_hit(const std::optional<Reference>& peers_place, double least_margin) const;
   // A signal that has just been confirmed, though many satellites do not show it.
   std::optional<Reference> partial_find() const;
   // Whether a pull-in shows the own signal at a velocity that is far from this one.

@@ -52,6 +52,8 @@ class SearchScheduler {
   // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
   std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const FusionInput& input,
                                     const Inbox& inbox);
+  // Failing that, as in SignalFinder.
+  std::optional<Reference> take_hunch(const Tracker& tracker) { return finder_.take_hunch(tracker); }
   // Before that, if the grids gave a solution that too few peers confirm. `own` is centred on it.
   void note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids);
   // After an epoch whose solution has steered the reference. `own` is null unless it is centred there.

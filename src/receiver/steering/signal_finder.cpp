@@ -77,8 +77,8 @@ void SignalFinder::begin(const Situation& now) {
   has_neighbours_ = context.neighbours > 0;
   hints_.had_deep_find = code_.may_be_sidelobe();
   hints_.doubts_time = need == Need::kOtherPlace && tracker.time().is_overdue();
-  hints_.has_find = code_.has_new_find();
-  hints_.helpers = hints_.is_unaided ? 0 : context.neighbours;
+  hints_.has_find = std::exchange(has_hunch_, false) || code_.has_new_find();
+  hints_.helpers = hints_.is_unaided || is_newcomer_ ? 0 : context.neighbours;
   hints_.awaits_beacons = context.awaits_beacons;
   if (const auto last_fix = likely_carrier_.last_fix()) planner_.recall(*last_fix);
   code_.open();
@@ -231,6 +231,11 @@ void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epoc
     if (!hints_.place && is_within_limit) hints_.heard_place = heard;
     if (is_turn_of(apart_m, is_within_limit, planner_.rounds())) hints_.place = heard;
   }
+  lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
+  is_newcomer_ = lacks_clocks_ && !tracker.time().range() &&
+                 std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
+                   return named->grid.lock_state == LockState::kConfirmed;
+                 });
   hints_.carrier =
       likely_carrier_.band(tracker.assisted(epoch).epoch, tracker.assistance(), inbox.all_grids());
   cooperative_.begin(tracker.assisted(epoch));
@@ -251,10 +256,23 @@ std::optional<Reference> SignalFinder::suggestion(const Tracker& tracker) {
   if (pilot_find_) return pilot_find_;
   // A trial under way is not broken off for a weaker hint. Peers that have shown nothing twice may be too far
   // away to place this device, and it would follow them for as long as they have a signal.
-  const bool is_on_trial =
-      tried && !tracker.proven() && !(tracker.is_following() && tracker.quiet_epochs() > 1);
+  const bool is_on_trial = tried && !tracker.proven() && !tracker.is_hunch() &&
+                           !(tracker.is_following() && tracker.quiet_epochs() > 1);
   const std::optional<Reference> winner = is_on_trial ? std::nullopt : cooperative_.winner();
   return winner ? std::optional(split_by_limit(*winner, tracker.assistance())) : std::nullopt;
+}
+
+// With timestamps, peers give the time sooner than a window of the device's own does.
+std::optional<Reference> SignalFinder::take_hunch(const Tracker& tracker) {
+  // Most first rounds hit the signal, so a fainter hit is likely there. A wrong hunch costs one round.
+  constexpr double kFirstMargin = 0.3;
+  constexpr double kLaterMargin = 0.8;
+  const bool is_free = !tracker.reference() || tracker.is_hunch();
+  if (!lacks_clocks_ || !is_free || tracker.time().range()) return std::nullopt;
+  std::optional<Reference> hunch = code_.likely_hit(hints_.place ? hints_.place : hints_.heard_place,
+                                                    planner_.rounds() <= 1 ? kFirstMargin : kLaterMargin);
+  has_hunch_ = hunch.has_value();
+  return hunch;
 }
 
 void SignalFinder::rest(const Tracker& tracker, const Reference& steered) {

@@ -70,6 +70,8 @@ class SignalFinder {
   const std::optional<Reference>& pilot_find() const { return pilot_find_; }
   // Failing those, what the long search or everyone's shortlists suggest.
   std::optional<Reference> suggestion(const Tracker& tracker);
+  // Failing that too, as CodeSearch::likely_hit(). The next epoch then runs no deep round.
+  std::optional<Reference> take_hunch(const Tracker& tracker);
 
   // A solution has the usual satellites, and has steered the tracker to this reference.
   void rest(const Tracker& tracker, const Reference& steered);
@@ -91,6 +93,9 @@ class SignalFinder {
   LikelyCarrier likely_carrier_;
   SearchHints hints_;
   std::optional<Reference> call_;  // of the last epoch, if the device was waiting for one
+  bool lacks_clocks_ = false;      // it has peers, and ranging has given none of their clocks so far
+  bool is_newcomer_ = false;       // those peers have fixes, so none of them shares its search
+  bool has_hunch_ = false;
 
   // Of the open epoch.
   bool has_neighbours_ = false;

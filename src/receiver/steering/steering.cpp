@@ -292,8 +292,11 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
   // Peers that had fixes an epoch ago may have lost the signal together with this device.
   if (!fusion.solution && have_most_lost_signal(inbox)) aid_ = Aid::kNone;
   tracker_.coast();
-  if (const auto found = searches_.conclude(tracker_, context_.epoch, input, inbox))
+  if (const auto found = searches_.conclude(tracker_, context_.epoch, input, inbox)) {
     tracker_.try_found(*found);
+  } else if (const auto hunch = searches_.take_hunch(tracker_)) {
+    tracker_.try_hunch(*hunch);
+  }
   searches_.note_peers(tracker_, context_.epoch, input, inbox);
   tracker_.compare_with_assistance(false);
   return false;

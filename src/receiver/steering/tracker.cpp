@@ -190,7 +190,7 @@ void Tracker::set_reference(const std::optional<Reference>& reference) {
   timestamps_.restart();
   stamp_offset_.note_move(reference ? std::optional(seconds_ahead(present_clock(), before)) : std::nullopt);
   time_coupling_m_s_.setZero();
-  proven_ = false;
+  proven_ = is_hunch_ = false;
   quiet_epochs_ = 0;
   slept_s_ = !reference && held_ ? held_slept_s_ : 0;
 }
@@ -248,6 +248,11 @@ void Tracker::try_found(const Reference& reference) {
   lock_state_ = LockState::kFound;
   has_peers_clock_ = false;
   ride_.restart(reference.velocity_m_s - assisted_.reference().velocity_m_s);
+}
+
+void Tracker::try_hunch(const Reference& reference) {
+  try_found(reference);
+  is_hunch_ = true;
 }
 
 void Tracker::try_at_once(const Reference& found, const Vec2& walking_m_s) {
@@ -375,6 +380,7 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
 
   ride_.correct(solution.velocity_m_s, proven_, quiet_epochs_ == 0);
   lock_state_ = confirmed ? LockState::kConfirmed : LockState::kFound;
+  is_hunch_ = false;
   proven_ = proven_ || confirmed;
   if (proven_ && knows_time()) {
     tuner_hz_ = reference_->carrier_offset_hz;

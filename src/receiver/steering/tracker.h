@@ -32,9 +32,11 @@ class Tracker {
   Vec2 assisted_ride_m_s() const { return steady_ride_m_s(assisted_); }
 
   const std::optional<Reference>& reference() const { return reference_; }
-  LockState lock_state() const { return lock_state_; }
+  LockState lock_state() const { return is_hunch_ ? LockState::kFollowing : lock_state_; }
   // Whether the reference came from peers, and has yet to show a signal.
   bool is_following() const { return !sources_.empty(); }
+  // Whether it came from try_hunch(), and no solution has steered it.
+  bool is_hunch() const { return is_hunch_; }
   // Whether it began as theirs.
   bool has_peers_clock() const { return reference_ && has_peers_clock_; }
   // Whether a fix has ever been made from this reference.
@@ -91,6 +93,8 @@ class Tracker {
   void expect_tuner(double offset_hz) { tuner_hz_ = offset_hz; }
   // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
+  // The same for a hit that may be noise. Peers are not told that it is a find, and theirs replace it.
+  void try_hunch(const Reference& reference);
   void follow(const PeerAid& aid);
   // A trial that starts after roll(), in the epoch of its find.
   void try_at_once(const Reference& found, const Vec2& walking_m_s);
@@ -178,6 +182,7 @@ class Tracker {
   std::optional<Reference> held_;  // the last reference that knew the time
   Epoch held_at_ = 0;
   LockState lock_state_ = LockState::kFollowing;
+  bool is_hunch_ = false;
   bool proven_ = false;
   int quiet_epochs_ = 0;
   OwnLock own_lock_;

@@ -129,66 +129,106 @@ PilotSearch::PilotSearch(const Reference& reference, const Sky& sky, int reach_m
     const gnss::Signal& signal = gnss::signal_of(satellite.id);
     if (!signal.has_pilot()) continue;
     const int period_ms = signal.tiered_period_ms();
-    Channel& channel = channels_.emplace_back();
-    channel.system = satellite.id.system;
+    const int shifts = std::min(2 * reach_ms + 1, period_ms);
+    if (systems_.empty() || systems_.back().system != satellite.id.system) {
+      Pilots& pilots = systems_.emplace_back();
+      pilots.system = satellite.id.system;
+      pilots.sums.setZero(shifts, Eigen::NoChange);
+      pilots.products.setZero(shifts, Eigen::NoChange);
+    }
+    Channel& channel = systems_.back().channels.emplace_back();
     for (BitBlock block : bit_blocks(satellite, reference, 0, to_s)) {
       double& chips = block.replica.code_phase_chips;
       chips = std::fmod(chips + (period_ms - reach_ms % period_ms) * gnss::kChipsPerMs,
                         period_ms * gnss::kChipsPerMs);
       channel.replicas.push_back(block.replica);
     }
-    const int shifts = std::min(2 * reach_ms + 1, period_ms);
     channel.last.fill(Prompts::Zero(shifts));
-    channel.sums.setZero(shifts);
-    channel.variances.setZero(shifts);
   }
 }
 
+// One call for each system lets the correlator filter the samples once. All pilots' blocks start together.
 void PilotSearch::advance(hal::Correlator& correlator) {
-  static_assert(kLags == std::tuple_size_v<decltype(Channel::last)>);
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
-  // One call for each system lets the correlator filter the samples once. All pilots' blocks start together.
-  for (auto first = channels_.begin(); first != channels_.end();) {
-    const auto last =
-        std::find_if(first, channels_.end(), [&](const Channel& c) { return c.system != first->system; });
-    const std::span<Channel> channels(first, last);
-    first = last;
+  for (Pilots& pilots : systems_) {
+    std::vector<Channel>& channels = pilots.channels;
     std::vector<hal::Replica> replicas(channels.size());
     std::vector<float> fills(channels.size());
-    Eigen::ArrayXXcf prompts(channels.front().sums.size(), channels.size());
-    for (std::size_t& b = channels.front().done;
+    Eigen::ArrayXXcf prompts(pilots.sums.rows(), channels.size());
+    for (std::size_t& b = pilots.done;
          b < channels.front().replicas.size() && channels.front().replicas[b].first_sample <= last_start;
          ++b) {
       std::ranges::transform(channels, replicas.begin(),
                              [&](const Channel& channel) { return channel.replicas.at(b); });
       correlator.correlate_shifts(replicas, static_cast<int>(prompts.rows()),
                                   {prompts.data(), static_cast<std::size_t>(prompts.size())}, fills);
-      for (Eigen::Index c = 0; c < prompts.cols(); ++c) channels[c].add(prompts.col(c), fills[c]);
+      for (Eigen::Index c = 0; c < prompts.cols(); ++c) pilots.add(channels[c], prompts.col(c), fills[c]);
     }
   }
 }
 
+// The terms are both parts of the block's product with each of the two before it, and an allowance.
 // Neighbouring blocks share a chip of the secondary code. At a wrong time that gives their product a mean of
 // up to a sixth of a block's power, which would add up to certainty in a strong signal, so it is taken off.
 // Galileo's products cancel over its short code.
-void PilotSearch::Channel::add(const Eigen::Ref<const Prompts>& prompts, float fill) {
+void PilotSearch::Pilots::add(Channel& channel, const Eigen::Ref<const Prompts>& prompts, float fill) {
+  auto& last = channel.last;
+  static_assert(kLags == std::tuple_size_v<decltype(Channel::last)> && kTerms == 2 * kLags + 1);
   const float share = pins_time(system) ? static_cast<float>(kChanceShare) : 0;
-  const Eigen::ArrayXf products =
-      ((last[0] + last[1]).conjugate() * prompts).real() - share * (last[0].abs2() - last_fill);
-  last_fill = fill;
-  sums += products;
-  variances += products.square();
+  const Prompts near = last[0].conjugate() * prompts;
+  const Prompts far = last[1].conjugate() * prompts;
+  decltype(sums) terms(sums.rows(), kTerms);
+  terms << near.real(), near.imag(), far.real(), far.imag(), share * (channel.last_fill - last[0].abs2());
+  sums += terms;
+  for (int i = 0, pair = 0; i < kTerms; ++i) {
+    for (int j = i; j < kTerms; ++j) products.col(pair++) += terms.col(i) * terms.col(j);
+  }
+  channel.last_fill = fill;
   last[1].swap(last[0]);
   last[0] = prompts;
 }
 
-PilotEvidence PilotSearch::finish() const {
-  PilotEvidence evidence;
-  for (const Channel& channel : channels_) {
-    for (int shift = 0; shift <= 2 * reach_ms_; ++shift) {
-      const Eigen::Index at = shift % channel.sums.size();
-      evidence.add(channel.system, shift - reach_ms_, channel.sums[at], channel.variances[at]);
+std::pair<Eigen::ArrayXf, Eigen::ArrayXf> PilotSearch::Pilots::sums_and_variances(double offset_hz) const {
+  const std::complex<float> turn = std::polar(1.0F, static_cast<float>(2 * kPi * offset_hz * gnss::kBitS));
+  const Eigen::Matrix<float, kTerms, 1> weights(turn.real(), turn.imag(), (turn * turn).real(),
+                                                (turn * turn).imag(), 1);
+  Eigen::Matrix<float, decltype(products)::ColsAtCompileTime, 1> pair_weights;
+  for (int i = 0, pair = 0; i < kTerms; ++i) {
+    for (int j = i; j < kTerms; ++j) pair_weights[pair++] = (i == j ? 1.0F : 2.0F) * weights[i] * weights[j];
+  }
+  return {sums.matrix() * weights, products.matrix() * pair_weights};
+}
+
+// A new find's carrier may be half a guess off, which turns its pilots' products. Only the systems that do
+// not pin the time choose the frequency. The others' products then keep their random signs at every wrong
+// time, so the choice adds nothing to the risk of taking one.
+std::optional<double> PilotSearch::shown_offset_hz() const {
+  // The products repeat every 50 Hz.
+  constexpr double kStepHz = 2.5;
+  constexpr int kSteps = 9;
+  // Noise passes this at some time and frequency in one epoch of 100, and only wastes that epoch's evidence.
+  constexpr float kLeastLogLikelihood = 9;
+  std::optional<double> shown_hz;
+  float most = kLeastLogLikelihood;
+  for (const Pilots& pilots : systems_) {
+    for (int step = -kSteps; step <= kSteps && !pins_time(pilots.system); ++step) {
+      const auto [sums, variances] = pilots.sums_and_variances(step * kStepHz);
+      const float peak = (sums.max(0).square() / (2 * variances.max(1))).maxCoeff();
+      if (peak > most) std::tie(most, shown_hz) = std::pair(peak, step * kStepHz);
     }
+  }
+  return shown_hz;
+}
+
+PilotEvidence PilotSearch::finish() const {
+  const std::optional<double> shown_hz = shown_offset_hz();
+  PilotEvidence evidence;
+  evidence.is_at_own_frequency = shown_hz.has_value();
+  for (const Pilots& pilots : systems_) {
+    const auto [sums, variances] = pilots.sums_and_variances(shown_hz.value_or(0));
+    for (int shift = 0; shift <= 2 * reach_ms_; ++shift)
+      evidence.add(pilots.system, shift - reach_ms_, sums[shift % sums.size()],
+                   variances[shift % sums.size()]);
   }
   return evidence;
 }

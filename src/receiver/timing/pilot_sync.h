@@ -33,6 +33,9 @@ class PilotEvidence {
   double log_likelihood(int error_ms) const { return all_.log_likelihood(error_ms); }
   double pinning_log_likelihood(int error_ms) const { return pinning_.log_likelihood(error_ms); }
 
+  // It was summed at the frequency that the pilots show, which may not be the reference's.
+  bool is_at_own_frequency = false;
+
  private:
   struct Sums {
     TimeScores sums;
@@ -59,19 +62,30 @@ class PilotSearch {
   using Prompts = Eigen::ArrayXcf;  // one for each shift
 
   struct Channel {
-    gnss::System system{};
     std::vector<hal::Replica> replicas;  // at the lowest error
-    std::size_t done = 0;                // kept by the first channel of each system
     std::array<Prompts, 2> last;         // the newest first
     float last_fill = 0;                 // the power of the noise in the newest
-    Eigen::ArrayXf sums;
-    Eigen::ArrayXf variances;
-
-    void add(const Eigen::Ref<const Prompts>& prompts, float fill);
   };
 
+  // One system's pilots. At any frequency, a block's product is a weighted sum of the same few terms. So the
+  // sums of those terms and of their products give the sum and the variance at every frequency.
+  struct Pilots {
+    static constexpr int kTerms = 5;
+    gnss::System system{};
+    std::vector<Channel> channels;
+    std::size_t done = 0;  // blocks of each channel
+    Eigen::Array<float, Eigen::Dynamic, kTerms> sums;
+    Eigen::Array<float, Eigen::Dynamic, kTerms*(kTerms + 1) / 2> products;
+
+    void add(Channel& channel, const Eigen::Ref<const Prompts>& prompts, float fill);
+    // For each shift, at this offset from the carrier.
+    std::pair<Eigen::ArrayXf, Eigen::ArrayXf> sums_and_variances(double offset_hz) const;
+  };
+
+  std::optional<double> shown_offset_hz() const;
+
   int reach_ms_;
-  std::vector<Channel> channels_;
+  std::vector<Pilots> systems_;
 };
 
 }  // namespace canopy::device

@@ -13,6 +13,8 @@ constexpr double kPilotLead = 4;
 // A device without peers' votes gains little by the move, and a wrong one costs it epochs.
 constexpr double kLonePilotLead = 7;
 constexpr double kMostSearchOffsetHz = 12;
+// Beyond this, a pilot's products turn as those of a nearer frequency do.
+constexpr double kMostShownOffsetHz = 25;
 
 // While a reference is pulled in, its bit edge can be half a bit off. The edge limits the time only once the
 // clock and the carrier have held still for this long.
@@ -137,6 +139,7 @@ void TimeSolver::shift(double seconds) {
   const std::int64_t ms = std::llround(seconds * 1e3);
   if (ms == 0) return;
   if (std::abs(ms) > 1) steady_epochs_ = 0;
+  seen_.tries_pilots_time = false;
   seen_.bits.shift(ms);
   tallies_.subframes.shift(ms);
   pilots_.shift(ms);
@@ -187,10 +190,12 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   const TimeVote settled = vote;
 
   // Off their frequency, strong pilots fit wrong times.
-  const bool is_tuned = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMostSearchOffsetHz;
+  const double offset_hz = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0));
+  const bool is_tuned = offset_hz < kMostSearchOffsetHz;
+  own_.has_pilots_frequency = search.is_at_own_frequency && offset_hz < kMostShownOffsetHz;
   steady_epochs_ = is_tuned ? std::min(steady_epochs_ + 1, kSteadyEpochs) : 0;
   const PilotLock::Proposal found = pilots_.propose(
-      is_tuned ? search : PilotEvidence{},
+      is_tuned || own_.has_pilots_frequency ? search : PilotEvidence{},
       is_known() && !checks_stamps() ? range().value_or(assisted_) : assisted_, tallies_.edge.evidence());
   vote.proposal = found.proposal;
   own_.proposal_is_certain = found.is_certain;
@@ -462,8 +467,13 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
   const TimeScores::Best best = tally.best(1);
   const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) +
                                       (peers.votes.empty() ? kLonePilotLead : kPilotLead);
-  // Off their frequency, strong pilots propose wrong times. A solution has first set that.
-  if (leads && seen_.motion && !(is_known() && is_exact())) return move(best.error_ms);
+  // Off their frequency, strong pilots propose wrong times. The search or a solution has first found that.
+  const bool is_tuned = seen_.motion || (own_.has_pilots_frequency && peers.votes.empty() && !range());
+  if (leads && is_tuned && !(is_known() && is_exact())) {
+    const std::int64_t ms = move(best.error_ms);
+    seen_.tries_pilots_time = true;
+    return ms;
+  }
   if (is_exact() || pilots_.is_promising()) return 0;
   if (const std::int64_t ms = median_ahead_ms(peers); !is_known() && std::abs(ms) > kMostApartMs)
     return move(ms);

@@ -52,6 +52,8 @@ class TimeSolver {
   bool refutes_stamps() const { return refutes_stamps_; }
   // Whether pilots show at this time.
   bool is_exact() const { return pilots_.is_locked(); }
+  // Whether the clock is at the pilots' likeliest time, which they have yet to prove.
+  bool tries_pilots_time() const { return seen_.tries_pilots_time; }
   // Whether the pilots behind this vote are worth sending: at a wrong time they hold only noise.
   bool shows_pilots(const TimeVote& vote) const { return is_exact() || PilotLock::shows(vote); }
   // Whether a signal that is strong enough to give the time has lasted for a subframe, and none has ever
@@ -109,7 +111,8 @@ class TimeSolver {
     Epoch epoch = 0;
     TimeVote vote{};
     bool proposal_is_certain = false;
-    double pilot_sigmas = 0;  // at that proposal
+    double pilot_sigmas = 0;            // at that proposal
+    bool has_pilots_frequency = false;  // that proposal was summed where the pilots showed
     WordSync words{};
     std::optional<int> ephemeris_error_ms{};
     CountReading count{};
@@ -135,6 +138,7 @@ class TimeSolver {
     std::optional<CoarseTime> motion;  // the latest
     std::optional<Evidence>
         awaits_motion;  // by pilots, if this epoch's solution rules out their other periods
+    bool tries_pilots_time = false;
     bool reads_alone = false;
     Epoch strong_epochs = 0;   // in which it did
     int unreached_epochs = 0;  // in a row, in which the time seemed too far off for any search
