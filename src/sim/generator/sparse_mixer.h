@@ -1,4 +1,4 @@
-// Makes the samples of a slot that has only weak signals, at a third of the cost of Mixer.
+// Makes the samples of a slot that has only weak signals, at under half the cost of Mixer.
 //
 // Its combs are about 50 kHz apart, and all signals lie on 16 neighbouring ones, which move with each burst.
 // So thermal noise goes straight into bytes, and only those combs are ever held in 16 bits or transposed.
