@@ -143,6 +143,8 @@ link::Message Publisher::durable_message() {
   message.datum = context_.neighbourhood.make_datum();
   message.requests.predictions = context_.navigator.records().needs_predictions();
   message.requests.searches = context_.navigator.has_new_find();
+  message.requests.rounds =
+      context_.navigator.needs_ranges() && context_.neighbourhood.lacks_its_peers_timestamps();
   message.requests.signal_blocks = context_.navigator.wanted_blocks();
   return message;
 }

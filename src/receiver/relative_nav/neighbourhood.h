@@ -215,6 +215,8 @@ class Neighbourhood {
   double ranging_reach_m() const;
   OwnMotion own_motion() const;
   RangingState ranging_state() const;
+  // Whether this device's ranging gives distances alone, while that of some peers gives timestamps.
+  bool lacks_its_peers_timestamps() const;
   // As in Survey.
   std::uint64_t undated_rangings() const;
   // One error for each of `ladder`, whose members differ only in their rising counts of peers and in what
