@@ -82,9 +82,19 @@ double information_kept(const integrity::Pseudorange& range, const integrity::Va
 // cannot check keeps its prior.
 HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> ranges,
                                    const integrity::BestFit& fit, const integrity::VarianceFactors& factors) {
-  constexpr double kOdds = 0.02;  // for each range
+  // The odds for each range under an open sky. Fewer satellites mean walls, and there a high confidence would
+  // rest on this prior alone. So it triples with each satellite under nine, and is about even at six.
+  constexpr double kOpenSkyOdds = 0.02;
+  constexpr std::ptrdiff_t kOpenSkyRanges = 9;
+  constexpr double kGrowth = 3;
   constexpr std::array kExcessesM{20.0, 30.0, 45.0, 70.0, 100.0, 150.0};
   constexpr double kMostLogRatio = 50;
+  // Beside each peak that only just shows, another is too faint to read, and is behind no wall.
+  const auto faint = std::ranges::count_if(ranges, [](const integrity::Pseudorange& range) {
+    return range.deflection < integrity::kSureDeflection;
+  });
+  const auto blocked = std::max<std::ptrdiff_t>(kOpenSkyRanges - std::ssize(ranges) - faint, 0);
+  const double prior = kOpenSkyOdds * std::pow(kGrowth, blocked) / kExcessesM.size();
   double odds = 0;
   Mat2 sum_m2 = Mat2::Zero();
   for (const integrity::Pseudorange& range : ranges) {
@@ -96,7 +106,7 @@ HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> range
     for (const double excess_m : kExcessesM) {
       const double log_ratio = excess_m * (late_m - shown * excess_m / 2) / variance_m2;
       if (log_ratio < -kMostLogRatio) continue;
-      const double each = kOdds / kExcessesM.size() * std::exp(std::min(log_ratio, kMostLogRatio));
+      const double each = prior * std::exp(std::min(log_ratio, kMostLogRatio));
       odds += each;
       sum_m2 += each * square(excess_m) * gain.head<2>() * gain.head<2>().transpose();
     }
