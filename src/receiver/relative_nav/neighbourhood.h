@@ -186,9 +186,10 @@ class Neighbourhood {
   std::optional<Bytes> make_datum() const;
   // For how long before that report the accelerometer has been calm. `now` is the report's.
   std::optional<std::uint8_t> make_calm(LocalNs now) const;
-  // False if the report is malformed. Reports can be lost, late and out of order.
+  // False if the report is malformed. Reports can be lost, late and out of order. `age_s` is that of its
+  // datagram, by the two devices' times, if both know the time.
   bool add_report(DeviceId from, ByteView report, LocalNs now, std::optional<ByteView> datum = ByteView(),
-                  std::optional<std::uint8_t> calm = {});
+                  std::optional<std::uint8_t> calm = {}, std::optional<double> age_s = {});
 
   // Work that need not wait for the deadline. Called once a second, between two calls of solve().
   void prepare(LocalNs now);

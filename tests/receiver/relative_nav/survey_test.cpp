@@ -358,5 +358,17 @@ TEST(Proximity, KnowsANeighbourThatIsNoPeerForHalfAMinute) {
   EXPECT_FALSE(proximity.distance_m(8));
 }
 
+TEST(Survey, DatesAPeersRangesByItsMessagesStampOrByTheUsualDelay) {
+  constexpr LocalNs kNow = 100 * kNsPerSecond;
+  constexpr LocalNs kPeersNow = 7 * kNsPerSecond;
+  const Report report{kPeersNow, Vec2::Zero(), {}, {{1, kPeersNow - 200 * kNsPerMs, {}, 30}}};
+  Survey survey(1);
+  for (DeviceId peer = 2; peer < 100; ++peer) survey.add_report(peer, report, kNow, 0.5);
+  survey.add_report(100, report, kNow);
+  survey.advance(kNow);
+  ASSERT_EQ(survey.edges().size(), 99);
+  for (const Edge& edge : survey.edges()) EXPECT_NEAR(seconds(kNow - edge.at), 0.7, 0.01) << int{edge.from};
+}
+
 }  // namespace
 }  // namespace canopy::relative_nav

@@ -50,6 +50,14 @@ void unwrap_base(Node& node, std::uint32_t wrapped_ns, LocalNs earliest_ns) {
   node.base_ns = least_ns + static_cast<std::uint32_t>(wrapped_ns - static_cast<std::uint32_t>(least_ns));
 }
 
+// A delay only lowers a base, so the highest of the last few is the best.
+void note_base(std::int64_t base_ns, std::span<std::int64_t> last_ns, std::optional<std::int64_t>& best_ns) {
+  if (!best_ns) std::ranges::fill(last_ns, base_ns);
+  std::shift_right(last_ns.begin(), last_ns.end(), 1);
+  last_ns.front() = base_ns;
+  best_ns = std::ranges::max(last_ns);
+}
+
 // False if an earlier report of the node has brought the same ranging.
 bool remember_ranging(Node& node, const Ranging& ranging) {
   const auto is_same = [&](const std::pair<DeviceId, LocalNs>& known) {
@@ -174,13 +182,24 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   if (node.base_ns) node.ranged_at = result.sent;
 }
 
-void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
+// A sender that does not know the time is taken to have the usual link. One whose time is wrong misdates only
+// its own measurements, and by no more than a slow link would.
+LocalNs Survey::age_ns(std::optional<double> stated_s) {
+  constexpr double kOldestS = 1.5;
+  constexpr int kMemoryReports = 16;
+  if (!stated_s) return usual_age_ns_;
+  const LocalNs age_ns = std::llround(std::clamp(*stated_s, 0.0, kOldestS) * 1e9);
+  usual_age_ns_ += (age_ns - usual_age_ns_) / kMemoryReports;
+  return age_ns;
+}
+
+void Survey::add_report(DeviceId from, const Report& report, LocalNs now, std::optional<double> age_s) {
   const std::int64_t least_ns = report.at - now;
   if (const std::optional<int> known = slot_of(from)) {
     Node& node = nodes_[*known];
     node.foreign_timestamps = report.foreign_timestamps;
     if (node.foreign_timestamps) forget_clock(*known);
-    const std::int64_t delay_ns = node.time_base_ns() - least_ns;
+    const std::int64_t delay_ns = node.base_ns.value_or(node.least_base_ns.value_or(0)) - least_ns;
     if (delay_ns > kSilenceNs - sample_delay_ns_) return;
     if (delay_ns < -earliest_ns()) forget_clock(*known);
     if (delay_ns < -kMostLeapNs) forget(*known);
@@ -200,10 +219,8 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
   node.foreign_timestamps = report.foreign_timestamps;
   node.last_reports.back() = report.at;
   std::ranges::sort(node.last_reports, std::greater());
-  if (!node.least_base_ns) node.arrival_bases_ns.fill(least_ns);
-  std::shift_right(node.arrival_bases_ns.begin(), node.arrival_bases_ns.end(), 1);
-  node.arrival_bases_ns.front() = least_ns;
-  node.least_base_ns = std::ranges::max(node.arrival_bases_ns);
+  note_base(least_ns, node.arrival_bases_ns, node.least_base_ns);
+  note_base(least_ns + age_ns(age_s), node.sent_bases_ns, node.sent_base_ns);
   for (const Ranging& ranging : report.rangings) {
     if (remember_ranging(node, ranging)) add_waiting(slot, ranging);
   }

@@ -25,6 +25,10 @@ struct Node {
   std::optional<std::int64_t> least_base_ns;
   std::array<LocalNs, 4> last_reports{};           // the newest first
   std::array<std::int64_t, 4> arrival_bases_ns{};  // of the last to arrive
+  // The same from the times at which those were sent. By its arrival a range would seem newer than it is, and
+  // would seem to exclude a ride that began after it.
+  std::optional<std::int64_t> sent_base_ns;
+  std::array<std::int64_t, 4> sent_bases_ns{};
   // The peer and the time of the rangings in its last reports, which may overlap.
   std::array<std::pair<DeviceId, LocalNs>, 2 * kMaxReportRangings> last_rangings{};
   bool foreign_timestamps = false;  // by its own report
@@ -36,8 +40,8 @@ struct Node {
   std::optional<Datum> datum;
   std::optional<double> height_m;  // that reading on this device's datum
 
-  // The best of the two bases.
-  std::int64_t time_base_ns() const { return base_ns.value_or(least_base_ns.value_or(0)); }
+  // The best of the bases.
+  std::int64_t time_base_ns() const { return base_ns.value_or(sent_base_ns.value_or(0)); }
   Vec2 walked_m(LocalNs own_time) const { return track.position_m(own_time + time_base_ns()); }
 };
 
@@ -74,7 +78,7 @@ class Survey {
   }
   // The results so far that were not used, because nothing showed when their exchanges took place.
   std::uint64_t undated_rangings() const { return undated_rangings_; }
-  void add_report(DeviceId from, const Report& report, LocalNs now);
+  void add_report(DeviceId from, const Report& report, LocalNs now, std::optional<double> age_s = {});
   // This device's measurements of the last second, and any older ones that no report has carried yet.
   Report take_report(LocalNs now);
 
@@ -130,6 +134,7 @@ class Survey {
   void add_own_ranging(const hal::RangingResult& result, LocalNs now);
   // How long before it was made a report can seem to arrive.
   LocalNs earliest_ns() const;
+  LocalNs age_ns(std::optional<double> stated_s);
   void forget_clock(int slot);
   void spread_bases();
   void add_waiting(int from, const Ranging& ranging);
@@ -148,6 +153,7 @@ class Survey {
   StampClock stamp_clock_;
   std::uint64_t undated_rangings_ = 0;
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
+  LocalNs usual_age_ns_ = 0;     // of a report that has just been read
   bool known_foreign_ = false;   // as the last readings said of this device's timestamps
   MotionGate motion_gate_;
   CalmWatch calm_watch_;
