@@ -105,6 +105,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Remembering a proven shape](position/proven-shape.md)
 - [A fallback that an app can use](position/sound-bound.md)
 - [A sound bound that rests only on its own premise](position/sound-premise.md)
+- [Partners in three dimensions](position/partners-in-three-dimensions.md)
 - [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)

@@ -47,6 +47,17 @@ double tie_breaker(DeviceId self, DeviceId peer) {
 
 }  // namespace
 
+// A peer that is near in the flat layout may be out of reach overhead. One that is in reach gives a range
+// whose information on the layout falls with the squared cosine of its slope, so it counts as that much
+// further away.
+double slant_share(double flat, double rise) {
+  // Keeps the barometers' noise from making a close neighbour on the same floor seem steep.
+  constexpr double kLeastSquare = 0.01;
+  const double slant = std::hypot(flat, rise);
+  if (slant > 1) return slant;
+  return std::min(1.0, slant * (square(slant) + kLeastSquare) / (square(flat) + kLeastSquare));
+}
+
 bool Partners::Session::holds_place(LocalNs now) const { return now - ranged_at < hal::kSessionIdleNs; }
 
 bool Partners::Session::answers(LocalNs now) const {

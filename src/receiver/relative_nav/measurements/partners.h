@@ -21,6 +21,10 @@ namespace canopy::relative_nav {
 // A peer's distance in the layout over the longest that ranging has shown. None if either has no place.
 using ReachShare = std::function<std::optional<double>(DeviceId)>;
 
+// The share by which a peer on another floor is judged as a partner. `flat` and `rise` are its distances
+// along and across the floors, both over the reach.
+double slant_share(double flat, double rise);
+
 class Partners {
  public:
   explicit Partners(DeviceId self) : self_(self) {}
