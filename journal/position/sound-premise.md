@@ -47,3 +47,23 @@ An earlier trial that counted nobody broke a claim by 1.19, under blocked ranges
 ## Checks
 
 In 48 written scenarios, wrong ranging or a lie ended in mid-run, or went on among peers without grids, in a hall or an annex, and a third had a ride. No claim was false, and the worst `sound_lever` was 0.93, where the strict `lever` was 0.76.
+
+## A second pool, with the peers that the repeater test sets aside
+
+Among 80 strong signals with late echoes, a few always lie off the layout, and the test for a repeater then sets aside everyone near them. In `hard/racecourse` that was over a fifth of the grids in 30 to 55% of the fixes.
+The sound bounds assume no repeater, so they may rest on all grids. A first trial made a second whole fix whenever any peer was set aside and the sound bound passed 65 m, and added the two positions' distance. It cost about 35% more CPU there.
+
+A trace of two seeds showed where such a fix brought the sound bound within 75 m.
+
+| Set aside | The first sound bound | Fixes | Brought within 75 m |
+|---|---|---|---|
+| Under a fifth | 75 to 100 m | 211 | 10 |
+| Under a fifth | Over 100 m | 48 | 0 |
+| A fifth to a half | 75 to 100 m | 251 | 72 |
+| A fifth to a half | Over 100 m | 68 | 6 |
+
+So the second pool is made only in the third row's case. It has one geometry and one separation, about the fix's own position, and no choice of position, no hypothesis of wrong peers and no check of the pool.
+On seed 302 from 8 s, the sound rate rose from 61.5 to 64.4%, for 0.6% more CPU. The good-fix rate is 0 either way, and no position or strict bound changed.
+
+A fix that names more grids owes its sound bounds less often. So it takes the second pool's only if they come within 75 m, and never once a repeater is shown. Its other claims keep the first pool's peers as their premise.
+The audit's record holds both pools, and such fixes replay.

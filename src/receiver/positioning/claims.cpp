@@ -89,7 +89,7 @@ void state_wrong_peers(const FusionInput& input, const Setting& setting, hal::Cl
 
 // The lever is the step from this device to the weighted middle of the pool's sound devices, at the middle of
 // the signal. The dissenting count only if all who are in the pool are wrong.
-void state_lever(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Claims& claims) {
+std::vector<hal::Place> lever_places(const FusionInput& input, const Setting& setting, const Sums& sums) {
   constexpr double kDissentingShare = 1e-6;
   std::vector<hal::Place> places;
   const auto add = [&](DeviceId device, double share) {
@@ -100,30 +100,42 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   for (std::size_t i = 0; i < sums.pool->grids.size(); ++i)
     add(sums.pool->grids[i]->id.device, sums.pool->joint.shares[i]);
   for (const Contribution* grid : sums.dissenting) add(grid->id.device, kDissentingShare);
-  const auto region = [&](const char* kind, const integrity::Allowance& allowance, double reach_m,
-                          const Premise& premise) -> hal::Region& {
-    hal::Region& lever = claims.region(kind, Vec3::Zero(), integrity::horizontal_level_m(allowance) + reach_m,
-                                       integrity::vertical_level_m(allowance) + reach_m, premise);
-    lever.places = places;
-    lever.of_offsets = true;
-    return lever;
+  return places;
+}
+
+hal::Region& add_lever(const char* kind, const std::vector<hal::Place>& places,
+                       const integrity::Allowance& allowance, double reach_m, const Premise& premise,
+                       hal::Claims& claims) {
+  hal::Region& lever = claims.region(kind, Vec3::Zero(), integrity::horizontal_level_m(allowance) + reach_m,
+                                     integrity::vertical_level_m(allowance) + reach_m, premise);
+  lever.places = places;
+  lever.of_offsets = true;
+  return lever;
+}
+
+void state_sound_lever(const std::vector<hal::Place>& places, const Geometry& geometry, hal::Claims& claims) {
+  const auto state = [&](const char* kind, Premise::Ride ride, double reach_m) {
+    add_lever(kind, places, geometry.allowance, reach_m,
+              {.own_signal = Premise::OwnSignal::kSound, .ride = ride, .wrong_peers = 0}, claims);
   };
+  state("sound_lever", Premise::Ride::kNone, 0);
+  state("sound_ride", Premise::Ride::kSome, geometry.peers_ride_m);
+}
+
+void state_lever(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Claims& claims) {
+  const std::vector<hal::Place> places = lever_places(input, setting, sums);
   const auto state = [&](const char* kind, std::size_t rung, Premise::Ride ride, double reach_m) {
     const Premise premise{
         .own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
         .ride = ride,
         .wrong_peers = setting.wrong_peers.rungs[rung].count};
-    region(kind, setting.geometries[rung].allowance, reach_m, premise).peers = heard_peers(input);
+    add_lever(kind, places, setting.geometries[rung].allowance, reach_m, premise, claims).peers =
+        heard_peers(input);
   };
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung)
     state("lever", rung, Premise::Ride::kNone, 0);
   state("ride", 0, Premise::Ride::kSome, setting.geometry().peers_ride_m);
-  if (setting.sound_geometry) {
-    region("sound_lever", setting.sound_geometry->allowance, 0,
-           {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kNone, .wrong_peers = 0});
-    region("sound_ride", setting.sound_geometry->allowance, setting.sound_geometry->peers_ride_m,
-           {.own_signal = Premise::OwnSignal::kSound, .ride = Premise::Ride::kSome, .wrong_peers = 0});
-  }
+  if (setting.sound_geometry) state_sound_lever(places, *setting.sound_geometry, claims);
 }
 
 // From the middle of the signal to the fix, this device goes as its sensors and its reference say, give or
@@ -179,14 +191,20 @@ void state_venue(const Setting& setting, hal::Claims& claims) {
                {.wrong_peers = claims.peers.size()});
 }
 
+std::vector<DeviceId> named_peers(const hal::Fix& fix, DeviceId self) {
+  std::vector<DeviceId> peers;
+  for (const hal::GridId& grid : fix.grids) {
+    if (grid.device != self && grid.part == hal::kFirstPart) peers.push_back(grid.device);
+  }
+  return peers;
+}
+
 }  // namespace
 
 hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Sums& sums,
                       const Verdict& verdict) {
   hal::Claims claims;
-  for (const hal::GridId& grid : verdict.fix.grids) {
-    if (grid.device != setting.self && grid.part == hal::kFirstPart) claims.peers.push_back(grid.device);
-  }
+  claims.peers = named_peers(verdict.fix, setting.self);
   claims.fix_instant = setting.reference.local_at(1);
   // The solution takes the time's error for a Gaussian.
   const double time_level_s = 1e-3 * std::sqrt(-2 * std::log(integrity::kLastingRisk) *
@@ -210,6 +228,21 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   if (sums.pool) state_lever(input, setting, sums, claims);
   input.monitor.claim(claims, trusts_count);
   return claims;
+}
+
+void claim_second_pool(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Fix& fix) {
+  hal::Claims& claims = fix.claims;
+  // The earlier claims must hold whatever the further peers do, so their premises keep to the first pool.
+  const auto keep_peers = [&](hal::Claim& claim) {
+    if ((claim.premise.wrong_peers || claim.premise.ride != Premise::Ride::kAny) && claim.peers.empty())
+      claim.peers = claims.peers;
+  };
+  std::ranges::for_each(claims.regions, keep_peers);
+  std::ranges::for_each(claims.limits, keep_peers);
+  claims.peers = named_peers(fix, setting.self);
+  claims.region("sound_bound", gnss::to_ecef(fix.position), fix.sound_bound_h_m, fix.sound_bound_v_m,
+                {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = 0});
+  state_sound_lever(lever_places(input, setting, sums), setting.geometry(), claims);
 }
 
 }  // namespace canopy::device
