@@ -40,6 +40,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"faint_repeater", &Faults::faint_repeater, true},
     {"hop", &Faults::hop, true},
     {"felt_ride", &Faults::felt_ride, true},
+    {"calm_ride", &Faults::calm_ride, true},
     {"first_fix", &Faults::first_fix, true},
     {"overload", &Faults::overload, true},
     {"bulletins", &Faults::bulletins, true},

@@ -74,6 +74,19 @@ TEST(Bound, IsNotWidenedByFaintPeersWhereARememberedRegionIsNarrow) {
   EXPECT_EQ(bound(evidence).levels.horizontal.metres, result.parts.by_peers.horizontal.metres);
 }
 
+TEST(Bound, CalmNarrowsOnlyTheHorizontalLevelAndTakesMoreDeviations) {
+  const auto levels = [](double ride_m, double calm_m) {
+    Evidence evidence;
+    evidence.own = {some_ranges(26, 3, 0, 3), {{.ride_m = ride_m, .calm_ride_m = calm_m}}};
+    return bound(evidence).levels;
+  };
+  const ProtectionLevels plain = levels(500, kUnbounded);
+  EXPECT_EQ(levels(500, 300).vertical.metres, plain.vertical.metres);
+  EXPECT_LT(levels(500, 300).horizontal.metres, plain.horizontal.metres - 180);
+  EXPECT_GT(levels(500, 300).horizontal.metres, levels(300, kUnbounded).horizontal.metres + 1);
+  EXPECT_EQ(levels(500, 499.9).horizontal.metres, plain.horizontal.metres);
+}
+
 TEST(Bound, ARideMayGoUpwards) {
   const Source source{some_ranges(26, 3, 0, 3), {{.ride_m = 500, .suspects_ride_m = 500}}};
   for (const auto sum : {&Evidence::own, &Evidence::pool}) {

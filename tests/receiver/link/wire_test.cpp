@@ -74,6 +74,15 @@ TEST_F(Wire, ADatumGoesOnlyWithItsReport) {
   EXPECT_THAT(received(sealed(header_of())).at(0).message.datum, ::testing::Optional(ElementsAre(7)));
 }
 
+TEST_F(Wire, CalmGoesOnlyWithItsReportAndInASectionOfItsOwn) {
+  message = {.withholds_grid = true, .calm = 7};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x60));
+  message = {.report = {1}, .calm = 7};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x11, 1, 0xD1, 7));
+  befriend({kPeer});
+  EXPECT_EQ(received(sealed(header_of())).at(0).message.calm, 7);
+}
+
 TEST_F(Wire, AnEmptyDatumIsNotAnAbsentOne) {
   befriend({kPeer});
   message = {.report = {1}, .datum = Bytes()};

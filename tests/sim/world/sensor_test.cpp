@@ -168,6 +168,12 @@ TEST(Accelerometer, FeelsARideUpToItsFullScale) {
   EXPECT_NEAR(felt_m_s2("speed_m_s = 100", 40.05).x(), -16 * 9.81, 3);
 }
 
+TEST(Accelerometer, SaturatesOnAHopBetweenTwoReadings) {
+  const World world(steady(1, "walking = 0" + event("carry", "at_s = 10.01\nfor_s = 0.08\nspeed_m_s = 100")));
+  EXPECT_GT(read_acceleration(world, world.device(1), 10.1, Key(1)).east_m_s2, 150);
+  EXPECT_LT(read_acceleration(world, world.device(1), 10.2, Key(1)).east_m_s2, 5);
+}
+
 TEST(Accelerometer, IsThereOnlyIfTheScenarioSaysSo) {
   for (const bool has_one : {false, true}) {
     Scenario scenario = steady(1);
