@@ -5,6 +5,7 @@
 #include "positioning/monitor.h"
 #include "positioning/recent_fixes.h"
 #include "positioning/replay.h"
+#include "positioning/set_aside.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -211,9 +212,35 @@ TEST(RecentFixes, ConfidenceFallsWithThePeersAcrossARestart) {
   after.restore(before.state());
   EXPECT_LT(after.most_confidence(4, 3), 0.9);
   EXPECT_LT(after.most_confidence(6, 3), 0.9);
-  EXPECT_EQ(after.most_confidence(4, 5), 1);
+  EXPECT_EQ(after.most_confidence(4, 7), 1);
   EXPECT_EQ(after.most_confidence(7, 3), 1);
   EXPECT_EQ(after.most_confidence(-100, 3), 1);
+}
+
+// The process ends after a fix, and before the next grid's sync.
+TEST(RecentFixes, ConfidenceFallsBelowThatOfAnyLastFixBeforeARestart) {
+  int urgent = 0;
+  for (const Epoch epoch : {11, 13}) {
+    for (const int peers : {1, 4, 6, 7, 20}) {
+      for (const double confidence : {0.99, 0.86, 0.8, 0.3}) {
+        StatedConfidences before;
+        before.add(10, 4, 0.99);
+        Bytes synced;
+        before.append_to(synced);
+        before.add(epoch, peers, confidence);
+        if (before.is_unforeseen(epoch)) {
+          ++urgent;
+          synced.clear();
+          before.append_to(synced);
+        }
+        EXPECT_FALSE(before.is_unforeseen(epoch + 1));
+        StatedConfidences after;
+        after.restore(synced);
+        EXPECT_LT(after.most(epoch + 5, peers / 2), confidence) << epoch << ' ' << peers;
+      }
+    }
+  }
+  EXPECT_EQ(urgent, 34) << "a fix like the last costs no sync";
 }
 
 TEST(RecentFixes, LosingExactlyHalfOfThePeersLowersTheConfidence) {
@@ -238,6 +265,53 @@ TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
   EXPECT_EQ(again.position.lat_deg, fix.position.lat_deg);
   EXPECT_EQ(again.bound_h_m, fix.bound_h_m);
   EXPECT_THROW(recompute_fix(alignment, std::span(fix.grids).first(9), lookup), InputError);
+}
+
+// The fix has the first ten of 30 grids, and a loose geometry. The second pool has them all.
+struct SecondPool : testing::Test {
+  SecondPool() {
+    cluster.add_scattered(30, 2);
+    all = cluster.all();
+    first.geometries.front().allowance.plane_m = 70;
+    sums = cluster.sums(std::span(all).first(10));
+    fix = make_fix(first, sums).fix;
+  }
+
+  Cluster cluster{7};
+  std::vector<const Contribution*> all;
+  Setting first = cluster.setting(10);
+  Setting second = cluster.setting(0);
+  Sums sums;
+  hal::Fix fix;
+};
+
+TEST_F(SecondPool, NarrowsOnlyTheSoundBoundsAndNamesEachGridOnce) {
+  const hal::Fix before = fix;
+  ASSERT_TRUE(narrow_sound_bounds(fix, second, cluster.sums(all)));
+  EXPECT_GT(before.sound_bound_h_m, 75);
+  EXPECT_LT(fix.sound_bound_h_m, 75);
+  EXPECT_EQ(fix.bound_h_m, before.bound_h_m);
+  EXPECT_EQ(fix.position.lat_deg, before.position.lat_deg);
+  EXPECT_EQ(fix.grids.size(), 30);
+  EXPECT_EQ(fix.peers, before.peers + 20);
+}
+
+TEST_F(SecondPool, LeavesAFixThatLiesFarFromIt) {
+  fix.position = gnss::to_geodetic(first.reference.moved({80, 0, 0}).ecef);
+  EXPECT_FALSE(narrow_sound_bounds(fix, second, cluster.sums(all)));
+  EXPECT_EQ(fix.grids.size(), 10);
+}
+
+TEST_F(SecondPool, IsReplayed) {
+  Bytes alignment = record_alignment(first, sums);
+  ASSERT_TRUE(narrow_sound_bounds(fix, second, cluster.sums(all)));
+  record_second_pool(second, cluster.sums(all), alignment);
+  const auto lookup = [&](const hal::GridId& id) { return cluster.payloads.at(id.device - 1); };
+  const hal::Fix again = recompute_fix(alignment, fix.grids, lookup).value_or(hal::Fix{});
+  EXPECT_EQ(again.sound_bound_h_m, fix.sound_bound_h_m);
+  EXPECT_EQ(again.grids, fix.grids);
+  EXPECT_THROW(recompute_fix(alignment, std::span(fix.grids).first(10), lookup), InputError);
+  EXPECT_THROW(recompute_fix(ByteView(alignment).first(20), fix.grids, lookup), InputError);
 }
 
 }  // namespace
