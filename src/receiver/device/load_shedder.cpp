@@ -54,6 +54,11 @@ constexpr double kEarlySlots = 0.25;
 // With fewer, the bound is mostly too wide to be of use, and the answer is hardly quicker.
 constexpr std::array<std::optional<std::size_t>, 3> kMostPeers{std::nullopt, 48, 32};
 
+// In place of 100, these save a third of the answer and of the signatures, for about two good fixes in a
+// hundred. A fainter crowd needs all its peers, and shows that by its bound.
+constexpr std::size_t kSharedCorePeers = 64;
+constexpr double kRoomySoundBoundM = 50;
+
 constexpr int kShortestTurnEpochs = 3;
 constexpr double kLeastSearchChance = 1.0 / 32;
 constexpr double kSearchChanceFall = 1.0 / 3;
@@ -112,6 +117,11 @@ void LoadShedder::note_rest(LocalNs waited_ns) {
   rested_epochs_ = rested + 1;
 }
 
+void LoadShedder::note_fix(int peers, double sound_bound_m) {
+  can_spare_peers_ = sound_bound_m < kRoomySoundBoundM &&
+                     (small_pool_epochs_ > 0 || std::cmp_greater(peers, kSharedCorePeers));
+}
+
 void LoadShedder::note_step(LocalNs length_ns) {
   wanted_ns_ += length_ns;
   load_.busy_ns += length_ns;
@@ -142,6 +152,7 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
   shedding_.fine_bounds = bounds_.level > 0;
   choose_searches(all.is_busy() || is_late);
   choose_turn(has_missed, all.answer_ns, std::llround((1 - own_share) * wanted_ns));
+  choose_pool();
 
   // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
   const bool is_slow =
@@ -200,6 +211,13 @@ void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited
   const double last_slot =
       has_missed ? kEarlySlots : std::max(1 - pressure_ / kRestFromPressure * (1 - kEarlySlots), kEarlySlots);
   slot_ = mostly_waits_ ? turn_ * last_slot : 0;
+}
+
+// Peers take seconds to win back, so the pool stays small until the misses have long been over.
+void LoadShedder::choose_pool() {
+  const bool is_called_for = mostly_waits_ && pressure_ >= kPressurePerMiss && can_spare_peers_;
+  small_pool_epochs_ = is_called_for ? kHurriedEpochs : std::max(small_pool_epochs_ - 1, 0);
+  if (small_pool_epochs_ > 0 && !shedding_.most_peers) shedding_.most_peers = kSharedCorePeers;
 }
 
 // A search that loses its samples finds nothing, so devices that share a machine would keep one another

@@ -7,9 +7,9 @@
 // the deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds
 // searches and then signal. Less signal would not shorten an answer, but the last of it can delay its start.
 //
-// Haste, less signal and fewer peers cost most good fixes, so only the device's own computing can call for
-// them. One that waits for a core keeps its timetable. It sheds searches and fine bounds, and then *rests*:
-// it leaves out an answer that has no core in time, and still sends its grid.
+// Haste, less signal and a small pool cost most good fixes, so only the device's own computing can call for
+// them. One that waits for a core keeps its timetable. It sheds searches, fine bounds and the peers that it
+// can spare, and then *rests*: it leaves out some answers, and still sends its grids.
 #pragma once
 
 #include <bitset>
@@ -41,6 +41,8 @@ class LoadShedder {
   // if it has missed its deadline, or nearly.
   void note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late);
   void note_processor(bool is_slow) { is_processor_slow_ = is_slow; }
+  // The answer was a fix with so many peers, and this bound for sound signals.
+  void note_fix(int peers, double sound_bound_m);
   // Ends an epoch, and decides on the next. A device `hears_a_sample` if it has far more neighbours than
   // peers.
   void close_epoch(bool has_searched, bool hears_a_sample);
@@ -82,6 +84,7 @@ class LoadShedder {
   };
   void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
   void choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited_ns);
+  void choose_pool();
   void choose_searches(bool is_behind);
   void follow_haste(bool is_slow, bool is_behind);
 
@@ -104,7 +107,9 @@ class LoadShedder {
   double pressure_ = 0;  // from 0 to 1, by its recent misses
   double rest_due_ = 0;  // it rests whenever this passes 1
   bool plans_rest_ = false;
-  int waiting_epochs_ = 0;  // in a row, whose answers began late
+  int small_pool_epochs_ = 0;     // still to come
+  bool can_spare_peers_ = false;  // by its last fix
+  int waiting_epochs_ = 0;        // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
   bool is_processor_slow_ = false;
   bool blames_processor_ = false;  // it has been slow during this haste

@@ -240,6 +240,7 @@ double Handset::next_stop_s() const {
 void Handset::catch_up() {
   if (!slow_step_ || slow_step_->counted_ns == work::counted_ns()) return;
   const std::int64_t work_ns = work::counted_ns() - std::exchange(slow_step_->counted_ns, work::counted_ns());
+  const double from_s = now_s_;
   const double until_s =
       std::min(now_s_ + slow_step_->factor * static_cast<double>(work_ns) * 1e-9, next_stop_s() - kWakeUpS);
   // The client is another process, and gives an epoch up on time.
@@ -249,6 +250,7 @@ void Handset::catch_up() {
     client_.advance(to_ns(now_s_));
   }
   now_s_ = std::max(now_s_, until_s);
+  computed_s_ += now_s_ - from_s;
   show_time(*process_);
 }
 
@@ -262,7 +264,13 @@ std::optional<std::int64_t> Handset::host_now_ns() {
   return to_ns(now_s_);
 }
 
+std::optional<std::int64_t> Handset::computed_ns() {
+  catch_up();
+  return to_ns(computed_s_);
+}
+
 void Handset::step(Process& process) {
+  computed_s_ += kWakeUpS;
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   show_time(process);
   if (cpu_factor_) slow_step_ = {*cpu_factor_, work::counted_ns()};

@@ -66,6 +66,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
 
   LocalNs now() override;
   std::optional<std::int64_t> host_now_ns() override;
+  std::optional<std::int64_t> computed_ns() override;
   hal::Readings poll() override;
   void request_ranging(DeviceId peer, hal::RangingToken token) override;
   void send(DeviceId to, ByteView datagram) override;
@@ -124,6 +125,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   run::Radio radio_;
   std::vector<run::Transmission> outbox_;
   run::Arrival received_{};
+  double computed_s_ = 0;  // the simulated time that its steps have taken
   store::SimulatedDisk disk_;
   std::map<int, store::SimulatedDisk> snapshots_;  // by event
   client::Sequencer client_;

@@ -37,6 +37,23 @@ TEST(SharedCore, CallsForNoHasteAndCostsNoSignalOrPeers) {
   EXPECT_EQ(slow.slot(), 0);
 }
 
+TEST(SharedCore, MissesCostALargePoolOnlyThePeersThatItsBoundCanSpare) {
+  const auto run = [](LoadShedder& shedder, int epochs, double sound_bound_m, bool is_late) {
+    for (int epoch = 0; epoch < epochs; ++epoch) {
+      shedder.note_answer(0, is_late ? 150 * kNsPerMs : kAnswerNs, is_late);
+      shedder.note_fix(static_cast<int>(shedder.shedding().most_peers.value_or(100)), sound_bound_m);
+      close_epoch(shedder, is_late ? 300 : 40, 30);
+    }
+    return shedder.shedding().most_peers;
+  };
+  LoadShedder strong(1);
+  LoadShedder faint(1);
+  EXPECT_EQ(run(strong, 5, 38, false), std::nullopt);
+  EXPECT_EQ(run(strong, 40, 38, true), 64U);
+  EXPECT_EQ(run(faint, 40, 65, true), std::nullopt);
+  EXPECT_EQ(run(strong, 31, 38, false), std::nullopt);
+}
+
 TEST(SharedCore, AColdStartsSearchesLeaveNoHasteBehind) {
   LoadShedder shedder(1);
   shedder.note_answer(0, kAnswerNs, false);
