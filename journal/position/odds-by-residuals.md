@@ -34,6 +34,6 @@ Five groups never passed 4.7, and their places scattered by 0.5 to 1.8 times the
 The sixth reached 9.3 in its very first epoch, in which the places scattered by four times the stated variance. So the residuals do not show every error of a grid that has only just been aimed.
 That was a surprise, and the last two corrections answer it. With them, an error that the residuals miss must also fit the layout's shape, much as in the first try.
 
-More proofs also brought [an older gap](../bugs/fresh-finds-lie-on-the-layout.md) to light.
+More proofs also brought [an older gap](../bugs/fresh-finds-lie-on-the-layout.md) to light, and [a needless refusal](../bugs/a-few-strong-peers-prove-a-layout.md).
 
 The try still assumes that echoes move each satellite's peak by itself. Echoes that moved a whole place and left no residual would weaken it. The first try needs no such model.

@@ -18,6 +18,18 @@ The sound rate of `hard/tall-library` from 16 to 40 s, on correlator signal. The
 
 Three seeds cannot rank the last two. The last was chosen because it follows from what a range tells, and never takes a peer in reach for one beyond it.
 
+## Partners that are close on the ring (rejected)
+
+A range serves only those who hear both of its ends, and in a large crowd each device hears an arc of the ring. So a trial multiplied a peer's worth by the share of this device's arc that it also covers, to a power *k*.
+That needs no count of the crowd, since the share is 1 where all hear all.
+
+| Sound rate on eight sessions, correlator signal | Without | *k* = 4 | *k* = 10 |
+|---|---|---|---|
+| 72 devices on 90 kbit/s, ranging to 45 m, seeds 301 and 302, from 16 to 26 s | 95.8, 96.9 | 91.8, 96.7 | 91.0, 93.5 |
+| 130 devices on 80 kbit/s, of which a fix has 21, ranging to 70 m, seed 301, from 14 to 24 s | 95.5 | 96.2 | 95.5 |
+
+No fix was good by the strict bound. Since [the sound bound has its own geometry](sound-premise.md), such crowds leave little to gain, and near partners matter more. Crowds of many hundreds, and large towers, were not tried.
+
 ## A test that had passed by luck
 
 `FewPartners.ANewcomerIsPlacedWithinSeconds` has two floors, and wanted a median geometry's bound under 45 m on one seed. That went from 24 to 54 m.

@@ -67,3 +67,20 @@ On seed 302 from 8 s, the sound rate rose from 61.5 to 64.4%, for 0.6% more CPU.
 
 A fix that names more grids owes its sound bounds less often. So it takes the second pool's only if they come within 75 m, and never once a repeater is shown. Its other claims keep the first pool's peers as their premise.
 The audit's record holds both pools, and such fixes replay.
+
+## What it gains and costs
+
+One seed (311) of each shortened scenario from 16 s, on correlator signal. "After" has the sound geometry and [the repeater test's new try](odds-by-residuals.md), and nothing else. Both ran side by side on a busy machine.
+
+| | Good before | After | Sound before | After | CPU |
+|---|---|---|---|---|---|
+| `turnstiles` | 0 | 0 | 2.9 | 82.4 | +2% |
+| `slow-evening` | 11.7 | 10.4 | 27.1 | 88.3 | +1% |
+| `arcade` | 0 | 0 | 52.9 | 73.6 | +5% |
+| `office-block` | 1.6 | 2.1 | 51.7 | 66.9 | +6% |
+
+Timed by itself, the second geometry takes 1 to 3 ms, which is 1.5% of a run of `life/mall`, and under 4% of `arcade` or `office-block`.
+To make it only where the strict one passes 40 m, in place of 25, would save about a third of that and lose 3 of 383 sound seconds that it wins. But it would widen those bounds by 4 to 8 m, so the threshold stays.
+
+An audited hunt of 44 scenarios with 38,000 fixes had no false claim. The worst `sound_lever` was 0.90, in a fix whose strict `lever` was 0.89. Few of those bounds were narrow.
+Eight smaller copies of `racecourse` under a repeater, liars or wrong ranging had 72 fixes by a second pool, and no false claim.

@@ -64,7 +64,7 @@ class Monitor {
   void brief(Setting& setting, const Sums& sums, bool trusts_no_peer = false) const;
   // Whether strong peers are in doubt only because a wide repeater cannot be excluded.
   bool only_doubts_finders() const {
-    return repeater_.trusts_no_peer() && !repeater_.is_shown && !strong_peers_.empty() &&
+    return repeater_.is_possible() && !repeater_.is_shown && !strong_peers_.empty() &&
            !hypothesis(own_).is_refused;
   }
   // The check of a pool that beacons list, as this epoch would leave it.

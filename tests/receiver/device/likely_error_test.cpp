@@ -172,7 +172,7 @@ TEST(LikelyError, AFewSpoofedPeersDoNotTakeAFaintCrowdsConfidence) {
       doubted += fix.confidence < 0.01 ? 1 : 0;
     }
   }
-  EXPECT_GT(near, 30);
+  EXPECT_GT(near, 100);
   EXPECT_LT(10 * doubted, near);
 }
 
