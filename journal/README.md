@@ -167,6 +167,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The world as a function of a key](testing/world-as-a-function.md)
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
+- [Weak signals on sixteen sparse combs](testing/sparse-combs.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
 - [Spreading devices over machines](testing/runner-teams.md)
