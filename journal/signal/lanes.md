@@ -59,3 +59,38 @@ Two and three bit planes with a population count would be quicker, and lose 0.65
 - **Looking up sums of four chips,** with satellites in the lanes, does four times the work of a mask with AVX2. On paper, building its tables takes all of that back.
 
 The fold stays for GPS in the narrow band, where there is no filter to share. The narrow band's pilots keep their exact filter, and its output is transposed.
+
+## Result
+
+An epoch of ten GPS satellites and eighteen pilots in `dsp_bench`, run alternately three times. ARM's figures count the vector kernels' instructions under qemu.
+
+| | Before | First version | Now | Share |
+|---|---|---|---|---|
+| AVX-512 with VNNI, ms | 10.0 | 6.1 | 6.8 | 0.68 |
+| AVX2, ms | 16.6 | 11.0 | 11.4 | 0.68 |
+| The narrow band, ms | 8.8 | | 7.7 | 0.88 |
+| With the oscillator 40 kHz off, ms | As without | | 10.5 | 1.05 |
+| Cortex-A53, millions | 220 | 77 | 84 | 0.38 |
+| Cortex-A76, millions | 131 | 76 | 80 | 0.61 |
+
+The first version's times are scaled from other minutes, by the old correlator's. The noise of a code phase, from early and late taps, rose by 0.7 to 1.6%.
+
+Whole runs on samples, in virtual time, on 15 skies. The three builds differed only in the correlator and in [the generator](../testing/sparse-combs.md). No run had a violation.
+The errors are those of the mean difference.
+
+| Crowd | Good fixes before | Lanes add, points | The sparse generator adds | Lanes widen the median bound | The generator widens it |
+|---|---|---|---|---|---|
+| 20 devices at 13 to 18 dB-Hz, 50 s | 97.9% | 0.2 ± 0.4 | 0.4 ± 0.4 | −0.1 ± 0.6% | 0.9 ± 0.8% |
+| 24 devices at 10 to 15 dB-Hz, 60 s | 87.4% | −1.0 ± 1.0 | −1.7 ± 1.4 | 0.6 ± 0.4% | 0.6 ± 0.8% |
+
+These runs cannot resolve half a point. The slopes say that lanes cost about 0.05 points in `station`, 0.4 in `deep` and 1 in `abyss`.
+The one clear change is in the fainter crowd, whose 95th percentile of code phase error rose by 2.6 ± 0.6%.
+
+## What stands in the way
+
+The aim was a quarter of the old time. The masks are at their floor, and are under half of what is left. In a daemon the filter is 30%, and the scalar work for each frame and quarter a fifth.
+
+- GPS blocks are staggered, so each call filters up to 20 frames again. Pull-ins filter the same frames as the window, and were a quarter of all frames on a short line.
+- A frame at the edge of a GPS quarter is despread twice.
+- An oscillator that is far off is mixed away in floats, which takes back the whole gain. Mixing in bytes would not.
+- Anything more must drop bits or milliseconds, which is only free where the pool has bound to spare.
