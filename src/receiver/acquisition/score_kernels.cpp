@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <vector>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "acquisition/score_kernels.cpp"
@@ -82,10 +83,18 @@ HWY_INLINE void highest_sums_from(std::span<const std::uint8_t* const> rows,
 #pragma GCC unroll 8
     for (auto& each : sums) each = hn::Zero(d);
     for (std::size_t s = 0; s < rows.size(); ++s) {
-      const std::uint8_t* const row = rows[s] + from + offsets[place + s];
+      const std::uint8_t* row = rows[s] + from + offsets[place + s];
+      // Left alone, GCC gives every load an index and copies every sum, which triples the loop's operations.
+      asm("" : "+r"(row));
 #pragma GCC unroll 8
-      for (std::ptrdiff_t v = 0; v < Vectors; ++v)
+      for (std::ptrdiff_t v = 0; v < Vectors; ++v) {
         sums[v] = hn::Add(sums[v], hn::LoadU(d, row + v * kOctetLanes));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+        auto sum = sums[v].raw;
+        asm("" : "+v"(sum));
+        sums[v].raw = sum;
+#endif
+      }
     }
 #pragma GCC unroll 8
     for (int v = 0; v < Vectors; ++v) best[v] = hn::Max(best[v], sums[v]);
@@ -101,6 +110,58 @@ void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std
     highest_sums_from<kVectors>(rows, offsets, from, highest.data());
   for (; from < highest.size(); from += kOctetLanes)
     highest_sums_from<1>(rows, offsets, from, highest.data());
+}
+
+// Four rounds of interleaving transpose a square of 16.
+void transpose_cells(const std::uint8_t* in, std::uint8_t* out) {
+  constexpr std::ptrdiff_t kSide = 16;
+  const hn::FixedTag<std::uint8_t, kSide> d;
+  for (std::ptrdiff_t row = 0; row < kCellsPerVector; row += kSide) {
+    for (std::ptrdiff_t column = 0; column < kCellsPerVector; column += kSide) {
+      std::array<hn::Vec<decltype(d)>, kSide> square;
+#pragma GCC unroll 16
+      for (std::ptrdiff_t k = 0; k < kSide; ++k) square[k] = hn::LoadU(d, in + (row + k) * kCellsPerVector + column);
+#pragma GCC unroll 4
+      for (int round = 0; round < 4; ++round) {
+        const auto before = square;
+#pragma GCC unroll 8
+        for (std::ptrdiff_t k = 0; k < kSide / 2; ++k) {
+          square[2 * k] = hn::InterleaveLower(d, before[k], before[k + kSide / 2]);
+          square[2 * k + 1] = hn::InterleaveUpper(d, before[k], before[k + kSide / 2]);
+        }
+      }
+#pragma GCC unroll 16
+      for (std::ptrdiff_t k = 0; k < kSide; ++k) hn::StoreU(square[k], d, out + (column + k) * kCellsPerVector + row);
+    }
+  }
+}
+
+// A load that straddles two cache lines costs twice as much, and nearly every shift of the scores makes one.
+// So here a *line* holds every 64th cell, and a shift by a cell is a step to the next line.
+void highest_sums_by_lines(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
+                           int reach, std::span<std::uint8_t> highest) {
+  static_assert(kClockCells == kCellsPerVector * kCellsPerVector);
+  struct alignas(kCellsPerVector) Line {
+    Line() {}  // NOLINT(modernize-use-equals-default,cppcoreguidelines-pro-type-member-init): all are written
+    std::array<std::uint8_t, kCellsPerVector> cells;
+  };
+  const std::size_t count = kCellsPerVector + 2 * reach;
+  std::vector<Line> lines(rows.size() * count);
+  std::vector<const std::uint8_t*> firsts(rows.size());
+  std::array<std::uint8_t, kClockCells> square{};
+  for (std::size_t s = 0; s < rows.size(); ++s) {
+    firsts[s] = lines[s * count].cells.data();
+    // The last square may overlap the one before it.
+    for (std::size_t done = 0; done < count; done += kCellsPerVector) {
+      const std::size_t first = std::min(done, count - kCellsPerVector);
+      transpose_cells(rows[s] + ((first - reach) & (kClockCells - 1)), lines[s * count + first].cells.data());
+    }
+  }
+  std::vector<std::uint16_t> steps(offsets.size());
+  for (std::size_t k = 0; k < offsets.size(); ++k)
+    steps[k] = static_cast<std::uint16_t>(((offsets[k] + reach) & (kClockCells - 1)) * kCellsPerVector);
+  highest_sums(firsts, steps, square);
+  transpose_cells(square.data(), highest.data());
 }
 
 void keep_highest(const hal::LagProfile& power, float label, hal::LagProfile& highest,
@@ -123,6 +184,7 @@ namespace canopy::device {
 
 HWY_EXPORT(score_profile);
 HWY_EXPORT(highest_sums);
+HWY_EXPORT(highest_sums_by_lines);
 HWY_EXPORT(keep_highest);
 
 void score_profile(const hal::LagProfile& profile, float between, int most, ByteScores& scores) {
@@ -131,6 +193,15 @@ void score_profile(const hal::LagProfile& profile, float between, int most, Byte
 
 void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
                   std::span<std::uint8_t> highest) {
+  // Fewer places do not pay for the lines, and a longer reach would overflow their offsets.
+  constexpr std::size_t kLeastPlaces = 100;
+  constexpr int kMostReach = UINT16_MAX / kCellsPerVector / 2;
+  int reach = kMostReach + 1;
+  if (highest.size() == kClockCells && offsets.size() >= kLeastPlaces * rows.size()) {
+    reach = 0;
+    for (const int offset : offsets) reach = std::max(reach, std::min(offset, kClockCells - offset));
+  }
+  if (reach <= kMostReach) return HWY_DYNAMIC_DISPATCH(highest_sums_by_lines)(rows, offsets, reach, highest);
   HWY_DYNAMIC_DISPATCH(highest_sums)(rows, offsets, highest);
 }
 

@@ -31,7 +31,7 @@ struct ByteScores {
 void score_profile(const hal::LagProfile& profile, float between, int most, ByteScores& scores);
 
 // highest[c] becomes the greatest, over the places, of the sum over s of rows[s][offset + c]. `offsets` holds
-// one for each row at each place. No sum may exceed 255.
+// one for each row at each place. No sum may exceed 255. The rows are ByteScores::cells.
 void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
                   std::span<std::uint8_t> highest);
 

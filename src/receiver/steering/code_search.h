@@ -15,6 +15,12 @@ struct Find {
   bool is_held = false;       // and has most of its power
 };
 
+// A hit that its pull-in will most likely confirm.
+struct Hunch {
+  Reference reference;
+  bool may_run = false;  // the tuner's offset may take the code out of a window there
+};
+
 class CodeSearch {
  public:
   // Forgets the last epoch's rounds. No search runs until one is begun.
@@ -39,9 +45,8 @@ class CodeSearch {
   std::optional<Find> find(const Tracker& tracker, bool has_followers) const;
   // Whether a clear signal has shown in the last epochs, and deserves a few more before the search goes on.
   bool has_new_find() const;
-  // A hit of this epoch that its pull-in will most likely confirm. A window there can read the time
-  // meanwhile.
-  std::optional<Reference> likely_hit(const std::optional<Reference>& peers_place, double least_margin) const;
+  // Of this epoch's rounds.
+  std::optional<Hunch> likely_hit(const std::optional<Reference>& peers_place, double least_margin) const;
   // A signal that has just been confirmed, though many satellites do not show it.
   std::optional<Reference> partial_find() const;
   // Whether a pull-in shows the own signal at a velocity that is far from this one.
