@@ -23,11 +23,6 @@ void LongFft::spread(std::span<dsp::FloatFrame> values) const {
   }
 }
 
-void LongFft::finish(std::span<dsp::FloatFrame> values, std::size_t frame, dsp::FloatFrame& out) const {
-  dsp::multiply(values[frame], twiddles_[frame]);
-  dsp::fft(values[frame], out);
-}
-
 void LongFft::transform(std::span<std::complex<float>> values) const {
   std::vector<dsp::FloatFrame> work(frames());
   for (std::size_t n = 0; n < size(); ++n) {
@@ -37,8 +32,10 @@ void LongFft::transform(std::span<std::complex<float>> values) const {
   spread(work);
   dsp::FloatFrame part;
   for (std::size_t frame = 0; frame < frames(); ++frame) {
-    finish(work, frame, part);
-    for (std::size_t k = 0; k < dsp::kFrame; ++k) values[bin(frame, k)] = {part.re[k], part.im[k]};
+    dsp::multiply(work[frame], twiddles_[frame]);
+    dsp::fft(work[frame], part);
+    for (std::size_t k = 0; k < dsp::kFrame; ++k)
+      values[k * frames() + order_[frame]] = {part.re[k], part.im[k]};
   }
 }
 

@@ -4,7 +4,6 @@
 #include <unsupported/Eigen/FFT>
 
 #include "dsp/chip_filter.h"
-#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::snapshot {
 namespace {
@@ -17,6 +16,12 @@ constexpr int kLeastSearchedMs = 20;
 constexpr int kMostSearchedMs = 40;
 // Far more than 100 ppm gives.
 constexpr double kMostDopplerHz = 200e3;
+
+// The correlation is in 16 bits. At these levels its rounding loses 0.1 dB, and a signal with no noise beside
+// it reaches half of full scale. A bin's mean size leaves a jammer's few bins to be clipped.
+constexpr double kMeanBin = 900;
+constexpr double kCodeRms = 0.032;
+constexpr double kTwiddleGain = 1.0 / 16;
 
 // Bin k of the result is for k + half_steps / 2 cycles over the values.
 Values transform(Values values, int half_steps) {
@@ -38,37 +43,53 @@ Values transform(Values values, int half_steps) {
 PilotSearch::PilotSearch(const Snapshot& snapshot, gnss::System system)
     : snapshot_(snapshot),
       signal_(gnss::signal_of(system)),
-      fft_(std::bit_floor(2U * signal_.code_period_ms())),
+      twiddles_(std::bit_floor(2U * signal_.code_period_ms())),
       margin_(static_cast<int>(kMostDopplerHz * 1e-3 * signal_.code_period_ms())) {
   const int searched_ms =
       std::min(std::clamp(snapshot.ms() / 3, kLeastSearchedMs, kMostSearchedMs), snapshot.ms());
   const int size = signal_.code_period_ms() * hal::samples_per_ms(snapshot.band());
-  const int edge = static_cast<int>(fft_.size()) / 2 + margin_;
+  const int edge = static_cast<int>(points()) / 2 + margin_;
+  std::vector<Values> spectra;
+  double mean_bin = 0;
   periods_.resize(std::max(searched_ms / signal_.code_period_ms(), 1));
   for (std::size_t period = 0; period < periods_.size(); ++period) {
     const std::span<const hal::Sample> samples = snapshot.values().subspan(period * size);
     Values values(size);
     for (std::size_t n = 0; n < std::min(values.size(), samples.size()); ++n)
       values[n] = std::complex<float>(samples[n].i, samples[n].q);
-    for (int half = 0; half < 2; ++half) {
-      const Values spectrum = transform(values, half);
-      for (int bin = -edge; bin <= edge; ++bin) {
-        const std::complex<float> value = std::abs(bin) < size / 2 ? spectrum[(bin + size) % size] : 0;
-        periods_[period][half].re.push_back(value.real());
-        periods_[period][half].im.push_back(value.imag());
-      }
+    for (int half = 0; half < 2; ++half) spectra.push_back(transform(values, half));
+    // The loudest period sets the level, so that none overflows.
+    mean_bin =
+        std::max<double>(mean_bin, Eigen::ArrayXcf::Map(spectra.back().data(), size).abs2().sqrt().mean());
+  }
+  const auto rounded = [&](float part) {
+    return static_cast<std::int16_t>(
+        std::lrint(std::clamp(part * kMeanBin / std::max(mean_bin, 1.0), -dsp::kUnit, dsp::kUnit)));
+  };
+  for (std::size_t k = 0; k < spectra.size(); ++k) {
+    Spectrum& kept = periods_[k / 2][k % 2];
+    for (int bin = -edge; bin <= edge; ++bin) {
+      const std::complex<float> value = std::abs(bin) < size / 2 ? spectra[k][(bin + size) % size] : 0;
+      kept.re.push_back(rounded(value.real()));
+      kept.im.push_back(rounded(value.imag()));
     }
+  }
+  dsp::FloatFrame phasors;
+  for (std::size_t frame = 0; frame < twiddles_.size(); ++frame) {
+    dsp::fill_phasors(0, -static_cast<double>(frame) / static_cast<double>(points()), phasors);
+    dsp::to_fractions(phasors, kTwiddleGain, twiddles_[frame]);
   }
 }
 
 // A code whose sign flips with each period has its lines half a step higher.
-std::vector<dsp::FloatFrame> PilotSearch::conjugate_code(const gnss::Code& code, int half_steps) const {
+std::vector<dsp::ShortFrame> PilotSearch::conjugate_code(const gnss::Code& code, int half_steps) const {
   Values chips;
   for (int chip = 0; chip < code.size(); ++chip) chips.emplace_back(code[chip]);
   const Values lines = transform(std::move(chips), half_steps);
-  std::vector<dsp::FloatFrame> frames(fft_.frames());
-  for (std::size_t n = 0; n < fft_.size(); ++n) {
-    const int bin = static_cast<int>(n) - static_cast<int>(fft_.size()) / 2;
+  std::vector<dsp::FloatFrame> frames(twiddles_.size());
+  double power = 0;
+  for (std::size_t n = 0; n < points(); ++n) {
+    const int bin = static_cast<int>(n) - static_cast<int>(points()) / 2;
     const double cycles_per_chip = (bin + half_steps / 2.0) / code.size();
     // A chip's middle is half a chip late.
     const std::complex<float> chip(dsp::chip_spectrum(signal_.modulation, cycles_per_chip) *
@@ -76,14 +97,18 @@ std::vector<dsp::FloatFrame> PilotSearch::conjugate_code(const gnss::Code& code,
     const std::complex<float> line = dsp::product(lines[(bin + 3 * code.size()) % code.size()], chip);
     frames[n / dsp::kFrame].re[n % dsp::kFrame] = line.real();
     frames[n / dsp::kFrame].im[n % dsp::kFrame] = -line.imag();
+    power += std::norm(line) / static_cast<double>(points());
   }
-  return frames;
+  std::vector<dsp::ShortFrame> fractions(frames.size());
+  for (std::size_t frame = 0; frame < frames.size(); ++frame)
+    dsp::to_fractions(frames[frame], kCodeRms / std::sqrt(power), fractions[frame]);
+  return fractions;
 }
 
 Signal PilotSearch::highest_peak(const gnss::CodeBook& book, gnss::SatelliteId satellite, double centre_hz,
                                  double reach_hz) const {
   // Somewhere in each period a symbol or the secondary code may flip the sign, so each is tried both ways.
-  std::vector<std::array<std::vector<dsp::FloatFrame>, 2>> channels;
+  std::vector<std::array<std::vector<dsp::ShortFrame>, 2>> channels;
   for (const gnss::Component component : {gnss::Component::kPilot, gnss::Component::kData}) {
     const gnss::Code code = book.primary(satellite, component);
     channels.push_back({conjugate_code(code, 0), conjugate_code(code, 1)});
@@ -91,8 +116,8 @@ Signal PilotSearch::highest_peak(const gnss::CodeBook& book, gnss::SatelliteId s
     if (snapshot_.ms() >= kLeastSearchedMs || signal_.data_share < signal_.pilot_share) break;
   }
   std::array work = channels.front();
-  std::array<dsp::FloatFrame, 2> parts;
-  std::vector<std::array<float, dsp::kFrame>> sums(fft_.frames());
+  std::array<dsp::WrappedFrame, 2> parts;
+  std::vector<std::array<float, dsp::kFrame>> sums(twiddles_.size());
 
   const double half_step_hz = 500.0 / signal_.code_period_ms();
   const auto half_steps_to = [&](double doppler_hz) {
@@ -110,19 +135,18 @@ Signal PilotSearch::highest_peak(const gnss::CodeBook& book, gnss::SatelliteId s
       const auto& codes = channels[look % channels.size()];
       for (int flips = 0; flips < 2; ++flips) {
         const Spectrum& spectrum = period[(doppler + flips) & 1];
-        for (std::size_t frame = 0; frame < fft_.frames(); ++frame) {
-          const std::size_t at = margin_ + ((doppler + flips) >> 1) + frame * dsp::kFrame;
-          dsp::multiply(&spectrum.re[at], &spectrum.im[at], codes[flips][frame], work[flips][frame]);
-        }
-        fft_.spread(work[flips]);
+        const std::size_t at = margin_ + ((doppler + flips) >> 1);
+        dsp::spread_product(&spectrum.re[at], &spectrum.im[at], codes[flips], work[flips]);
       }
-      for (std::size_t frame = 0; frame < fft_.frames(); ++frame) {
-        for (int flips = 0; flips < 2; ++flips) fft_.finish(work[flips], frame, parts[flips]);
+      for (std::size_t frame = 0; frame < twiddles_.size(); ++frame) {
+        for (int flips = 0; flips < 2; ++flips)
+          dsp::transform_product(work[flips][frame], twiddles_[frame], parts[flips]);
         const double power = dsp::add_larger_power(parts[0], parts[1], sums[frame]) / gain;
         if (power <= best_power) continue;
         best_power = power;
-        const std::size_t bin = fft_.bin(frame, std::ranges::max_element(sums[frame]) - sums[frame].begin());
-        best = {satellite, static_cast<double>(bin * signal_.code_chips) / static_cast<double>(fft_.size()),
+        const std::size_t bin =
+            (std::ranges::max_element(sums[frame]) - sums[frame].begin()) * twiddles_.size() + frame;
+        best = {satellite, static_cast<double>(bin * signal_.code_chips) / static_cast<double>(points()),
                 doppler * half_step_hz};
       }
     }

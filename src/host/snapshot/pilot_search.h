@@ -2,8 +2,8 @@
 // its periods.
 #pragma once
 
+#include "dsp/kernels/scan_kernels.h"
 #include "gnss/codes.h"
-#include "snapshot/long_fft.h"
 #include "snapshot/snapshot.h"
 
 namespace canopy::snapshot {
@@ -22,15 +22,16 @@ class PilotSearch {
  private:
   // From the lowest frequency that is kept, less a margin for Doppler, in steps of the inverse of a period.
   struct Spectrum {
-    std::vector<float> re;
-    std::vector<float> im;
+    std::vector<std::int16_t> re;
+    std::vector<std::int16_t> im;
   };
 
-  std::vector<dsp::FloatFrame> conjugate_code(const gnss::Code& code, int half_steps) const;
+  std::size_t points() const { return twiddles_.size() * dsp::kFrame; }
+  std::vector<dsp::ShortFrame> conjugate_code(const gnss::Code& code, int half_steps) const;
 
   const Snapshot& snapshot_;
   const gnss::Signal& signal_;
-  LongFft fft_;
+  std::vector<dsp::ShortFrame> twiddles_;  // for each frame of the correlation
   int margin_;
   std::vector<std::array<Spectrum, 2>> periods_;  // the second is half a step higher
 };

@@ -18,13 +18,6 @@ constexpr int kPhases = 16;
 constexpr double kNearCarrierHz = 8;
 constexpr std::array<hal::Sample, kFrame> kSilence{};
 
-void to_fractions(const FloatFrame& values, double scale, ShortFrame& out) {
-  for (int n = 0; n < kFrame; ++n) {
-    out.re[n] = static_cast<std::int16_t>(std::lrint(kUnit * scale * values.re[n]));
-    out.im[n] = static_cast<std::int16_t>(std::lrint(kUnit * scale * values.im[n]));
-  }
-}
-
 const ShortFrame& advance_by(int phase) {
   static const std::vector<ShortFrame> all = [] {
     std::vector<ShortFrame> advances(kPhases);

@@ -123,6 +123,45 @@ TEST(Scan, LosesLittleUnderJammersAndAtAnyGain) {
   }
 }
 
+// At the levels of a recording's search for pilots.
+TEST_P(EachInstructionSet, APilotsCorrelationLosesLittle) {
+  for (const int frames : {8, 16}) {
+    const int size = frames * kMs;
+    const Wave signal = noise(size, 5);
+    Wave product = noise(size, 6);
+    std::vector<std::int16_t> re(size);
+    std::vector<std::int16_t> im(size);
+    std::vector<dsp::ShortFrame> code(frames);
+    for (int n = 0; n < size; ++n) {
+      re[n] = static_cast<std::int16_t>(1000 * signal[n].real());
+      im[n] = static_cast<std::int16_t>(1000 * signal[n].imag());
+      code[n / kMs].re[n % kMs] = static_cast<std::int16_t>(1050 * product[n].real());
+      code[n / kMs].im[n % kMs] = static_cast<std::int16_t>(1050 * product[n].imag());
+      product[n] *= signal[n];
+    }
+    Wave plain;
+    Eigen::FFT<double>().fwd(plain, product);
+    std::vector<dsp::ShortFrame> work(frames);
+    dsp::spread_product(re.data(), im.data(), code, work);
+    Eigen::ArrayXd quick(size);
+    for (int frame = 0; frame < frames; ++frame) {
+      dsp::FloatFrame phasors;
+      dsp::ShortFrame twiddles;
+      dsp::WrappedFrame lags;
+      hal::LagProfile powers{};
+      dsp::fill_phasors(0, -static_cast<double>(frame) / size, phasors);
+      dsp::to_fractions(phasors, 1.0 / 16, twiddles);
+      dsp::transform_product(work[frame], twiddles, lags);
+      const float peak = dsp::add_larger_power({}, lags, powers);
+      ASSERT_EQ(peak, std::ranges::max(powers));
+      for (int k = 0; k < kMs; ++k) quick[k * frames + frame] = powers[k];
+    }
+    const double loss = loss_db(Eigen::ArrayXcd::Map(plain.data(), size).abs2(), quick);
+    fmt::print("loss {:.3f} dB\n", loss);
+    EXPECT_LT(loss, 0.15) << frames;
+  }
+}
+
 TEST(Scan, KeepsASpectrumOnlyUntilNewSamplesAreTakenIn) {
   Recording recording(noise(23 * kMs, 4));
   dsp::SampleCorrelator correlator(recording);

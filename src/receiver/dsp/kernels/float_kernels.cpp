@@ -30,10 +30,8 @@ void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int 
   }
 }
 
-void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame& out) {
-  for (int n = 0; n < kFrame; n += kLanes) {
-    store(times({hn::LoadU(Floats(), re + n), hn::LoadU(Floats(), im + n)}, load(b, n)), out, n);
-  }
+void multiply(FloatFrame& a, const FloatFrame& b) {
+  for (int n = 0; n < kFrame; n += kLanes) store(times(load(a, n), load(b, n)), a, n);
 }
 
 void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, FloatFrame& out) {
@@ -53,17 +51,6 @@ void butterfly(FloatFrame& a, FloatFrame& b, float root_re, float root_im) {
     store(plus(x, y), a, n);
     store(times(minus(x, y), root), b, n);
   }
-}
-
-float add_larger_power(const FloatFrame& a, const FloatFrame& b, float* sum) {
-  const Floats d;
-  auto peak = hn::Zero(d);
-  for (int n = 0; n < kFrame; n += kLanes) {
-    const auto value = hn::Add(hn::LoadU(d, sum + n), hn::Max(power(load(a, n)), power(load(b, n))));
-    hn::StoreU(value, d, sum + n);
-    peak = hn::Max(peak, value);
-  }
-  return hn::GetLane(hn::MaxOfLanes(d, peak));
 }
 
 void summarise_power(const FloatFrame& frame, PowerSummary& summary) {
@@ -170,7 +157,6 @@ HWY_EXPORT(fill_phasors);
 HWY_EXPORT(multiply);
 HWY_EXPORT(sum_products);
 HWY_EXPORT(butterfly);
-HWY_EXPORT(add_larger_power);
 HWY_EXPORT(summarise_power);
 HWY_EXPORT(add_power);
 HWY_EXPORT(to_floats);
@@ -183,11 +169,7 @@ void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int 
   HWY_DYNAMIC_DISPATCH(fill_phasors)(first_cycles, step_cycles, out, from, to);
 }
 
-void multiply(FloatFrame& a, const FloatFrame& b) { multiply(a.re.data(), a.im.data(), b, a); }
-
-void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame& out) {
-  HWY_DYNAMIC_DISPATCH(multiply)(re, im, b, out);
-}
+void multiply(FloatFrame& a, const FloatFrame& b) { HWY_DYNAMIC_DISPATCH(multiply)(a, b); }
 
 void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, FloatFrame& out) {
   HWY_DYNAMIC_DISPATCH(sum_products)(a, b, out);
@@ -195,10 +177,6 @@ void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, 
 
 void butterfly(FloatFrame& a, FloatFrame& b, std::complex<float> root) {
   HWY_DYNAMIC_DISPATCH(butterfly)(a, b, root.real(), root.imag());
-}
-
-float add_larger_power(const FloatFrame& a, const FloatFrame& b, std::span<float, kFrame> sum) {
-  return HWY_DYNAMIC_DISPATCH(add_larger_power)(a, b, sum.data());
 }
 
 PowerSummary summarise_power(const FloatFrame& frame) {

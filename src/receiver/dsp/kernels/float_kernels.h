@@ -24,9 +24,6 @@ void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int 
 // a[n] *= b[n].
 void multiply(FloatFrame& a, const FloatFrame& b);
 
-// out[n] = (re[n] + i im[n]) * b[n].
-void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame& out);
-
 // out[n] = the sum over k of a[k][n] * b[k][n].
 void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, FloatFrame& out);
 
@@ -41,9 +38,6 @@ PowerSummary summarise_power(const FloatFrame& frame);
 
 // sum[n] += scale * |frame[n]|^2 + offset.
 void add_power(const FloatFrame& frame, float scale, float offset, std::span<float, kFrame> sum);
-
-// sum[n] += the larger of |a[n]|^2 and |b[n]|^2. Returns the largest sum.
-float add_larger_power(const FloatFrame& a, const FloatFrame& b, std::span<float, kFrame> sum);
 
 void to_floats(std::span<const hal::Sample, kFrame> samples, FloatFrame& out);
 // The gain that brings a complex signal of this mean power to hal::kSampleRms.

@@ -4,6 +4,7 @@
 #include "dsp/kernels/scan_kernels.h"
 
 #include <algorithm>
+#include <stdexcept>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/kernels/scan_kernels.cpp"
@@ -264,6 +265,15 @@ HWY_INLINE float transform(const Input& input, ShortFrame& work, WrappedFrame& o
   return total(energy);
 }
 
+HWY_INLINE hn::Vec<Floats> power_at(const WrappedFrame& lags, int lag) {
+  const hn::Rebind<std::int16_t, Ints> half;
+  const auto re =
+      hn::ConvertTo(Floats(), hn::PromoteTo(Ints(), hn::LoadU(half, &lags.re[kMostBinShift + lag])));
+  const auto im =
+      hn::ConvertTo(Floats(), hn::PromoteTo(Ints(), hn::LoadU(half, &lags.im[kMostBinShift + lag])));
+  return hn::MulAdd(re, re, hn::Mul(im, im));
+}
+
 // The sums start at minus what the samples' bias adds.
 template <bool Quads>
 HWY_INLINE float fold_pairs(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to,
@@ -342,16 +352,56 @@ void add_lag_powers(const WrappedFrame& lags, int first, float scale, float offs
   const Floats d;
   auto highest = hn::Zero(d);
   for (int n = 0; n < kFrame; n += kFloats) {
-    const auto read = [&](const auto& plane) HWY_ATTR {
-      const std::int16_t* const from = &plane[kMostBinShift + ((n + first) & (kFrame - 1))];
-      return hn::ConvertTo(d, hn::PromoteTo(Ints(), hn::LoadU(hn::Rebind<std::int16_t, Ints>(), from)));
-    };
-    const auto re = read(lags.re);
-    const auto im = read(lags.im);
-    const auto power = hn::MulAdd(re, re, hn::Mul(im, im));
+    const auto power = power_at(lags, (n + first) & (kFrame - 1));
     highest = hn::Max(highest, power);
     hn::StoreU(hn::Add(hn::LoadU(d, sum + n), hn::MulAdd(power, hn::Set(d, scale), hn::Set(d, offset))), d,
                sum + n);
+  }
+  peak = hn::GetLane(hn::MaxOfLanes(d, highest));
+}
+
+// Sixteen frames take a butterfly between their halves, and then a transform of eight for the even results
+// and another for the odd ones.
+void spread_product(const std::int16_t* re, const std::int16_t* im, const ShortFrame* code, int frames,
+                    ShortFrame* out) {
+  const Twiddles& twiddles = shared_twiddles();
+  for (int at = 0; at < kFrame; at += kShorts) {
+    const auto product_in = [&](std::ptrdiff_t frame) HWY_ATTR {
+      const std::ptrdiff_t from = frame * kFrame + at;
+      return times({load_once(re + from), load_once(im + from)}, load(code[frame], at));
+    };
+    Eight even;
+#pragma GCC unroll 8
+    for (int k = 0; k < kRadix; ++k) even[k] = product_in(k);
+    if (frames > kRadix) {
+      Eight odd;
+#pragma GCC unroll 8
+      for (int k = 0; k < kRadix; ++k) {
+        const Fixed late = product_in(kRadix + k);
+        odd[k] = times(minus(even[k], late), twiddles.of_rows(4 * kRadix + k));
+        even[k] = plus(even[k], late);
+      }
+      transform_eight(odd);
+#pragma GCC unroll 8
+      for (int k = 0; k < kRadix; ++k) store(odd[k], out[2 * k + 1], at);
+    }
+    transform_eight(even);
+#pragma GCC unroll 8
+    for (int k = 0; k < kRadix; ++k) store(even[k], out[frames / kRadix * k], at);
+  }
+}
+
+void transform_product(ShortFrame& values, const ShortFrame& twiddles, WrappedFrame& lags) {
+  transform([&](int at) HWY_ATTR { return times(load(values, at), load(twiddles, at)); }, values, lags);
+}
+
+void add_larger_power(const WrappedFrame& a, const WrappedFrame& b, float* sum, float& peak) {
+  const Floats d;
+  auto highest = hn::Zero(d);
+  for (int n = 0; n < kFrame; n += kFloats) {
+    const auto value = hn::Add(hn::LoadU(d, sum + n), hn::Max(power_at(a, n), power_at(b, n)));
+    hn::StoreU(value, d, sum + n);
+    highest = hn::Max(highest, value);
   }
   peak = hn::GetLane(hn::MaxOfLanes(d, highest));
 }
@@ -367,6 +417,9 @@ HWY_EXPORT(fill_carrier);
 HWY_EXPORT(fill_spectrum);
 HWY_EXPORT(correlate_lags);
 HWY_EXPORT(add_lag_powers);
+HWY_EXPORT(spread_product);
+HWY_EXPORT(transform_product);
+HWY_EXPORT(add_larger_power);
 
 float fold_block(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to, ShortFrame& out) {
   float energy = 0;
@@ -394,6 +447,31 @@ float add_lag_powers(const WrappedFrame& lags, int first, float scale, float off
   float peak = 0;
   HWY_DYNAMIC_DISPATCH(add_lag_powers)(lags, first, scale, offset, sum.data(), peak);
   return peak;
+}
+
+void spread_product(const std::int16_t* signal_re, const std::int16_t* signal_im,
+                    std::span<const ShortFrame> code, std::span<ShortFrame> out) {
+  if ((code.size() != 8 && code.size() != 16) || out.size() != code.size())
+    throw std::invalid_argument("a pilot's code must fill 8 or 16 frames");
+  HWY_DYNAMIC_DISPATCH(spread_product)
+  (signal_re, signal_im, code.data(), static_cast<int>(code.size()), out.data());
+}
+
+void transform_product(ShortFrame& values, const ShortFrame& twiddles, WrappedFrame& lags) {
+  HWY_DYNAMIC_DISPATCH(transform_product)(values, twiddles, lags);
+}
+
+float add_larger_power(const WrappedFrame& a, const WrappedFrame& b, std::span<float, kFrame> sum) {
+  float peak = 0;
+  HWY_DYNAMIC_DISPATCH(add_larger_power)(a, b, sum.data(), peak);
+  return peak;
+}
+
+void to_fractions(const FloatFrame& values, double scale, ShortFrame& out) {
+  for (int n = 0; n < kFrame; ++n) {
+    out.re[n] = static_cast<std::int16_t>(std::lrint(kUnit * scale * values.re[n]));
+    out.im[n] = static_cast<std::int16_t>(std::lrint(kUnit * scale * values.im[n]));
+  }
 }
 
 }  // namespace canopy::dsp

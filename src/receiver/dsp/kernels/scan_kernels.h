@@ -1,4 +1,4 @@
-// The inner loops of a scan over all lags of a GPS code, on 16-bit integers, with the vector width chosen at
+// The inner loops of a scan over all lags of a code, on 16-bit integers, with the vector width chosen at
 // run time.
 #pragma once
 
@@ -44,5 +44,21 @@ float correlate_lags(const WrappedFrame& spectrum, int bins, const ShortFrame& c
 // unscaled.
 float add_lag_powers(const WrappedFrame& lags, int first, float scale, float offset,
                      std::span<float, kFrame> sum);
+
+// A pilot's code fills 8 or 16 frames, and its correlation is a transform across the frames and then along
+// each. For the first, out[r][n] = the sum over f of signal[f * kFrame + n] * code[f][n] * phasor(-f r /
+// frames).
+void spread_product(const std::int16_t* signal_re, const std::int16_t* signal_im,
+                    std::span<const ShortFrame> code, std::span<ShortFrame> out);
+
+// `lags` becomes an eighth of the Fourier transform of values[n] * twiddles[n]. It uses `values` as working
+// space.
+void transform_product(ShortFrame& values, const ShortFrame& twiddles, WrappedFrame& lags);
+
+// sum[n] += the larger of |a[n]|^2 and |b[n]|^2. Returns the largest sum.
+float add_larger_power(const WrappedFrame& a, const WrappedFrame& b, std::span<float, kFrame> sum);
+
+// Rounds each value times `scale`, which must leave it under one.
+void to_fractions(const FloatFrame& values, double scale, ShortFrame& out);
 
 }  // namespace canopy::dsp

@@ -148,10 +148,6 @@ std::vector<Kernel> float_kernels() {
           "add_power", kFloat, [](Buffers& b) { dsp::add_power(b.frame, 3, -2, b.sum); }, sum_of,
           each([](const Buffers& b, int n) { return b.sum[n] + 3 * std::norm(at(b.frame, n)) - 2; })),
       on_buffers(
-          "add_larger_power", kFloat, [](Buffers& b) { dsp::add_larger_power(b.frame, b.turns, b.sum); },
-          sum_of,
-          each([](const Buffers& b, int n) { return b.sum[n] + std::max(std::norm(at(b.frame, n)), 1.0); })),
-      on_buffers(
           "to_floats", 0, [](Buffers& b) { dsp::to_floats(std::span(b.samples).first<kFrame>(), b.out); },
           out_of, samples_of),
       on_buffers(
