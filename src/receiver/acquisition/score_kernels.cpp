@@ -118,12 +118,15 @@ void transpose_cells(const std::uint8_t* in, std::uint8_t* out) {
   const hn::FixedTag<std::uint8_t, kSide> d;
   for (std::ptrdiff_t row = 0; row < kCellsPerVector; row += kSide) {
     for (std::ptrdiff_t column = 0; column < kCellsPerVector; column += kSide) {
-      std::array<hn::Vec<decltype(d)>, kSide> square;
+      hn::Vec<decltype(d)> square[kSide];
 #pragma GCC unroll 16
-      for (std::ptrdiff_t k = 0; k < kSide; ++k) square[k] = hn::LoadU(d, in + (row + k) * kCellsPerVector + column);
+      for (std::ptrdiff_t k = 0; k < kSide; ++k)
+        square[k] = hn::LoadU(d, in + (row + k) * kCellsPerVector + column);
 #pragma GCC unroll 4
       for (int round = 0; round < 4; ++round) {
-        const auto before = square;
+        hn::Vec<decltype(d)> before[kSide];
+#pragma GCC unroll 16
+        for (std::ptrdiff_t k = 0; k < kSide; ++k) before[k] = square[k];
 #pragma GCC unroll 8
         for (std::ptrdiff_t k = 0; k < kSide / 2; ++k) {
           square[2 * k] = hn::InterleaveLower(d, before[k], before[k + kSide / 2]);
@@ -131,7 +134,8 @@ void transpose_cells(const std::uint8_t* in, std::uint8_t* out) {
         }
       }
 #pragma GCC unroll 16
-      for (std::ptrdiff_t k = 0; k < kSide; ++k) hn::StoreU(square[k], d, out + (column + k) * kCellsPerVector + row);
+      for (std::ptrdiff_t k = 0; k < kSide; ++k)
+        hn::StoreU(square[k], d, out + (column + k) * kCellsPerVector + row);
     }
   }
 }

@@ -24,11 +24,25 @@ constexpr int kParts = kRow / kShorts;  // vectors in a row
 constexpr int kRadix = 8;
 constexpr int kGroup = kRadix * kRow;
 
+// On ARM, GCC compiles an implicit constructor, such as std::array's, without the vectors' instruction set.
+template <typename Value, std::size_t Size>
+struct Several {
+  // NOLINTNEXTLINE(modernize-use-equals-default,cppcoreguidelines-pro-type-member-init)
+  HWY_INLINE Several() {}
+  HWY_INLINE Value& operator[](std::size_t index) { return values[index]; }
+  HWY_INLINE const Value& operator[](std::size_t index) const { return values[index]; }
+
+  Value values[Size];
+};
+
 struct Fixed {
+  HWY_INLINE Fixed() : re(hn::Zero(Shorts())), im(re) {}
+  HWY_INLINE Fixed(Short real, Short imaginary) : re(real), im(imaginary) {}
+
   Short re;
   Short im;
 };
-using Eight = std::array<Fixed, kRadix>;
+using Eight = Several<Fixed, kRadix>;
 
 std::int16_t fraction(double value) { return static_cast<std::int16_t>(std::lrint(kUnit * value)); }
 
@@ -89,12 +103,19 @@ HWY_INLINE void transform_eight(Eight& x) {
   const Short half_root = hn::Set(Shorts(), static_cast<std::int16_t>(kUnit / std::numbers::sqrt2));
   const Fixed first = scaled(minus_i(x[3], x[3]), half_root);
   const Fixed third = scaled(minus_i(x[7], x[7]), half_root);
-  x = {plus(x[0], x[1]),  plus(x[2], first),  minus_i(x[4], x[5]), minus_i(x[6], third),
-       minus(x[0], x[1]), minus(x[2], first), plus_i(x[4], x[5]),  plus_i(x[6], third)};
+  const Eight in = x;
+  x[0] = plus(in[0], in[1]);
+  x[1] = plus(in[2], first);
+  x[2] = minus_i(in[4], in[5]);
+  x[3] = minus_i(in[6], third);
+  x[4] = minus(in[0], in[1]);
+  x[5] = minus(in[2], first);
+  x[6] = plus_i(in[4], in[5]);
+  x[7] = plus_i(in[6], third);
 }
 
 // Four rows of one plane, part by part. Block b of row r changes places with block r of row b.
-using FourRows = std::array<std::array<Short, 4>, kParts>;
+using FourRows = Several<Several<Short, 4>, kParts>;
 HWY_INLINE FourRows exchange_blocks(const FourRows& in) {
   FourRows out;
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
@@ -186,8 +207,8 @@ const Twiddles& shared_twiddles() {
 // Transforms each group of eight rows, and then the blocks of each row.
 void transform_groups(const Twiddles& twiddles, ShortFrame& work) {
   for (int group = 0; group < kFrame; group += kGroup) {
-    std::array<FourRows, 2> re;
-    std::array<FourRows, 2> im;
+    Several<FourRows, 2> re;
+    Several<FourRows, 2> im;
 #pragma GCC unroll 4
     for (int part = 0; part < kParts; ++part) {
       const int at = group + part * kShorts;
@@ -208,7 +229,7 @@ void transform_groups(const Twiddles& twiddles, ShortFrame& work) {
       const FourRows im_blocks = exchange_blocks(im[half]);
 #pragma GCC unroll 4
       for (int part = 0; part < kParts; ++part) {
-        std::array<Fixed, 4> x;
+        Several<Fixed, 4> x;
 #pragma GCC unroll 4
         for (int k = 0; k < 4; ++k) x[k] = {re_blocks[part][k], im_blocks[part][k]};
         transform_four(x[0], x[1], x[2], x[3]);

@@ -17,11 +17,11 @@ struct Buffers {
   dsp::FloatFrame frame;
   dsp::FloatFrame turns;
   dsp::FloatFrame out;
+  alignas(64) std::array<std::int16_t, kFrame> taps{};  // the filter loads them as aligned vectors
   std::array<float, kFrame> sum{};
   std::vector<std::complex<float>> series;
   std::vector<std::complex<float>> series_turns;
   std::vector<hal::Sample> samples;
-  std::vector<std::int16_t> taps;
 };
 
 class OnBuffers final : public KernelCase {
@@ -37,7 +37,7 @@ class OnBuffers final : public KernelCase {
       buffers_.turns.re[n] = turn.real();
       buffers_.turns.im[n] = turn.imag();
       buffers_.sum[n] = static_cast<float>(normal());
-      buffers_.taps.push_back(static_cast<std::int16_t>(normal(dsp::kTapScale / 16.0)));
+      buffers_.taps[n] = static_cast<std::int16_t>(normal(dsp::kTapScale / 16.0));
     }
     buffers_.samples = samples(kFrame);
   }
