@@ -264,14 +264,15 @@ std::optional<Reference> SignalFinder::suggestion(const Tracker& tracker) {
 
 // With timestamps, peers give the time sooner than a window of the device's own does.
 std::optional<Reference> SignalFinder::take_hunch(const Tracker& tracker) {
-  // Most first rounds of a narrow search hit the signal, so a fainter hit is likely there. A wrong hunch costs
-  // one round.
+  // Most first rounds of a narrow search hit the signal, so a fainter hit is likely there. A wrong hunch
+  // costs one round.
   constexpr double kFirstMargin = 0.3;
   constexpr double kLaterMargin = 0.8;
   const bool is_free = !tracker.reference() || tracker.is_hunch();
   if (!lacks_clocks_ || !is_free || tracker.time().range()) return std::nullopt;
   const std::optional<Reference>& place = hints_.place ? hints_.place : hints_.heard_place;
-  const std::optional<Hunch> hunch = code_.likely_hit(place, planner_.rounds() <= 1 ? kFirstMargin : kLaterMargin);
+  const std::optional<Hunch> hunch =
+      code_.likely_hit(place, planner_.rounds() <= 1 ? kFirstMargin : kLaterMargin);
   if (hunch && !hunch->may_run) {
     has_hunch_ = true;
     return hunch->reference;

@@ -70,8 +70,8 @@ class SignalFinder {
   const std::optional<Reference>& pilot_find() const { return pilot_find_; }
   // Failing those, what the long search or everyone's shortlists suggest.
   std::optional<Reference> suggestion(const Tracker& tracker);
-  // Failing that too, a likely hit at which a window can read the time while it is pulled in. After any likely
-  // hit, the next epoch runs no deep round.
+  // Failing that too, a likely hit at which a window can read the time while it is pulled in. After any
+  // likely hit, the next epoch runs no deep round.
   std::optional<Reference> take_hunch(const Tracker& tracker);
 
   // A solution has the usual satellites, and has steered the tracker to this reference.
