@@ -1,6 +1,6 @@
 # An accelerometer that remembers nothing
 
-All figures are from correlator outputs in virtual time.
+All figures are from correlator outputs in virtual time. Peers' readings were [later put on the wire](calm.md).
 
 ## The problem
 

@@ -83,6 +83,14 @@ TEST_F(Wire, CalmGoesOnlyWithItsReportAndInASectionOfItsOwn) {
   EXPECT_EQ(received(sealed(header_of())).at(0).message.calm, 7);
 }
 
+// Earlier releases read the same two bytes as a request for no signal.
+TEST_F(Wire, ARequestForRoundsTakesASpareBit) {
+  befriend({kPeer});
+  message = {.requests = {.rounds = true}};
+  EXPECT_THAT(encode_message(message, kStartSecond), ElementsAre(0x32, 0, 0x40));
+  EXPECT_EQ(received(sealed(header_of())).at(0).message.requests, message.requests);
+}
+
 TEST_F(Wire, AnEmptyDatumIsNotAnAbsentOne) {
   befriend({kPeer});
   message = {.report = {1}, .datum = Bytes()};

@@ -233,6 +233,22 @@ TEST(Faults, BoundsAreSmallAgainSoonAfterEach) {
   }
 }
 
+// Such a device asks its peers to range in rounds. Newcomers have no clocks either, and must not ask.
+TEST(MixedRadios, OnlyThoseWithoutTheirPeersTimestampsLackThem) {
+  const auto run_with = [](const std::string& keys) {
+    return run_trial(
+        {.scenario = "duration_s = 8\n[ranging]\n" + keys + "\n" + venue(12, "churn_per_min = 4"),
+         .observers = 99});
+  };
+  for (const char* keys : {"timestamps = true", "timestamps = false"})
+    EXPECT_TRUE(std::ranges::none_of(run_with(keys), &Outcome::lacks_its_peers_timestamps)) << keys;
+  Outcomes mixed = run_with("distance_only = 0.3");
+  std::erase_if(mixed, [](const Outcome& outcome) { return outcome.age_s < 3; });
+  EXPECT_GT(std::ranges::count(mixed, true, &Outcome::lacks_its_peers_timestamps), 5);
+  for (const Outcome& outcome : mixed)
+    EXPECT_EQ(outcome.lacks_its_peers_timestamps, outcome.ranging == RangingState::kDistances);
+}
+
 TEST(Runs, RepeatExactly) {
   const Outcomes first = run("carry_half", 4, 0, 20);
   EXPECT_TRUE(std::ranges::equal(first, run("carry_half", 4, 0, 20), [](const Outcome& a, const Outcome& b) {

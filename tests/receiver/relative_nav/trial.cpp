@@ -231,6 +231,7 @@ class Run {
     phone.process->prepare(oscillator.local_ns(second + kSolveS));
     outcome.cpu_s += cpu_now_s();
     outcome.ranging = phone.process->ranging_state();
+    outcome.lacks_its_peers_timestamps = phone.process->lacks_its_peers_timestamps();
     outcome.ranges_badly = ranges_badly(phone);
     outcome.covered = world::covered(world_, phone.device.id(), second);
     if (outcome.age_s >= 1) outcomes_.push_back(std::move(outcome));

@@ -49,6 +49,7 @@ struct Outcome {
   bool covered = false;
   bool ranges_badly = false;  // at some time
   RangingState ranging = RangingState::kAlone;
+  bool lacks_its_peers_timestamps = false;
   int heard = 0;
   std::vector<PeerError> pooled;
   Vec3 error_m = Vec3::Zero();
