@@ -123,7 +123,7 @@ bool Device::is_jolted(Interval time_s, double over_m_s2) const {
   return std::ranges::any_of(member_.events, [&](int index) {
     const Event& event = world_.scenario().events[index];
     const auto is_within = [&](double edge_s) { return edge_s > time_s.low && edge_s <= time_s.high; };
-    return event.kind == EventKind::kCarry && event.speed_m_s != 0 &&
+    return event.kind == EventKind::kCarry && event.speed_m_s != 0 && !event.vertical &&
            event.accel_m_s2.value_or(INFINITY) > over_m_s2 &&
            (is_within(event.at_s) || is_within(event.end_s()));
   });

@@ -97,7 +97,7 @@ class Device {
   // The sum of one key over the events of this kind that are in force for it.
   double sum_of(EventKind kind, double Event::*key, double time_s) const;
   bool drawn_by(int event) const;
-  // Whether a vehicle starts or stops under it in this time, faster than `over_m_s2`.
+  // Whether a level ride starts or stops in this time, faster than `over_m_s2`.
   bool is_jolted(Interval time_s, double over_m_s2) const;
 
  private:
