@@ -37,6 +37,8 @@ Of a device's two extra searches at the limited speed, that at the fix's instant
 **It gains nothing on a slow and lossy link.** With 35% loss and delays of 120 to 650 ms, partings are 60 to 110 m in every epoch. One over 60 m may be longer between two directions, so it limits no speed, and the limit never gets a start.
 On paper, partings taken again for one second earlier would start it at 46 m/s, which still leaves no good fix.
 
+Letting the newest ranges go first at the limited speed too gave 0.2 and 0.5 points on the two seeds. Taking the speed that 75% of the peers keep, for 90%, gave no more. Neither was kept.
+
 The wide bounds that remain are mostly those of devices at the crowd's edge, which [can have passed their partners](ranging-for-ties.md). A speed of 35 m/s since the last round does not exclude that.
 
 **The next step** is the tilt, which is half of the speed. It drifts by only 0.1 degrees a second, and three sightings over 20 s limit a steady acceleration to 0.6 m/s².
@@ -50,4 +52,4 @@ No bound broke and no claim was false in 54 audited attacks, with 29,000 covered
 `calm_ride` was judged 2,700 times, and its worst ratio was 0.32. `canopy hunt --threats calm_ride` aims at the same, but few of its scenarios have narrow bounds.
 
 **Left.** A limit rests on the ties of up to five earlier epochs, so it inherits any error that they had outside the envelope.
-The own window's `felt` still narrows the vertical reach, though the sensor feels no lift.
+The own window's `felt` still narrows the vertical reach, though the sensor feels no lift. Nine runs with faint riders in lifts at 100 m/s, under an all-clear, came to 0.71 of a bound, which other levels set.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "outcomes.h"
+#include "relative_nav/layout/steadiness.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -64,6 +65,49 @@ TEST(Calm, ItsByteNeverStatesMoreThanIsKnown) {
   }
 }
 
+// The limit after eight epochs, in each of which a ride may have parted the two by `parted_m` unseen. The
+// peer recedes at `apart_m_s`, and has been calm for `calm_ns` before each report.
+std::optional<SpeedLimit> limit_of_a_pair(double apart_m_s, float parted_m, LocalNs calm_ns) {
+  Survey survey(1);
+  const Clocks clocks;
+  LayoutTracker tracker;
+  Steadiness steadiness;
+  BySlot<float> partings_m;
+  partings_m.fill(parted_m);
+  for (int second = 1; second <= 8; ++second) {
+    const LocalNs instant = second * kNsPerSecond;
+    const LocalNs now = instant + 4 * kReadingNs;
+    hal::Readings readings;
+    for (int tenth = 9; tenth >= 0; --tenth)
+      readings.acceleration.push_back({now - tenth * kReadingNs, 0, 0});
+    survey.add_readings(readings, now);
+    Report report{now, Vec2::Zero(), {}, {{1, instant, {}, 30 + apart_m_s * second}}};
+    report.calm = {now - calm_ns, now, 0};
+    survey.add_report(2, report, now);
+    const SlotSet renewed = survey.advance(instant).devices;
+    tracker.solve(survey, {renewed, clocks, {}, Mat2::Zero(), {}}, instant);
+    steadiness.update(survey, tracker, {}, renewed, instant);
+    steadiness.note(partings_m);
+  }
+  return steadiness.limit(survey.slot_of(2).value(), parted_m, 0.5);
+}
+
+TEST(Steadiness, LimitsASpeedByThePartingsTheLayoutsMoveAndTheSensorsErrors) {
+  const auto speed_m_s = [](double apart_m_s, float parted_m) {
+    return limit_of_a_pair(apart_m_s, parted_m, Calm::kLongestNs).value().m_s;
+  };
+  // The best baselines are 2 s and 4 s.
+  EXPECT_NEAR(speed_m_s(0, 5), 10.0 / 2 + (3 + 6.24 * 1.5) / 0.937, 0.1);
+  EXPECT_NEAR(speed_m_s(0, 25), 50.0 / 4 + (3 + 6.24 * 2.5) / 0.937, 0.1);
+  EXPECT_GT(speed_m_s(2, 5), speed_m_s(0, 5) + 0.5);
+}
+
+TEST(Steadiness, LimitsNothingWithoutThePeersCalmOrTheEarlierTies) {
+  EXPECT_TRUE(limit_of_a_pair(0, 5, 2500 * kNsPerMs));
+  EXPECT_FALSE(limit_of_a_pair(0, 5, 2300 * kNsPerMs));
+  EXPECT_FALSE(limit_of_a_pair(0, INFINITY, Calm::kLongestNs));
+}
+
 Outcomes crowd(const std::string& keys, const std::string& events, bool forges_calm = false) {
   Outcomes outcomes = run_trial(
       {.scenario = "duration_s = 15\n" + keys + "\n" + venue(20, "radius_m = 40\nchurn_per_min = 0") + events,
@@ -94,6 +138,18 @@ TEST(CalmRide, HoldsForGentleAndAbruptRidesThoughAFifthForgeTheirCalm) {
     const auto ratio = [](const Outcome& o) { return o.horizontal_m() / std::max(o.bound_m, o.calm_ride_m); };
     EXPECT_LT(of_fixes(outcomes, ratio, 1), 1) << ride;
   }
+}
+
+// Half of the crowd hops by 2 m. The others feel nothing, and the ranges hardly show it.
+TEST(CalmRide, AJoltOfThePeersRestoresTheReachOfThoseWhoFeltNone) {
+  Outcomes outcomes =
+      crowd(kAccelerometers,
+            "[[event]]\nat_s = 10.2\nfor_s = 0.02\nkind = 'carry'\nshare = 0.6\nspeed_m_s = 100\n");
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second != 11; });
+  ASSERT_EQ(outcomes.size(), 20);
+  EXPECT_GT(of_fixes(
+                outcomes, [](const Outcome& o) { return o.calm_ride_m / o.ride_m; }, 0),
+            0.9);
 }
 
 // Its riders have felt nothing for seconds, so only the places of earlier epochs show their speed.
