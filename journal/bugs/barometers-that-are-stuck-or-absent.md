@@ -33,6 +33,7 @@ In the last row 50 fixes were off by over twice `height95_m`, and now none is.
 The deck above the lobby without barometers still states a wide `height95_m`, 80 m where it was 59. It covers a wrong barometer, which nothing there could show.
 
 **Checked:** Sixty sweep scenarios with lifts or few barometers, at `--size 1200` with their claims audited, had 50,411 fixes, no violation and no false claim.
+Nor did lifts of 17 m/s, or abrupt ones of 60 and 100 m/s, among devices with accelerometers. At 17 m/s and beyond ranging's reach, 34 of 57 fixes were outside `height95_m`, which allows for 10 m/s.
 
 **Tests:** `Heights.*`, `Sensors.ALiftRaises…` and `Sensors.AShareOfTheDevices…`.
 
@@ -40,4 +41,4 @@ The deck above the lobby without barometers still states a wide `height95_m`, 80
 Asking that the device be deserted missed riders who still range each other.
 
 **Left:** The heights of the pair and of the riders are as wrong as before, and only their doubt is stated. The layout follows a lift within a few metres, so it could replace a stuck barometer once the own carriers have said which way is up.
-While riders with stuck barometers stay in a lobby's pool, the lobby has fewer narrow bounds: 421 to 643 good fixes of 714, against 691 with sound barometers. That was not traced.
+While riders with stuck barometers stay in a lobby's pool, the lobby has fewer narrow bounds: 421 to 643 good fixes of 714, against 691 with sound barometers. In one run most of the others were set by `own_signal`, at up to 10 km, so the lobby no longer trusts its signals. Why was not traced.

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulate.h"
-#include "world/truth.h"
+#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -86,11 +86,14 @@ TEST(Heights, APairOfWhichOneReadsTheLobbysHeightStatesThatDoubt) {
 }
 
 TEST(Heights, ARiderOfALiftWhoseBarometerIsStuckStatesWhatItsRangesShow) {
+  int far_off = 0;
   for (const int fade_db : {0, 99}) {
     const Heights heights = above_a_lobby("", lift_with_stuck_barometers(fade_db));
     EXPECT_LE(heights.beyond_height95, heights.fixes / 5) << fade_db;
     EXPECT_EQ(heights.false_climbs, 0) << fade_db;
+    far_off += heights.far_off;
   }
+  testing::expect_failure("far_off", [&] { EXPECT_LE(far_off, 10); });
 }
 
 }  // namespace
