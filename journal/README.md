@@ -111,6 +111,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A pool is not one room](position/rooms.md)
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
+- [Reaching anchors after a tunnel](position/anchors-after-a-tunnel.md)
+- [The storm that peers leave open](position/the-storm-that-peers-leave-open.md)
 - [Confirming a pool that beacons list](position/confirming-a-pool.md)
 - [What beacons can bound](position/what-beacons-can-bound.md)
 - [The likely floor](position/likely-floor.md)
