@@ -89,6 +89,7 @@ HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> range
   constexpr double kGrowth = 3;
   constexpr std::array kExcessesM{20.0, 30.0, 45.0, 70.0, 100.0, 150.0};
   constexpr double kMostLogRatio = 50;
+  constexpr double kMostSigmas = 4;
   // Beside each peak that only just shows, another is too faint to read, and is behind no wall.
   const auto faint = std::ranges::count_if(ranges, [](const integrity::Pseudorange& range) {
     return range.deflection < integrity::kSureDeflection;
@@ -96,6 +97,7 @@ HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> range
   const auto blocked = std::max<std::ptrdiff_t>(kOpenSkyRanges - std::ssize(ranges) - faint, 0);
   const double prior = kOpenSkyOdds * std::pow(kGrowth, blocked) / kExcessesM.size();
   double odds = 0;
+  double odds_beyond = 0;
   Mat2 sum_m2 = Mat2::Zero();
   for (const integrity::Pseudorange& range : ranges) {
     const double variance_m2 = factors.variance_m2(range);
@@ -103,15 +105,21 @@ HiddenReflection hidden_reflection(std::span<const integrity::Pseudorange> range
     const integrity::State gain = fit.covariance * row / variance_m2;
     const double shown = 1 - gain.dot(row);
     const double late_m = -fit.residual_m(range);
+    const Vec2 way = gain.head<2>().normalized();
+    const double sigma_m = std::sqrt(way.dot(fit.covariance.topLeftCorner<2, 2>() * way));
     for (const double excess_m : kExcessesM) {
       const double log_ratio = excess_m * (late_m - shown * excess_m / 2) / variance_m2;
       if (log_ratio < -kMostLogRatio) continue;
       const double each = prior * std::exp(std::min(log_ratio, kMostLogRatio));
       odds += each;
+      const double short_m = kConfidenceRadiusM - excess_m * gain.head<2>().norm();
+      if (short_m < kMostSigmas * sigma_m)
+        odds_beyond += each * std::erfc(short_m / sigma_m / std::numbers::sqrt2) / 2;
       sum_m2 += each * square(excess_m) * gain.head<2>() * gain.head<2>().transpose();
     }
   }
-  return odds > 0 ? HiddenReflection{odds / (1 + odds), sum_m2 / odds} : HiddenReflection{};
+  return odds > 0 ? HiddenReflection{odds / (1 + odds), sum_m2 / odds, odds_beyond / odds}
+                  : HiddenReflection{};
 }
 
 ErrorModel error_model(const Solution& solution, const integrity::Scatter& earlier, const Mat2& geometry_m2) {
@@ -151,6 +159,9 @@ ErrorModel error_model(const Solution& solution, const integrity::Scatter& earli
 
 Accuracy expected_accuracy(std::span<const Outcome> outcomes) {
   RadialError error;
+  // A reflection shifts a position, so less of it lies near the truth than of a Gaussian of that size.
+  RadialError reflected;
+  double shifted_beyond = 0;
   for (const auto& [chance, model] : outcomes) {
     // The logarithm of a variance that was estimated on n degrees of freedom has a deviation of sqrt(2 / n),
     // and the true one is higher by 1 / n on average.
@@ -161,13 +172,16 @@ Accuracy expected_accuracy(std::span<const Outcome> outcomes) {
       const Mat2 usual_m2 = signal_m2 + scale * model.geometry_m2;
       error.add(usual_m2, chance / 2 * (1 - model.reflection.chance));
       error.add(usual_m2 + model.reflection.error_m2, chance / 2 * model.reflection.chance);
+      reflected.add(usual_m2 + model.reflection.error_m2, chance / 2 * model.reflection.chance);
     }
+    shifted_beyond += chance * model.reflection.chance * model.reflection.beyond;
   }
   const ErrorModel& likeliest = std::ranges::max_element(outcomes, {}, &Outcome::chance)->model;
   Vec3 variances_m2 = likeliest.signal_m2.diagonal();
   variances_m2.head<2>() += likeliest.geometry_m2.diagonal();
-  return {error.within(kConfidenceRadiusM), variances_m2.cwiseSqrt(), error.passed_with(kTail95),
-          kLine95Sigmas * std::sqrt(variances_m2.z())};
+  const double more_beyond = std::max(shifted_beyond - (1 - reflected.within(kConfidenceRadiusM)), 0.0);
+  return {std::max(error.within(kConfidenceRadiusM) - more_beyond, 0.0), variances_m2.cwiseSqrt(),
+          error.passed_with(kTail95), kLine95Sigmas * std::sqrt(variances_m2.z())};
 }
 
 Accuracy expected_accuracy(const ErrorModel& model) {

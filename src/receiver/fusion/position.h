@@ -25,6 +25,7 @@ struct Priors {
 struct HiddenReflection {
   double chance = 0;
   Mat2 error_m2 = Mat2::Zero();
+  double beyond = 0;  // the chance that it then takes the position beyond the radius of `confidence`
 };
 
 // Corrections to the reference.

@@ -176,6 +176,30 @@ TEST(LikelyError, AFewSpoofedPeersDoNotTakeAFaintCrowdsConfidence) {
   EXPECT_LT(10 * doubted, near);
 }
 
+// The last fix before each restart is far less confident than the one before it, and no grid's sync follows
+// it.
+TEST(LikelyError, ConfidenceFallsWithThePeersAcrossAQuickRestart) {
+  const world::World world(world::parse_scenario(R"(duration_s = 16
+      venue = [{devices = 5, radius_m = 40, cn0_dbhz = [28, 33], churn_per_min = 0}]
+      event = [{kind = "partition", at_s = 9, for_s = 1.3, share = 0.4}, {kind = "fade", at_s = 9, for_s = 1, db = 14},
+               {kind = "isolate", at_s = 10.3, for_s = 9}, {kind = "kill", at_s = 10.3, for_s = 0.05}])"));
+  std::map<DeviceId, Track> tracks;
+  simulation::simulate(world, {.signal = run::Signal::kCorrelator},
+                       [&](DeviceId id) { return std::make_unique<TrackKeeper>(tracks[id]); });
+  const Epoch last = world.first_epoch() + 9;
+  int pairs = 0;
+  for (const auto& [id, track] : tracks) {
+    const auto before = track.fixes.find(last);
+    if (before == track.fixes.end() || before->second.peers == 0) continue;
+    for (const auto& [epoch, fix] : track.fixes) {
+      if (epoch <= last || epoch > last + 5) continue;
+      ++pairs;
+      EXPECT_LT(fix.confidence, before->second.confidence) << id << ' ' << epoch - last;
+    }
+  }
+  EXPECT_GE(pairs, 5);
+}
+
 // The storm moves every fix by about 80 m.
 TEST(LikelyError, AllowsForAStormThatTheRangesShow) {
   const Held held =
