@@ -23,7 +23,10 @@ With odds from 0.5 to 3, calm venues with the envelope's excess paths fell from 
 
 **Cause.** Among six satellites some cannot be checked by the rest. The chance that one is a reflection then stays at its prior, which was 2%.
 
-**Fix.** Few strong satellites mean walls, so the prior triples with each satellite under nine. That halves those fixes, to 9%.
+**Fix.** Few strong satellites mean walls, so the prior triples with each satellite under nine. That halves those fixes, to 9.5%.
+A reflection also counted as a Gaussian of its size, which leaves nearly half of the positions within 15 m. As a shift it leaves almost none, and that takes the share to 7.5%.
+
+**Cost.** Behind such a wall with no reflection, under 12 other skies, the mean confidence fell from 0.76 to 0.71, and the truth was 0.84. With a reflection of 20 to 150 m under 24 such skies, it was not too high before or after. So the fault lies in particular skies.
 
 **What failed.** Odds of 3 to 1 for some reflection, under any sky, left only 5%. But a faint device with twelve satellites and no reflection then stated 0.61 for a true 0.71, and `Accuracy.ConfidenceAndRadiusHold…` allows 5 points.
 
