@@ -30,6 +30,8 @@ Two more things cost reach, and are kept since the bound would otherwise cover l
 | Seed 11, to 28 s | 65.8% | 76.2% | 94% |
 | Seed 21, to 28 s | 73.4% | 87.4% | 98% |
 
+`life/mall` itself, from 16 to 34 s on skies 6101 and 6102, goes from 67.7 to 85.0%, beside a sound rate of 95%.
+
 Of a device's two extra searches at the limited speed, that at the fix's instant takes a usual reach from 29 to 24 m. That at the signal's seldom helps, but has taken 44 m to 19.
 
 ## What failed
@@ -49,7 +51,7 @@ A device could state how far its readings have strayed from their own long mean.
 The simulated sensor once averaged a start and a stop within one reading to nothing. Hops of 80 ms then falsified `felt_ride` by a factor of 8. It now saturates, as the hardware's contract asks of a driver.
 
 No bound broke and no claim was false in 54 audited attacks, with 29,000 covered fixes. They had gentle, steady and opposed rides, crowds that stop, hops between readings, lifts, restarts, forged calm and steady link delays, mostly under a repeater.
-`calm_ride` was judged 2,700 times, and its worst ratio was 0.32. `canopy hunt --threats calm_ride` aims at the same, but few of its scenarios have narrow bounds.
+`calm_ride` was judged 2,700 times, and its worst ratio was 0.32. `canopy hunt --threats calm_ride` aims at the same. Its 21 scenarios found nothing, but that says little: their venues are harsh, few bounds were narrow, and `calm_ride` was judged only 570 times.
 
 **Left.** A limit rests on the ties of up to five earlier epochs, so it inherits any error that they had outside the envelope.
 The own window's `felt` still narrows the vertical reach, though the sensor feels no lift. Nine runs with faint riders in lifts at 100 m/s, under an all-clear, came to 0.71 of a bound, which other levels set.

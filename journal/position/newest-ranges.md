@@ -11,7 +11,7 @@
 | Both | 67% |
 
 Those are the prototypes' figures. The code that was kept gives 76% from 16 to 34 s on skies 6101 and 6102.
-A few of those points were false, since [peers' ranges were misdated](../bugs/ranges-dated-by-their-arrival.md). The narrower reach let that break a bound, which no earlier attack had found.
+Some of those points were false, since [peers' ranges were misdated](../bugs/ranges-dated-by-their-arrival.md), and the same runs now give 68%. The narrower reach let that break a bound, which no earlier attack had found.
 
 ## The tests that failed
 

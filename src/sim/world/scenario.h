@@ -69,9 +69,9 @@ struct RangingSettings {
 
 struct DeviceSettings {
   double used = 0;  // the share that enter with the data folder of an earlier day
-  // Devices feel a ride begin. That takes the sound rate of `abyss` from 54% to 72, and gains little on a
-  // stronger signal. It is off because it is optional equipment, whose figures are given apart. Turn it on
-  // for devices that report their acceleration. See journal/position/accelerometer.md.
+  // Devices feel a ride begin. That takes `life/mall` from 68% good fixes to 85, and the sound rate of
+  // `abyss` from 54% to 72. It is off because it is optional equipment, whose figures are given apart. Turn
+  // it on for devices that report their acceleration. See journal/position/calm.md.
   bool accelerometer = false;
   double ephemerides = 1;  // the share that enter with valid ones. The others have yesterday's
 };
