@@ -48,6 +48,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Following a braking train](signal/following-a-braking-train.md)
 - [Where a newcomer's seconds go](signal/a-newcomers-seconds.md)
 - [A crowd's first round](signal/a-crowds-first-round.md)
+- [A tunnel beside a platform](signal/a-tunnel-beside-a-platform.md)
+- [Scans in 16 bits that share a spectrum](signal/scans-that-share-a-spectrum.md)
+- [The time in a find's first window](signal/the-time-in-the-first-window.md)
 
 ## Geometry, fusion and the bounds
 
