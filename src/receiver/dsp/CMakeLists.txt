@@ -8,6 +8,11 @@ canopy_kernels(kernels/*.cpp)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_compile_definitions(canopy_dsp PUBLIC "HWY_DISABLED_TARGETS=(HWY_AVX3|HWY_AVX3_DL)")
 endif()
+# With sanitizers the lanes' unrolled loops take over seven minutes to compile. Rolled up, they take 25 times as long to
+# run, and daemons would miss their deadlines. So this one file goes without: see journal/signal/lanes.md.
+if(CANOPY_INSTRUMENT)
+  set_property(SOURCE kernels/lane_kernels.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
+endif()
 # On ARM, GCC's first scheduling hoists the rows' loads until the sums spill, which adds a third to the GPS loop.
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_SYSTEM_PROCESSOR MATCHES "aarch64|arm64")
   set_property(SOURCE kernels/lane_kernels.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-schedule-insns)
