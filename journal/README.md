@@ -143,6 +143,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A wire that can change](system/a-wire-that-can-change.md)
 - [An epoch whose cost is bounded](system/bounded-epoch.md)
 - [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
+- [A device that only waits for a core](system/waiting-for-a-core.md)
+- [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
+- [The cost of signatures](system/cost-of-signatures.md)
 - [How long a turn to search lasts](system/longer-turns-to-search.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)

@@ -2,7 +2,6 @@
 #include "device/load_shedder.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <numbers>
 #include <utility>
@@ -51,8 +50,8 @@ constexpr double kIdleMemory = 0.7;
 constexpr LocalNs kIdleWaitNs = 60 * kNsPerMs;
 constexpr double kEarlySlots = 0.25;
 
-// With fewer, the bound is mostly too wide to be of use, and the answer is hardly quicker.
-constexpr std::array<std::optional<std::size_t>, 3> kMostPeers{std::nullopt, 48, 32};
+// Of a large crowd, fewer leave most bounds too wide to be of use, and a poor answer is no quicker.
+constexpr std::size_t kSlowProcessorPeers = 48;
 
 // In place of 100, these save a third of the answer and of the signatures, for about two good fixes in a
 // hundred. A fainter crowd needs all its peers, and shows that by its bound.
@@ -175,7 +174,7 @@ void LoadShedder::shed_for_own_load(const Load& own, bool is_late, bool has_sear
                  has_room && (hears_a_sample || own.answer_ns < kRoomyAnswerNs));
   shedding_.signal = signal_.level > 0;
   shedding_.own_part = own_part_.level > 0;
-  shedding_.most_peers = kMostPeers.at(peers_.level);
+  shedding_.most_peers = peers_.level > 0 ? std::optional(kSlowProcessorPeers) : std::nullopt;
 }
 
 // Nothing shows whether other programs will want the cores again, but a processor's speed can be measured.

@@ -95,7 +95,7 @@ class LoadShedder {
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
   Remedy own_part_{1, 2};
-  Remedy peers_{2, 5};      // they take seconds to win back
+  Remedy peers_{1, 5};      // they take seconds to win back
   int hurried_epochs_ = 0;  // still to come
   int short_epochs_ = 0;    // likewise
   int rested_epochs_ = 0;   // in a row

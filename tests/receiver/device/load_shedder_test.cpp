@@ -33,6 +33,7 @@ TEST(LoadShedder, ShedsBoundsThenSignalThenPeersAndTakesThemBackWithinFiveEpochs
   EXPECT_TRUE(shedding.signal && !shedding.most_peers);
   run(shedder, 20, kSwamped);
   EXPECT_TRUE(shedding.searches && shedding.most_peers);
+  EXPECT_EQ(shedding.most_peers, 48U);
   run(shedder, 5, {5, 10});
   EXPECT_FALSE(shedding.fine_bounds || shedding.signal || shedding.most_peers);
 }

@@ -86,6 +86,33 @@ TEST(SlowCpu, ABriefLackOfItCostsDevicesWithSlowDisksNoLaterFix) {
   }
 }
 
+// It is stopped through the whole margin of each answer, as if others had its core.
+TEST(SlowCpu, ADeviceWithoutACoreForItsAnswersRestsStillServesItsPeersAndComesBack) {
+  std::string pauses;
+  for (int at_s = 11; at_s < 24; ++at_s)
+    pauses += fmt::format("{{kind = 'pause', venue = 'one', at_s = {}.03, for_s = 0.23}},", at_s);
+  const world::World world(world::parse_scenario(R"(
+    duration_s = 32
+    link = {loss = 0}
+    venue = [{name = "one", devices = 1, radius_m = 30, cn0_dbhz = 26, churn_per_min = 0},
+             {name = "rest", devices = 5, radius_m = 30, cn0_dbhz = 26, churn_per_min = 0}]
+    event = [)" + pauses + "]"));
+  sweep::SecondsByDevice devices;
+  const check::Summary summary = sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
+  EXPECT_EQ(summary.tally.breaches(), 0U);
+  const auto at = [&](DeviceId id, int second) { return devices.at(id).at(world.first_epoch() + second); };
+  int rests = 0;
+  for (int second = 11; second < 23; ++second) {
+    if (at(1, second).reason != "resting") continue;
+    ++rests;
+    for (DeviceId peer = 2; peer <= 6; ++peer)
+      EXPECT_EQ(at(peer, second).peers, 5) << peer << " at " << second;
+  }
+  EXPECT_GE(rests, 2);
+  for (int second = 27; second < 32; ++second) EXPECT_TRUE(at(1, second).fix) << second;
+}
+
 // It answers early, and they have too few witnesses to shorten their parts unasked.
 TEST(SlowCpu, AHurriedDevicePoolsWithTwoPeersWhoseDisksAreSlow) {
   const world::World world(world::parse_scenario(R"(

@@ -291,6 +291,22 @@ TEST(ThreadedLog, NoCallWaitsForAStuckSync) {
   EXPECT_TRUE(log.failing());
 }
 
+TEST(ThreadedLog, SaysHowLongASyncHasBeenOverSoThatALateLookIsNoSlowDisk) {
+  HeldDisk held;
+  std::counting_semaphore<> settled(0);
+  ThreadedLog log(held, kDevice, [&] { settled.release(); });
+  log.append(grid(1));
+  held.entered.acquire();
+  EXPECT_EQ(log.idle_ns(), 0);
+  const auto released_at = std::chrono::steady_clock::now();
+  held.allowed.release();
+  settled.acquire();
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  const std::chrono::nanoseconds idle(log.idle_ns());
+  EXPECT_GE(idle, std::chrono::milliseconds(20));
+  EXPECT_LE(idle, std::chrono::steady_clock::now() - released_at);
+}
+
 TEST(ThreadedLog, AStateThatWaitsForAGridIsSyncedWhenTheLogCloses) {
   SimulatedDisk disk;
   ThreadedLog(disk, kDevice, [] {}).keep_state(Bytes{7});

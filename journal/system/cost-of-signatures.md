@@ -1,0 +1,35 @@
+# The cost of signatures
+
+A device checks one Ed25519 signature for each multicast message. With 57 peers that is 5 ms a second, a quarter of all its work outside the signal path. **Nothing here lowered it,** except that [a crowded core keeps 64 peers](waiting-for-a-core.md#the-pools-size) of 100.
+
+## Fewer checks
+
+57 checks of 88 µs are the whole 5 ms, so none is wasted. A beacon from a peer whose messages come is not checked, and nor is a datagram of another group. A message that is late for its epoch still brings ranges that the next one uses.
+
+## Faster libraries
+
+One verification of 260 bytes, by Debian 12's packages, on one Xeon core. Each is the best of 15 rounds of 100.
+
+| libsodium 1.0.18 | BoringSSL (Android 13) | libdecaf 1.0.2 | Crypto++ 8.7 | Nettle 3.8 | OpenSSL 3.0, by `openssl speed` |
+|---|---|---|---|---|---|
+| 88 µs | 86 | 82 | 66 | 178 | 200 |
+
+Crypto++ would save 1.3 ms. It was not taken: it is a second cryptographic library, and would first have to be shown to refuse all that libsodium does, such as keys of small order.
+A trial with a table for each peer's key saved 3.8 ms, but was curve arithmetic of our own.
+
+## Other protocols
+
+| Design | Check | Why not |
+|---|---|---|
+| One key for the group | 1 µs | Any member could speak as any other |
+| A tag for each receiver, under the pair's key | 1 µs | 57 tags of 8 bytes replace 64 bytes, so a message of 296 becomes 690, and the link carries under half of the peers |
+| Keys disclosed later (TESLA) | 2 µs | The key may leave only when the message can no longer be on its way, and then takes 0.3 s itself. The grid would have to end at about 0.55 s. It also rests on clocks, which a repeater moves |
+| One-time signatures from hashes | About 10 µs | They take hundreds of bytes |
+| Each device checks a sample, and reports forgeries | A share | The forged grid has been used by then |
+
+The times in this table are estimates.
+
+## The plan
+
+1. **Batch verification** keeps the wire and the keys, and is known to cost about half for 64 signatures. A step reads 10 to 25 messages, so it would save about 2 ms. It needs a kept library that has it, such as ed25519-dalek, which is Rust. Its rule for points of small order must be the single check's, and a failed batch must fall back to single checks within the poll's limit.
+2. **Move the checks out of the answers' way.** They cost good fixes only between 0.9 and 1.25 s. Check only those grids before the answer that it needs, and the rest after the deadline. The grids must be chosen by their place in the draw, and nothing unchecked may change any state.

@@ -1,0 +1,95 @@
+# A device that only waits for a core
+
+## The problem
+
+At 2a8cfd6a the metro's lines had 42% good fixes on real machines with 73% of their CPU idle, and 61% in virtual time. At 20 devices a core they had none.
+
+All real runs here are of one hall at 15 to 20 dB-Hz, by multicast, without a list or timestamps, on 2 or 4 slow Xeon cores of a busy machine. Its host withheld up to 17% of the CPU. Each figure is one run of one seed, so only large differences count.
+
+## The cause
+
+Each device printed its timetable in each epoch. A hall of 28 on four cores, two thirds idle, had 50% good fixes, and 76% in virtual time.
+
+| Median | Virtual | Real |
+|---|---|---|
+| Hurried | Never | 60% of epochs |
+| The answer begins, s | 1.18 | 1.12 |
+| The sent part ends, s | 0.86 | 0.78 |
+| Ranging ends, s | 0.73 | 0.60 |
+
+1. **The searches of the cold start began a haste of 30 epochs,** although the machine was idle again after 5.
+2. **One late answer kept the margin wide for 40 s.**
+3. **An early answer took its missing grids for a slow link,** and asked for a head start. A multicast follows all but a tenth of those who ask, so three early devices aged the ranges and windows of the whole hall. That is why late answers were no better than early ones.
+4. **The log's lag included the wait for a core,** which shortened the sent part again.
+
+## The design
+
+- The thread's CPU time, over the time for which it wanted a core, is the device's own share of the load. Only that share can call for haste or less signal, and searches call for neither unless the processor is slow.
+- A grid asks for a head start only if it would have been late for the usual answer at 1.18 s. It is dated by the kernel's stamp, less its sender's own delay.
+- The log's thread times the disk.
+- Answers take slots across the margin, and a scheduler slice of 30 ms.
+- Each miss raises a pressure. The device then takes earlier slots, keeps 64 peers if its bound can spare the rest, and at last rests.
+
+**A rest leaves out one answer, and nothing else that peers see.** The first prototype rested whole venues for minutes, by a shared coin. That needs a cold start afterwards, and blinds the monitor while the envelope still covers the device.
+With 42% of the answers left out at random (virtual time), 74% of the others were good, against 76% without rests. The price is that a rest saves only the work near the deadline.
+
+What an early answer costs by itself, with no head start (virtual time, 32 devices, after [the newest ranges](../position/newest-ranges.md)):
+
+| Margin, s | 0.07 | 0.12 | 0.15 | 0.20 |
+|---|---|---|---|---|
+| Good | 96% | 95% | 90% | 58% |
+| Peers | 30 | 26 | 22 | 16 |
+
+So slots end at 0.16 s. With 0.2, real devices in the first slots had 9 to 12 peers, since their senders were late too.
+
+## Each step
+
+| Step | Load, devices a core | Good before | After |
+|---|---|---|---|
+| Causes told apart, slice, shorter memory | 7 | 50% | 71% |
+| The same | 16 | 16% | 18% |
+| Slots | 16 | 15% | 26% |
+| No head start at all, with rests only when it is too late | 16 | | 8 to 14% |
+| Planned rests. The newest ranges came in the same build | 12 and 16 | | 65% and 41% |
+| Earlier slots before any rest | 11 and 16 | 75% and 54% | 80% and 57% |
+
+A model of one core with answers of 8 ms (`shared_core_test.cpp`) gave these timely answers a second. Its margin holds 25.
+
+| Devices | 10 | 15 | 20 | 25 | 30 | 45 |
+|---|---|---|---|---|---|---|
+| Lateness forgotten by 12% an epoch, half of a slot's delay counted | 9.92 | 14.35 | 18.46 | 22.10 | 22.78 | 23.24 |
+| By 5%, three quarters counted | 10.00 | 14.86 | 19.23 | 22.53 | 22.95 | 23.68 |
+
+At 45, the device that rested most had 75% of the mean. Rests ended two epochs after the load.
+
+## The pool's size
+
+In virtual time, with the limit forced, from 16 s on. One seed each.
+
+| Most peers | 110 devices at 14 to 19 dB-Hz | Answer, ms | 240 at 15 to 20 | Answer, ms |
+|---|---|---|---|---|
+| The link's, about 100 | 97% | 19.5 | 79% | 30 |
+| 64 | 95% | 13.2 | 87% | 23 |
+| 48 | 90% | 11.5 | | |
+| 32 | 24% | 13.4 | | |
+
+The step to 32 is therefore gone. 64 is not the default, because it loses two points in the smaller crowd, and fainter crowds were not measured. Why the larger crowd gains is not traced. That run had hardly left its start.
+
+## Failures and wrong guesses
+
+- **A long slice does not make a queue.** Any thread with a shorter slice preempts an answer, which then goes to the back. An answer of 8.5 ms took 50. So a rest has to be planned, and cannot wait for the moment at which the core comes.
+- **A longer turn for the relay** saves 0.15 ms a device-second at 8 ms, and 0.3 at 16. It gave no more good fixes (15% and 26% at 4 ms, 13% and 16% at 16), and makes the link slower than the scenario says. It stays at 4.
+- **The head start first went on growing.** The thread that watches a call reads the socket when a step is overdue, and dated those datagrams by that reading.
+- **A share of rests that rose and fell by fixed steps was unfair.** It is a random walk, and one device had 34 answers where the mean was 73.
+- **Ranging planned ahead** was not built. A driver of an earlier release would start such a request at once, and its range would seem newer than it is. [Cheaper steps](cheaper-answers.md) showed that little was to be gained.
+
+## Checks
+
+With rests forced in about half of all epochs, 106 small regression scenarios of liars, repeaters, rides and clock jumps ran audited. One broke a bound: `twins/pair_meets_a_crowd_later`, which is outside the envelope, and breaks the same two without rests.
+A short hunt with forced rests had no violation or false claim in 5,806 covered fixes, but few of them were pooled.
+
+## What is left
+
+- Past capacity 1 to 3% of epochs are still `silent`, and on a noisy host some are before that.
+- Under `--stagger` the whole second is the limit, and a rest saves only about a third of it.
+- Linux before 6.12 ignores the slice. That case was not measured.
