@@ -39,10 +39,12 @@ constexpr LocalNs kRestLeadNs = 8 * kNsPerMs;
 constexpr int kWorkMemoryEpochs = 4;
 constexpr LocalNs kFreeCoreAnswerNs = 50 * kNsPerMs;
 constexpr double kPressurePerMiss = 0.2;
-// Up to here, which takes three misses, the device only moves to earlier slots.
-constexpr double kRestFromPressure = 0.4;
-constexpr double kMostRestShare = 0.8;  // as far as kMostRestedEpochs allows
-// Pressure falls by a share of itself, so that devices on one machine come to rest equally often.
+constexpr double kMarginPerPressureS = 0.2;
+// It takes four misses in a row, or about one in four for longer.
+constexpr double kOverrunPressure = 0.55;
+// An overrun device goes back to the usual timetable after so many answers that this would have held.
+constexpr LocalNs kUsualMarginNs = 160 * kNsPerMs;
+constexpr int kOverrunEpochs = 8;
 constexpr double kTimelyMemory = 0.97;
 constexpr double kFreeCoreMemory = 0.92;
 constexpr double kIdleMemory = 0.7;
@@ -104,15 +106,13 @@ void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late
 
 bool LoadShedder::should_rest(LocalNs left_ns) const {
   return mostly_waits_ && (is_short() || slot_ > 0) && rested_epochs_ < kMostRestedEpochs &&
-         left_ns < usual_work_ns_ + kRestLeadNs;
+         left_ns < usual_work_ns_ / 2 + kRestLeadNs;
 }
 
 // A rest counts as an answer that took no work, so that a few slow answers do not keep the device resting.
 void LoadShedder::note_rest(LocalNs waited_ns) {
   const int rested = rested_epochs_;
-  const LocalNs usual_ns = usual_work_ns_;
-  note_answer(waited_ns, 0, !plans_rest_);
-  if (plans_rest_) usual_work_ns_ = usual_ns;
+  note_answer(waited_ns, 0, true);
   rested_epochs_ = rested + 1;
 }
 
@@ -140,9 +140,12 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
   const std::optional<LocalNs> computed_ns = std::exchange(computed_ns_, std::nullopt);
   const double own_share = computed_ns ? std::min(static_cast<double>(*computed_ns) / wanted_ns, 1.0) : 1;
   mostly_waits_ = own_share < 0.5;
-  const Load own = all.scaled(own_share);
   const bool has_missed = std::exchange(is_late_, false);
   const bool is_late = has_missed && all.answer_ns > kSlowAnswerNs;
+  const bool was_overrun = overrun_epochs_ > 0;
+  follow_pressure(has_missed, all.answer_ns, std::llround((1 - own_share) * wanted_ns));
+  const bool is_overrun = overrun_epochs_ > 0;
+  const Load own = is_overrun ? all : all.scaled(own_share);
 
   shed_for_own_load(own, is_late && own.answer_ns > kSlowAnswerNs, has_searched, hears_a_sample);
   bounds_.follow(
@@ -150,14 +153,15 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
       all.answer_ns < kQuickAnswerNs && all.busy_ns < kEasyBusyNs && signal_.level + peers_.level == 0);
   shedding_.fine_bounds = bounds_.level > 0;
   choose_searches(all.is_busy() || is_late);
-  choose_turn(has_missed, all.answer_ns, std::llround((1 - own_share) * wanted_ns));
+  choose_slot(has_missed);
   choose_pool();
 
   // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
   const bool is_slow =
       (own.is_busy() || (shedding_.fine_bounds && own.answer_ns >= kQuickAnswerNs) || shedding_.signal) &&
       (!has_searched || is_processor_slow_);
-  follow_haste(is_slow, all.is_busy() || shedding_.fine_bounds);
+  if (was_overrun && !is_overrun) hurried_epochs_ = 0;
+  follow_haste(is_slow || is_overrun, all.is_busy() || shedding_.fine_bounds);
 }
 
 void LoadShedder::shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample) {
@@ -189,27 +193,30 @@ void LoadShedder::follow_haste(bool is_slow, bool is_behind) {
   epochs_behind_ += is_behind ? 1 : 0;
 }
 
-// An answer that misses its deadline has delayed all the others for nothing. So each miss raises a pressure,
-// and each timely answer lowers it. Under a low pressure the device takes earlier slots, and under a high one
-// it plans to rest in a share of its epochs. Rests are spread evenly, and so are slots, by steps of the
-// golden ratio.
-void LoadShedder::choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited_ns) {
-  if (!mostly_waits_ || (!has_missed && waited_ns < kIdleWaitNs)) {
+// Each miss raises a pressure, and each timely answer lowers it.
+void LoadShedder::follow_pressure(bool has_missed, LocalNs answer_ns, LocalNs waited_ns) {
+  const bool is_idle = !mostly_waits_ || (!has_missed && waited_ns < kIdleWaitNs);
+  if (is_idle) {
     pressure_ *= kIdleMemory;
   } else if (has_missed) {
     pressure_ += kPressurePerMiss * (1 - pressure_);
-  } else if (rested_epochs_ == 0) {
+  } else {
     pressure_ *= answer_ns < kFreeCoreAnswerNs ? kFreeCoreMemory : kTimelyMemory;
   }
-  const double rest_share =
-      kMostRestShare * std::max(pressure_ - kRestFromPressure, 0.0) / (1 - kRestFromPressure);
+  const bool is_overrun =
+      overrun_epochs_ > 0 ? answer_ns > kUsualMarginNs : has_missed && pressure_ > kOverrunPressure;
+  overrun_epochs_ = is_overrun ? kOverrunEpochs : std::max(overrun_epochs_ - (is_idle ? 2 : 1), 0);
+}
+
+// Steps of the golden ratio give each device early and late slots evenly. Under pressure it leaves out the
+// last.
+void LoadShedder::choose_slot(bool has_missed) {
   turn_ = std::fmod(turn_ + std::numbers::phi, 1);
-  rest_due_ = rest_share > 0 ? rest_due_ + rest_share : turn_;
-  plans_rest_ = rest_due_ >= 1 && rested_epochs_ < kMostRestedEpochs;
-  rest_due_ -= std::floor(rest_due_);
-  const double last_slot =
-      has_missed ? kEarlySlots : std::max(1 - pressure_ / kRestFromPressure * (1 - kEarlySlots), kEarlySlots);
-  slot_ = mostly_waits_ ? turn_ * last_slot : 0;
+  slot_ = mostly_waits_ ? turn_ * (has_missed ? kEarlySlots : 1 - pressure_) : 0;
+}
+
+double LoadShedder::extra_margin_s() const {
+  return slot_ > 0 && overrun_epochs_ == 0 ? kMarginPerPressureS * pressure_ : 0;
 }
 
 // Peers take seconds to win back, so the pool stays small until the misses have long been over.

@@ -7,9 +7,9 @@
 // the deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds
 // searches and then signal. Less signal would not shorten an answer, but the last of it can delay its start.
 //
-// Haste, less signal and a small pool cost most good fixes, so only the device's own computing can call for
-// them. One that waits for a core keeps its timetable. It sheds searches, fine bounds and the peers that it
-// can spare, and then *rests*: it leaves out some answers, and still sends its grids.
+// Haste, less signal and a small pool cost most good fixes, so a device that only waits for a core puts them
+// off. It sheds searches, fine bounds and the peers that it can spare, and answers earlier without asking its
+// peers to follow. Only if it still misses deadlines is it *overrun*, and sheds as a slow processor does.
 #pragma once
 
 #include <bitset>
@@ -30,12 +30,9 @@ class LoadShedder {
   void note_step(LocalNs length_ns);
   // Of the open epoch's steps, it has computed for so long. Without this call, all its waits count as work.
   void note_computing(LocalNs computed_ns) { computed_ns_ = computed_ns; }
-  // Whether it is the device's turn to leave out the open epoch's answer.
-  bool plans_rest() const { return plans_rest_; }
   // Whether to leave out an answer that has only `left_ns` until its deadline.
   bool should_rest(LocalNs left_ns) const;
-  // In place of note_answer(). The device learnt that it rests `waited_ns` after the time that it had asked
-  // for.
+  // In place of note_answer().
   void note_rest(LocalNs waited_ns);
   // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`. It `is_late`
   // if it has missed its deadline, or nearly.
@@ -57,6 +54,8 @@ class LoadShedder {
   bool has_recovered() const { return has_recovered_; }
   // For the next answer, as in Schedule::Conditions. It is 0 unless the device mostly waits for a core.
   double slot() const { return slot_; }
+  // By which its answers should begin earlier, for the deadlines that it has lately missed.
+  double extra_margin_s() const;
   // From an answer's start to its end, with its waits.
   LocalNs usual_answer_ns() const { return usual_work_ns_; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
@@ -83,7 +82,8 @@ class LoadShedder {
     bool is_busy() const;
   };
   void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
-  void choose_turn(bool has_missed, LocalNs answer_ns, LocalNs waited_ns);
+  void follow_pressure(bool has_missed, LocalNs answer_ns, LocalNs waited_ns);
+  void choose_slot(bool has_missed);
   void choose_pool();
   void choose_searches(bool is_behind);
   void follow_haste(bool is_slow, bool is_behind);
@@ -104,9 +104,8 @@ class LoadShedder {
   LocalNs usual_work_ns_ = 0;  // of an answer
   double turn_ = 0;            // from 0 to 1
   double slot_ = 0;
-  double pressure_ = 0;  // from 0 to 1, by its recent misses
-  double rest_due_ = 0;  // it rests whenever this passes 1
-  bool plans_rest_ = false;
+  double pressure_ = 0;           // from 0 to 1, by its recent misses
+  int overrun_epochs_ = 0;        // still to come
   int small_pool_epochs_ = 0;     // still to come
   bool can_spare_peers_ = false;  // by its last fix
   int waiting_epochs_ = 0;        // in a row, whose answers began late

@@ -29,8 +29,6 @@ class Publisher {
   // brings a step of its own.
   std::optional<LocalNs> next_step(LocalNs present) const;
 
-  bool has_served_peers() const { return phase_ >= Phase::kOwnPart; }
-
   // Looks at the log, and says whether a part has yet to become durable.
   bool is_syncing();
   // How many of the own parts a fix may name.

@@ -27,8 +27,8 @@ constexpr double kHurriedRangingLeadS = 0.2;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
-// An earlier answer lacks so many grids that a weak signal's bound is seldom narrow, so a device that shares
-// its core does better to rest in turns.
+// An earlier answer lacks so many grids that a weak signal's bound is seldom narrow, so only missed deadlines
+// move the first slot further.
 constexpr double kMostSlotMarginS = 0.16;
 // A hurried device may begin this early. An earlier answer has less of the own window to limit a ride with,
 // so it is given only the time that it has lately needed.
@@ -94,7 +94,7 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 Timetable Schedule::lay_out(const Conditions& conditions) const {
   const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses,
                is_hurried, skips_start, sleeps, air_wait_s, skips_own_part, has_guests, result_delay_s, slot,
-               answer_s] = conditions;
+               answer_s, extra_margin_s] = conditions;
   Timetable table;
   place_answer(table, conditions);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
@@ -187,14 +187,15 @@ void Schedule::place_answer(Timetable& table, const Conditions& conditions) cons
   double first_s = first_slot_s(conditions);
   if (conditions.slot > 0 && !conditions.is_hurried && !conditions.is_alone && conditions.needs_ranges)
     first_s = std::max(first_s, kDeadlineS - conditions.lead_s - kMostSlotMarginS);
+  if (!conditions.is_hurried) first_s -= conditions.extra_margin_s;
   table.is_hurried = conditions.is_hurried;
   table.shares_core = conditions.slot > 0;
   // A head start ages every peer's ranges and window, which widens all their bounds. A device that answers
   // early only for lack of a core therefore does without the last grids.
   table.grids_by_s =
       table.is_hurried ? first_s : std::max(first_s, kDeadlineS - kLeastMarginS - conditions.lead_s);
-  const double last_s =
-      std::min(table.grids_by_s, kDeadlineS - conditions.lead_s - kSpareS - conditions.answer_s);
+  const double last_s = std::min(
+      table.grids_by_s, kDeadlineS - conditions.lead_s - kSpareS - kLatenessFactor * conditions.answer_s);
   table.slot_delay_s = conditions.slot * std::max(last_s - first_s, 0.0);
   table.fuse_s = first_s + table.slot_delay_s;
   table.sync_wait_s = table.is_hurried      ? kMostSyncWaitS

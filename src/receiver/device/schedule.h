@@ -73,7 +73,8 @@ class Schedule {
     std::optional<double> result_delay_s{};  // within which a third of its ranging results have come back
     // Its place among the answers that share its core, from 0 for the first to 1 for the last.
     double slot = 0;
-    double answer_s = 0;  // that its answer usually takes once it has begun
+    double answer_s = 0;        // that its answer usually takes once it has begun
+    double extra_margin_s = 0;  // of the first slot
   };
   Timetable plan(const Conditions& conditions) const;
 

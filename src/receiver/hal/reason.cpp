@@ -32,7 +32,7 @@ constexpr auto kReasons = std::to_array<ReasonText>({
     {kSkipped, "skipped", "the device skipped this epoch"},
     {kSilent, "silent", "no output by the deadline: the device is paused, overloaded or unsure of the time"},
     {kDown, "down", "the device is down"},
-    {kResting, "resting", "the machine has no core for every answer, and this epoch was other work's turn"},
+    {kResting, "resting", "the machine had no core for this answer in time, so the device left it out"},
     {kNoSamples, "no_samples", "the front end is silent: no samples are arriving"},
 });
 

@@ -21,20 +21,35 @@ void close_epoch(LoadShedder& shedder, LocalNs wanted_ms, LocalNs computed_ms, b
   shedder.close_epoch(has_searched, false);
 }
 
-TEST(SharedCore, CallsForNoHasteAndCostsNoSignalOrPeers) {
+TEST(SharedCore, CallsForNoHasteAndCostsNoSignalWhileTheAnswersAreInTime) {
   LoadShedder waiting(1);
   LoadShedder slow(1);
   for (int epoch = 0; epoch < 20; ++epoch) {
     for (LoadShedder* shedder : {&waiting, &slow}) {
-      shedder->note_answer(0, 350 * kNsPerMs, true);
+      shedder->note_answer(0, 140 * kNsPerMs, epoch % 10 == 0);
       close_epoch(*shedder, 850, shedder == &slow ? 850 : 30);
     }
   }
   EXPECT_TRUE(waiting.is_short() && waiting.shedding().fine_bounds);
   EXPECT_FALSE(waiting.is_hurried() || waiting.shedding().signal || waiting.shedding().most_peers);
-  EXPECT_TRUE(slow.is_hurried() && slow.shedding().signal && slow.shedding().most_peers);
+  EXPECT_TRUE(slow.is_hurried() && slow.shedding().signal);
   EXPECT_FALSE(slow.should_rest(0));
   EXPECT_EQ(slow.slot(), 0);
+}
+
+TEST(SharedCore, HurriesADeviceThatGoesOnMissingUntilItsAnswersFitAgain) {
+  LoadShedder shedder(1);
+  const auto run = [&](int epochs, int answer_ms, bool is_late, int wanted_ms) {
+    for (int epoch = 0; epoch < epochs; ++epoch) {
+      shedder.note_answer(0, answer_ms * kNsPerMs, is_late);
+      close_epoch(shedder, wanted_ms, 30);
+    }
+    return shedder.is_hurried();
+  };
+  EXPECT_FALSE(run(3, 250, true, 500));
+  EXPECT_TRUE(run(1, 250, true, 500));
+  EXPECT_TRUE(run(60, 250, false, 500));
+  EXPECT_FALSE(run(4, 10, false, 40));
 }
 
 TEST(SharedCore, MissesCostALargePoolOnlyThePeersThatItsBoundCanSpare) {
@@ -49,9 +64,9 @@ TEST(SharedCore, MissesCostALargePoolOnlyThePeersThatItsBoundCanSpare) {
   LoadShedder strong(1);
   LoadShedder faint(1);
   EXPECT_EQ(run(strong, 5, 38, false), std::nullopt);
-  EXPECT_EQ(run(strong, 40, 38, true), 64U);
-  EXPECT_EQ(run(faint, 40, 65, true), std::nullopt);
-  EXPECT_EQ(run(strong, 31, 38, false), std::nullopt);
+  EXPECT_EQ(run(strong, 3, 38, true), 64U);
+  EXPECT_EQ(run(faint, 3, 65, true), std::nullopt);
+  EXPECT_EQ(run(strong, 33, 38, false), std::nullopt);
 }
 
 TEST(SharedCore, AColdStartsSearchesLeaveNoHasteBehind) {
@@ -106,17 +121,21 @@ class Queue {
     LoadShedder shedder;
     Schedule schedule{};
 
-    Timetable table() const { return schedule.plan({.slot = shedder.slot()}); }
+    Timetable table() const {
+      return schedule.plan({.is_hurried = shedder.is_hurried(),
+                            .slot = shedder.slot(),
+                            .extra_margin_s = shedder.extra_margin_s()});
+    }
     bool serve(LocalNs& now, LocalNs other_waits_ns) {
       constexpr LocalNs kDeadlineNs = 1250 * kNsPerMs;
       const Timetable planned = table();
       const LocalNs wake = std::llround(planned.fuse_s * 1e9);
       now = std::max(now, wake);
       const LocalNs waited_ns = now - wake;
-      const bool rests = shedder.plans_rest() || shedder.should_rest(kDeadlineNs - now);
+      const bool rests = shedder.should_rest(kDeadlineNs - now);
       now += rests ? 0 : kAnswerNs;
       rests ? shedder.note_rest(waited_ns) : shedder.note_answer(waited_ns, kAnswerNs, now > kDeadlineNs);
-      schedule.close_slot(planned, static_cast<double>(now - wake) * 1e-9);
+      schedule.close_slot(planned, static_cast<double>(now - wake) * 1e-9, shedder.is_hurried());
       shedder.note_wait(waited_ns + other_waits_ns);
       close_epoch(shedder, 25, 25);
       return !rests && now <= kDeadlineNs;
@@ -125,14 +144,14 @@ class Queue {
   std::vector<Member> members_;
 };
 
-// The margin of 0.2 s holds 25 answers.
-TEST(SharedCore, AnswersLevelOffPastCapacityInFairTurnsAndAllComeBack) {
+// The usual margin holds 25 answers, and a hurried one 47.
+TEST(SharedCore, MostAnswersOfEveryDeviceStayInTimeAndAllComeBack) {
   for (const std::size_t devices : {30U, 45U}) {
     Queue queue(devices);
     queue.run(devices, 10);
     const std::vector<int> timely = queue.run(devices, 100);
     const int total = std::reduce(timely.begin(), timely.end());
-    EXPECT_GE(total, 0.75 * 25 * 100) << devices;
+    EXPECT_GE(total, 0.85 * 100 * static_cast<double>(devices)) << devices;
     EXPECT_GE(std::ranges::min(timely), 0.6 * total / static_cast<double>(devices)) << devices;
     queue.run(10, 5);
     EXPECT_EQ(std::ranges::min(queue.run(10, 20)), 20) << devices;

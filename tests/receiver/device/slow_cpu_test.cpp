@@ -87,7 +87,7 @@ TEST(SlowCpu, ABriefLackOfItCostsDevicesWithSlowDisksNoLaterFix) {
 }
 
 // It is stopped through the whole margin of each answer, as if others had its core.
-TEST(SlowCpu, ADeviceWithoutACoreForItsAnswersRestsStillServesItsPeersAndComesBack) {
+TEST(SlowCpu, ADeviceWithoutACoreForItsAnswersServesItsPeersAndLearnsToAnswerSooner) {
   std::string pauses;
   for (int at_s = 11; at_s < 24; ++at_s)
     pauses += fmt::format("{{kind = 'pause', venue = 'one', at_s = {}.03, for_s = 0.23}},", at_s);
@@ -102,14 +102,13 @@ TEST(SlowCpu, ADeviceWithoutACoreForItsAnswersRestsStillServesItsPeersAndComesBa
       world, {.signal = run::Signal::kCorrelator, .audit = true}, sweep::keep_in(devices));
   EXPECT_EQ(summary.tally.breaches(), 0U);
   const auto at = [&](DeviceId id, int second) { return devices.at(id).at(world.first_epoch() + second); };
-  int rests = 0;
+  int fixes = 0;
   for (int second = 11; second < 23; ++second) {
-    if (at(1, second).reason != "resting") continue;
-    ++rests;
+    fixes += at(1, second).fix ? 1 : 0;
     for (DeviceId peer = 2; peer <= 6; ++peer)
       EXPECT_EQ(at(peer, second).peers, 5) << peer << " at " << second;
   }
-  EXPECT_GE(rests, 2);
+  EXPECT_GE(fixes, 5);
   for (int second = 27; second < 32; ++second) EXPECT_TRUE(at(1, second).fix) << second;
 }
 
