@@ -4,6 +4,7 @@
 #include "dsp/kernels/scan_kernels.h"
 
 #include <algorithm>
+#include <stdexcept>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/kernels/scan_kernels.cpp"
@@ -23,11 +24,25 @@ constexpr int kParts = kRow / kShorts;  // vectors in a row
 constexpr int kRadix = 8;
 constexpr int kGroup = kRadix * kRow;
 
+// On ARM, GCC compiles an implicit constructor, such as std::array's, without the vectors' instruction set.
+template <typename Value, std::size_t Size>
+struct Several {
+  // NOLINTNEXTLINE(modernize-use-equals-default,cppcoreguidelines-pro-type-member-init)
+  HWY_INLINE Several() {}
+  HWY_INLINE Value& operator[](std::size_t index) { return values[index]; }
+  HWY_INLINE const Value& operator[](std::size_t index) const { return values[index]; }
+
+  Value values[Size];
+};
+
 struct Fixed {
+  HWY_INLINE Fixed() : re(hn::Zero(Shorts())), im(re) {}
+  HWY_INLINE Fixed(Short real, Short imaginary) : re(real), im(imaginary) {}
+
   Short re;
   Short im;
 };
-using Eight = std::array<Fixed, kRadix>;
+using Eight = Several<Fixed, kRadix>;
 
 std::int16_t fraction(double value) { return static_cast<std::int16_t>(std::lrint(kUnit * value)); }
 
@@ -88,12 +103,19 @@ HWY_INLINE void transform_eight(Eight& x) {
   const Short half_root = hn::Set(Shorts(), static_cast<std::int16_t>(kUnit / std::numbers::sqrt2));
   const Fixed first = scaled(minus_i(x[3], x[3]), half_root);
   const Fixed third = scaled(minus_i(x[7], x[7]), half_root);
-  x = {plus(x[0], x[1]),  plus(x[2], first),  minus_i(x[4], x[5]), minus_i(x[6], third),
-       minus(x[0], x[1]), minus(x[2], first), plus_i(x[4], x[5]),  plus_i(x[6], third)};
+  const Eight in = x;
+  x[0] = plus(in[0], in[1]);
+  x[1] = plus(in[2], first);
+  x[2] = minus_i(in[4], in[5]);
+  x[3] = minus_i(in[6], third);
+  x[4] = minus(in[0], in[1]);
+  x[5] = minus(in[2], first);
+  x[6] = plus_i(in[4], in[5]);
+  x[7] = plus_i(in[6], third);
 }
 
 // Four rows of one plane, part by part. Block b of row r changes places with block r of row b.
-using FourRows = std::array<std::array<Short, 4>, kParts>;
+using FourRows = Several<Several<Short, 4>, kParts>;
 HWY_INLINE FourRows exchange_blocks(const FourRows& in) {
   FourRows out;
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
@@ -185,8 +207,8 @@ const Twiddles& shared_twiddles() {
 // Transforms each group of eight rows, and then the blocks of each row.
 void transform_groups(const Twiddles& twiddles, ShortFrame& work) {
   for (int group = 0; group < kFrame; group += kGroup) {
-    std::array<FourRows, 2> re;
-    std::array<FourRows, 2> im;
+    Several<FourRows, 2> re;
+    Several<FourRows, 2> im;
 #pragma GCC unroll 4
     for (int part = 0; part < kParts; ++part) {
       const int at = group + part * kShorts;
@@ -207,7 +229,7 @@ void transform_groups(const Twiddles& twiddles, ShortFrame& work) {
       const FourRows im_blocks = exchange_blocks(im[half]);
 #pragma GCC unroll 4
       for (int part = 0; part < kParts; ++part) {
-        std::array<Fixed, 4> x;
+        Several<Fixed, 4> x;
 #pragma GCC unroll 4
         for (int k = 0; k < 4; ++k) x[k] = {re_blocks[part][k], im_blocks[part][k]};
         transform_four(x[0], x[1], x[2], x[3]);
@@ -262,6 +284,15 @@ HWY_INLINE float transform(const Input& input, ShortFrame& work, WrappedFrame& o
     store(load(out, kMostBinShift + at), out, kMostBinShift + kFrame + at);
   }
   return total(energy);
+}
+
+HWY_INLINE hn::Vec<Floats> power_at(const WrappedFrame& lags, int lag) {
+  const hn::Rebind<std::int16_t, Ints> half;
+  const auto re =
+      hn::ConvertTo(Floats(), hn::PromoteTo(Ints(), hn::LoadU(half, &lags.re[kMostBinShift + lag])));
+  const auto im =
+      hn::ConvertTo(Floats(), hn::PromoteTo(Ints(), hn::LoadU(half, &lags.im[kMostBinShift + lag])));
+  return hn::MulAdd(re, re, hn::Mul(im, im));
 }
 
 // The sums start at minus what the samples' bias adds.
@@ -342,16 +373,56 @@ void add_lag_powers(const WrappedFrame& lags, int first, float scale, float offs
   const Floats d;
   auto highest = hn::Zero(d);
   for (int n = 0; n < kFrame; n += kFloats) {
-    const auto read = [&](const auto& plane) HWY_ATTR {
-      const std::int16_t* const from = &plane[kMostBinShift + ((n + first) & (kFrame - 1))];
-      return hn::ConvertTo(d, hn::PromoteTo(Ints(), hn::LoadU(hn::Rebind<std::int16_t, Ints>(), from)));
-    };
-    const auto re = read(lags.re);
-    const auto im = read(lags.im);
-    const auto power = hn::MulAdd(re, re, hn::Mul(im, im));
+    const auto power = power_at(lags, (n + first) & (kFrame - 1));
     highest = hn::Max(highest, power);
     hn::StoreU(hn::Add(hn::LoadU(d, sum + n), hn::MulAdd(power, hn::Set(d, scale), hn::Set(d, offset))), d,
                sum + n);
+  }
+  peak = hn::GetLane(hn::MaxOfLanes(d, highest));
+}
+
+// Sixteen frames take a butterfly between their halves, and then a transform of eight for the even results
+// and another for the odd ones.
+void spread_product(const std::int16_t* re, const std::int16_t* im, const ShortFrame* code, int frames,
+                    ShortFrame* out) {
+  const Twiddles& twiddles = shared_twiddles();
+  for (int at = 0; at < kFrame; at += kShorts) {
+    const auto product_in = [&](std::ptrdiff_t frame) HWY_ATTR {
+      const std::ptrdiff_t from = frame * kFrame + at;
+      return times({load_once(re + from), load_once(im + from)}, load(code[frame], at));
+    };
+    Eight even;
+#pragma GCC unroll 8
+    for (int k = 0; k < kRadix; ++k) even[k] = product_in(k);
+    if (frames > kRadix) {
+      Eight odd;
+#pragma GCC unroll 8
+      for (int k = 0; k < kRadix; ++k) {
+        const Fixed late = product_in(kRadix + k);
+        odd[k] = times(minus(even[k], late), twiddles.of_rows(4 * kRadix + k));
+        even[k] = plus(even[k], late);
+      }
+      transform_eight(odd);
+#pragma GCC unroll 8
+      for (int k = 0; k < kRadix; ++k) store(odd[k], out[2 * k + 1], at);
+    }
+    transform_eight(even);
+#pragma GCC unroll 8
+    for (int k = 0; k < kRadix; ++k) store(even[k], out[frames / kRadix * k], at);
+  }
+}
+
+void transform_product(ShortFrame& values, const ShortFrame& twiddles, WrappedFrame& lags) {
+  transform([&](int at) HWY_ATTR { return times(load(values, at), load(twiddles, at)); }, values, lags);
+}
+
+void add_larger_power(const WrappedFrame& a, const WrappedFrame& b, float* sum, float& peak) {
+  const Floats d;
+  auto highest = hn::Zero(d);
+  for (int n = 0; n < kFrame; n += kFloats) {
+    const auto value = hn::Add(hn::LoadU(d, sum + n), hn::Max(power_at(a, n), power_at(b, n)));
+    hn::StoreU(value, d, sum + n);
+    highest = hn::Max(highest, value);
   }
   peak = hn::GetLane(hn::MaxOfLanes(d, highest));
 }
@@ -367,6 +438,9 @@ HWY_EXPORT(fill_carrier);
 HWY_EXPORT(fill_spectrum);
 HWY_EXPORT(correlate_lags);
 HWY_EXPORT(add_lag_powers);
+HWY_EXPORT(spread_product);
+HWY_EXPORT(transform_product);
+HWY_EXPORT(add_larger_power);
 
 float fold_block(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to, ShortFrame& out) {
   float energy = 0;
@@ -394,6 +468,31 @@ float add_lag_powers(const WrappedFrame& lags, int first, float scale, float off
   float peak = 0;
   HWY_DYNAMIC_DISPATCH(add_lag_powers)(lags, first, scale, offset, sum.data(), peak);
   return peak;
+}
+
+void spread_product(const std::int16_t* signal_re, const std::int16_t* signal_im,
+                    std::span<const ShortFrame> code, std::span<ShortFrame> out) {
+  if ((code.size() != 8 && code.size() != 16) || out.size() != code.size())
+    throw std::invalid_argument("a pilot's code must fill 8 or 16 frames");
+  HWY_DYNAMIC_DISPATCH(spread_product)
+  (signal_re, signal_im, code.data(), static_cast<int>(code.size()), out.data());
+}
+
+void transform_product(ShortFrame& values, const ShortFrame& twiddles, WrappedFrame& lags) {
+  HWY_DYNAMIC_DISPATCH(transform_product)(values, twiddles, lags);
+}
+
+float add_larger_power(const WrappedFrame& a, const WrappedFrame& b, std::span<float, kFrame> sum) {
+  float peak = 0;
+  HWY_DYNAMIC_DISPATCH(add_larger_power)(a, b, sum.data(), peak);
+  return peak;
+}
+
+void to_fractions(const FloatFrame& values, double scale, ShortFrame& out) {
+  for (int n = 0; n < kFrame; ++n) {
+    out.re[n] = static_cast<std::int16_t>(std::lrint(kUnit * scale * values.re[n]));
+    out.im[n] = static_cast<std::int16_t>(std::lrint(kUnit * scale * values.im[n]));
+  }
 }
 
 }  // namespace canopy::dsp
