@@ -28,10 +28,18 @@ Each device printed its timetable in each epoch. A hall of 28 on four cores, two
 - A grid asks for a head start only if it would have been late for the usual answer at 1.18 s. It is dated by the kernel's stamp, less its sender's own delay.
 - The log's thread times the disk.
 - Answers take slots across the margin, and a scheduler slice of 30 ms.
-- Each miss raises a pressure. The device then takes earlier slots, keeps 64 peers if its bound can spare the rest, and at last rests.
+- Each miss raises a pressure. The device then moves its slots earlier, and keeps 64 peers if its bound can spare the rest.
+- An answer whose core comes too late is left out, with the reason `resting`.
+- A device that still misses about one deadline in four sheds as a slow processor does, for as long as its answers take over 160 ms.
 
-**A rest leaves out one answer, and nothing else that peers see.** The first prototype rested whole venues for minutes, by a shared coin. That needs a cold start afterwards, and blinds the monitor while the envelope still covers the device.
-With 42% of the answers left out at random (virtual time), 74% of the others were good, against 76% without rests. The price is that a rest saves only the work near the deadline.
+| Devices a core | Good at 2a8cfd6a | Now | Sound at 2a8cfd6a | Now | Missed at 2a8cfd6a | Now |
+|---|---|---|---|---|---|---|
+| 14 | 17% | 75% | 98% | 98% | 0.9% | 1.7% |
+| 16.5, two runs | | 65%, 77% | | 94%, 97% | | 4.5%, 1.7% |
+| 17, a tenth of the CPU withheld | 0% | 5% | 95% | 95% | 3% | 5% |
+| 22 | 0% | 0% | 70% | 88% | 21% | 10% |
+
+Each pair ran side by side, on two cores each. The new build also has the narrower bounds and cheaper correlators of the same days. **Good fixes still fall off a cliff past capacity.** It has only moved.
 
 What an early answer costs by itself, with no head start (virtual time, 32 devices, after [the newest ranges](../position/newest-ranges.md)):
 
@@ -40,9 +48,25 @@ What an early answer costs by itself, with no head start (virtual time, 32 devic
 | Good | 96% | 95% | 90% | 58% |
 | Peers | 30 | 26 | 22 | 16 |
 
-So slots end at 0.16 s. With 0.2, real devices in the first slots had 9 to 12 peers, since their senders were late too.
+So slots end at 0.16 s until a deadline is missed. With 0.2, real devices in the first slots had 9 to 12 peers, since their senders were late too.
 
-## Each step
+## Why rests are no longer planned
+
+From 302b52db on, a device under pressure planned to leave out up to two answers in three, and still sent its grids. With 42% of the answers left out at random (virtual time), 74% of the others were good, against 76% without rests.
+In the one hall, good fixes then levelled off: 57% at 16 a core. That design is whole in af48e79d.
+
+The metro's lines on 32 machines refuted it. They were about 1.3 times slower than those of the first run.
+
+| Devices a core | Good at 2a8cfd6a | With planned rests | Sound at 2a8cfd6a | With planned rests |
+|---|---|---|---|---|
+| 4.8 | 38% | 73% | | |
+| 10 | 22% | 57% | 81% | 78% |
+| 21 | Almost none | 2% | 59% | 18% |
+
+A rest saves only the answer, so a resting device still took 20 ms of a second. The hall had fine assistance and no tunnels, and its limit was the time before the deadline. The metro's limit is the whole second, in which cold devices starved.
+A rest that frees the CPU must also drop the window and the signatures, for many seconds. That needs a cold start afterwards, and blinds the monitor while the envelope still covers the device, so it was not built.
+
+## Each step, up to planned rests
 
 | Step | Load, devices a core | Good before | After |
 |---|---|---|---|
@@ -77,7 +101,7 @@ The step to 32 is therefore gone. 64 is not the default, because it loses two po
 
 ## Failures and wrong guesses
 
-- **A long slice does not make a queue.** Any thread with a shorter slice preempts an answer, which then goes to the back. An answer of 8.5 ms took 50. So a rest has to be planned, and cannot wait for the moment at which the core comes.
+- **A long slice does not make a queue.** Any thread with a shorter slice preempts an answer, which then goes to the back. An answer of 8.5 ms took 50. Slots keep few answers running at once.
 - **A longer turn for the relay** saves 0.15 ms a device-second at 8 ms, and 0.3 at 16. It gave no more good fixes (15% and 26% at 4 ms, 13% and 16% at 16), and makes the link slower than the scenario says. It stays at 4.
 - **The head start first went on growing.** The thread that watches a call reads the socket when a step is overdue, and dated those datagrams by that reading.
 - **A share of rests that rose and fell by fixed steps was unfair.** It is a random walk, and one device had 34 answers where the mean was 73.
@@ -90,6 +114,7 @@ A short hunt with forced rests had no violation or false claim in 5,806 covered 
 
 ## What is left
 
-- Past capacity 1 to 3% of epochs are still `silent`, and on a noisy host some are before that.
-- Under `--stagger` the whole second is the limit, and a rest saves only about a third of it.
+- Past capacity, good fixes go to zero. Once a tenth of a venue is hurried, its head start ages everyone's ranges. Hurried devices that sent at the usual time, and asked for nothing, might let the others stay good.
+- Near capacity 1 to 5% of epochs are missed.
+- The last design has not run on many machines, or under `--stagger`.
 - Linux before 6.12 ignores the slice. That case was not measured.
