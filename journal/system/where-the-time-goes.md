@@ -5,6 +5,8 @@
 One machine cannot show what a machine of two cores loses to its network, its kernel and its own queue of answers. So: **at 2a8cfd6a, where does a team of
 two-core machines spend its time on the metro's lines, at the knee and at the brief's 20 devices a core, and who is last?** The smallest cluster that answers it is one team of 32.
 
+After the first cures of the bounds, the searches, the correlator and the timetable, the question is: **do real machines now match virtual time, and where is the knee?** The same team and seeds answer it.
+
 ## Method
 
 `scenarios/lines.toml` ran in real time on samples for 180 s, without `--stagger`, on 32 virtual AMD EPYC machines of two cores, joined by tunnels with an MTU of 1500. Such machines differ in speed by up to a factor of 2.
