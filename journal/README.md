@@ -48,6 +48,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Following a braking train](signal/following-a-braking-train.md)
 - [Where a newcomer's seconds go](signal/a-newcomers-seconds.md)
 - [A crowd's first round](signal/a-crowds-first-round.md)
+- [A tunnel beside a platform](signal/a-tunnel-beside-a-platform.md)
+- [Scans in 16 bits that share a spectrum](signal/scans-that-share-a-spectrum.md)
+- [The time in a find's first window](signal/the-time-in-the-first-window.md)
 
 ## Geometry, fusion and the bounds
 
@@ -112,6 +115,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A pool is not one room](position/rooms.md)
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
+- [Reaching anchors after a tunnel](position/anchors-after-a-tunnel.md)
+- [The storm that peers leave open](position/the-storm-that-peers-leave-open.md)
 - [Confirming a pool that beacons list](position/confirming-a-pool.md)
 - [What beacons can bound](position/what-beacons-can-bound.md)
 - [The likely floor](position/likely-floor.md)
@@ -152,6 +157,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Guests](system/guests.md)
 - [Hosts vouch for a guest's ride](position/vouched-rides.md)
 - [The newest ranges first, and from peers who can answer](position/newest-ranges.md)
+- [Calm accelerometers limit a ride's speed](position/calm.md)
+- [Whom and when to range, for the ties that a bound lacks](position/ranging-for-ties.md)
 - [Less work between the last grid and the answer](system/less-work-after-the-grids.md)
 - [Timing each command on a small and a large input](system/timing-the-commands.md)
 - [Large crowds, and multicast on a full channel](system/large-crowds-and-a-full-channel.md)
