@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "support/expected_failure.h"
+#include "support/seeds.h"
 #include "twins.h"
 
 namespace canopy::sweep {
@@ -93,10 +94,14 @@ TEST(PoolByBeacons, LosesItsConfirmationByAStep) {
 TEST(PoolByBeacons, CannotCreepAwayFromAFaintSignal) {
   std::string creep;
   for (int k = 1; k <= 12; ++k) creep += liars(10 * k, 30 + k) + "heading_deg = 90\n";
-  const Fixes fixes = among_eleven(6, 43, creep, 100, 32);
-  EXPECT_GT(count_from(fixes.narrow, 25), 0);
-  EXPECT_GE(count_from(fixes.all, 31), 10);
-  EXPECT_EQ(fixes.wrong.size(), 0U);
+  // A signal this faint confirms the pool only in some seconds, and on some seeds in none before the creep.
+  const testing::Figures confirmed_s = testing::over_seeds(1, [&](int seed) {
+    const Fixes fixes = among_eleven(6, 43, fmt::format("seed = {}\n{}", seed, creep), 100, 32);
+    EXPECT_GE(count_from(fixes.all, 31), 10);
+    EXPECT_EQ(fixes.wrong.size(), 0U);
+    return static_cast<double>(count_from(fixes.narrow, 25));
+  });
+  testing::expect_at_least(confirmed_s, {.mean = 2});
 }
 
 TEST(PoolByBeacons, OpenATightCrowdGivesNarrowBounds) {
