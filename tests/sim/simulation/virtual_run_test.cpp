@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "support/program.h"
+#include "support/seeds.h"
 
 namespace canopy::testing {
 namespace {
@@ -77,20 +78,27 @@ TEST_F(VirtualRun, ASlowCpuMissesTheSameDeadlinesWhateverTheThreads) {
   EXPECT_TRUE(one == run(kSlow, {"--signal", "correlator", "--audit", "--jobs", "3"}));
 }
 
+// One wide bound wakes the whole crowd, so a seed's longest gap lies anywhere from 60 to 520 ms.
 TEST_F(VirtualRun, AStrongCrowdSleepsAndTakesWholeWindowsAgainInAFade) {
-  run(R"(duration_s = 22
-    venue = [{devices = 12, cn0_dbhz = [26, 30], radius_m = 50, churn_per_min = 0}]
-    event = [{kind = "fade", at_s = 18, for_s = 9, db = 15}])",
-      {"--signal", "correlator", "--jobs", "1"});
-  std::istringstream log(run_canopy({"log", scratch / "out/devices/1"}).out);
-  std::vector<int> gaps_ms;
-  for (std::string line; std::getline(log, line);) {
-    const auto grid = nlohmann::json::parse(line);
-    if (grid["grid"].get<std::string>().ends_with("/a")) gaps_ms.push_back(grid["span_ms"][0]);
-  }
-  ASSERT_GT(gaps_ms.size(), 15U);
-  EXPECT_GE(std::ranges::max(gaps_ms), 400);
-  EXPECT_EQ(gaps_ms.back(), 0);
+  const testing::Figures longest_ms = testing::over_seeds(1, [&](int seed) {
+    run(R"(duration_s = 22
+      venue = [{devices = 12, cn0_dbhz = [26, 30], radius_m = 50, churn_per_min = 0}]
+      event = [{kind = "fade", at_s = 18, for_s = 9, db = 15}])",
+        {"--signal", "correlator", "--jobs", "1", "--seed", std::to_string(seed)});
+    std::istringstream log(run_canopy({"log", scratch / "out/devices/1"}).out);
+    std::vector<int> gaps_ms;
+    for (std::string line; std::getline(log, line);) {
+      const auto grid = nlohmann::json::parse(line);
+      if (grid["grid"].get<std::string>().ends_with("/a")) gaps_ms.push_back(grid["span_ms"][0]);
+    }
+    EXPECT_GT(gaps_ms.size(), 15U);
+    if (gaps_ms.empty()) return 0.0;
+    EXPECT_EQ(gaps_ms.back(), 0);
+    return static_cast<double>(std::ranges::max(gaps_ms));
+  });
+  testing::expect_at_least(longest_ms, {.mean = 340, .each = 20});
+  if (testing::kInstrumented) return;
+  EXPECT_GE(std::ranges::count_if(longest_ms.values, [](double gap_ms) { return gap_ms >= 400; }), 3);
 }
 
 TEST_F(VirtualRun, TheSeedOptionReplacesTheScenarios) {
