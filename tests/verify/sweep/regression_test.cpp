@@ -18,9 +18,9 @@
 // - "# breaks: bounds, claim lever": what an open scenario breaks. Anything else fails the test. With
 //   "compare with: solo", the default is never_worse_than_alone.
 // - "# most breaches: 3": the ceiling on an open scenario's broken promises and false claims. It is required.
-// - "# most breaches on eight seeds: 20": in place of that, where one seed's count moves with the noise. It
-// is
-//   the ceiling on the sum over the file's seed and the next seven. Each run keeps every other limit.
+// - "# most breaches on eight seeds: 20": in place of that, where one seed's count moves with the noise.
+//   It limits the sum over the file's seed and the next seven. Each run keeps every other limit.
+// - "# too few fixes other_systems, mean of eight seeds: 4": likewise, in place of "too few fixes".
 // - "# most breaches by sound bounds: 0": the ceiling on what is still worse than alone if each fix with a
 //   bound of 10 km is judged by its sound bounds.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
@@ -253,6 +253,15 @@ std::uint64_t least_fixes(const fs::path& file, const char* run) {
   return least;
 }
 
+testing::Figures covered_fixes_by_seed(const fs::path& file, world::Scenario scenario) {
+  return testing::over_seeds(static_cast<int>(scenario.seed), [&](int seed) {
+    scenario.seed = seed;
+    const check::Tally tally = run_file(file, scenario, std::nullopt);
+    EXPECT_EQ(tally.breaches(), 0);
+    return static_cast<double>(tally.fixes - tally.uncovered_fixes);
+  });
+}
+
 using Regression = ::testing::TestWithParam<std::tuple<fs::path, int>>;
 
 TEST_P(Regression, FixesAndBreaksNoPromise) {
@@ -270,9 +279,14 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
   if (no_fix_as) return;
   const std::uint64_t least = least_fixes(file, kRuns.at(run));
   const auto has_enough = [&] { EXPECT_GE(tally.fixes - tally.uncovered_fixes, least); };
-  const std::optional<std::string> floor = recorded(file, std::string("too few fixes ") + kRuns.at(run));
-  if (!floor) return has_enough();
-  EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(*floor));
+  const std::string too_few = std::string("too few fixes ") + kRuns.at(run);
+  if (const std::optional<std::string> floor = recorded(file, too_few)) {
+    EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(*floor));
+  } else if (const std::optional<std::string> mean = recorded(file, too_few + ", mean of eight seeds")) {
+    testing::expect_at_least(covered_fixes_by_seed(file, scenario), {.mean = std::stod(*mean)});
+  } else {
+    return has_enough();
+  }
   testing::expect_failure("tally.uncovered_fixes", has_enough);
 }
 
