@@ -27,18 +27,31 @@ SlotSet with_doubtful_ranges(const LayoutTracker& tracker) {
   return doubtful;
 }
 
+// Devices whose mean sky position is far sharper than their latest, which therefore cannot contradict it. The
+// mean may still hold the signal of a liar or a repeater that has ended.
+SlotSet with_unchecked_means(const RotationEvidence& evidence) {
+  constexpr double kFarVaguer = 3;
+  SlotSet unchecked;
+  for (const Match& mean : evidence.groups[RotationEvidence::kSky]) {
+    const std::optional<SkyPlace>& latest = evidence.latest_sky[mean.slot];
+    unchecked[mean.slot] = !latest || latest->variance_m2 > square(kFarVaguer) * mean.variance_m2;
+  }
+  return unchecked;
+}
+
 }  // namespace
 
 // Blocked paths can mimic a wrong peer, and wrong ranges need not show. So a fifth of the pool counts as
 // wrong even where nothing points to anyone. The own ranges stay in question for the same reason.
 Faults if_pool_is_sound(Faults faults, const Weights& weights, const LayoutTracker& tracker,
                         const RotationEvidence& evidence) {
+  const SlotSet unchecked = with_unchecked_means(evidence);
   const SlotSet suspects =
-      (seen_outsiders(weights, tracker, evidence) | with_doubtful_ranges(tracker)).reset(kSelf);
+      (seen_outsiders(weights, tracker, evidence) | with_doubtful_ranges(tracker) | unchecked).reset(kSelf);
   const auto pool = 1 + std::ranges::count_if(weights.peers, [](double weight) { return weight > 0; });
   faults.peers = std::min(
       faults.peers, std::max(static_cast<int>(pool / kPeersPerWrong), static_cast<int>(suspects.count())));
-  faults.own_signal = false;
+  faults.own_signal = faults.own_signal && unchecked[kSelf];
   faults.pool_is_sound = true;
   return faults;
 }
