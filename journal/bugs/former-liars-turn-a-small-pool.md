@@ -1,6 +1,6 @@
 # Former liars turned the layout of a small pool
 
-**Found by** an independent tester, a model, in [scenarios aimed at the narrowed bounds](../testing/breaking-the-narrowed-bounds.md).
+**Found by** an independent tester, a model, in scenarios aimed at the narrowed bounds.
 
 **It showed** as three false `sound_lever` claims, the worst by 1.89: the lever was 99 m off, under a claim of 52 m. No bound broke, since the level of a ride was wider. Commit 2a8cfd6a holds in the same run.
 
