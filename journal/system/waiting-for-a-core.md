@@ -38,6 +38,8 @@ Each device printed its timetable in each epoch. A hall of 28 on four cores, two
 | 16.5, two runs | | 65%, 77% | | 94%, 97% | | 4.5%, 1.7% |
 | 17, a tenth of the CPU withheld | 0% | 5% | 95% | 95% | 3% | 5% |
 | 22 | 0% | 0% | 70% | 88% | 21% | 10% |
+| 11, from the metro's coarse assistance | 32% | 74% | 98% | 97% | 0.5% | 2.9% |
+| 20, likewise | 0% | 1% | 18% | 86% | 69% | 11% |
 
 Each pair ran side by side, on two cores each. The new build also has the narrower bounds and cheaper correlators of the same days. **Good fixes still fall off a cliff past capacity.** It has only moved.
 
@@ -111,6 +113,9 @@ The step to 32 is therefore gone. 64 is not the default, because it loses two po
 
 With rests forced in about half of all epochs, 106 small regression scenarios of liars, repeaters, rides and clock jumps ran audited. One broke a bound: `twins/pair_meets_a_crowd_later`, which is outside the envelope, and breaks the same two without rests.
 A short hunt with forced rests had no violation or false claim in 5,806 covered fixes, but few of them were pooled.
+
+**A roll of the keys does no slow work on the device's thread.** `Keys.RunningDaemonsLoseNoFix…` once gave three `late` lines at a roll's epoch. In one traced run, no step from the revocation on took over 7 ms of CPU, and the host's loop took at most 0.3.
+A stall of the whole machine would explain three at once, but that is not shown.
 
 ## What is left
 
