@@ -36,4 +36,6 @@ That was a surprise, and the last two corrections answer it. With them, an error
 
 More proofs also brought [an older gap](../bugs/fresh-finds-lie-on-the-layout.md) to light, and [a needless refusal](../bugs/a-few-strong-peers-prove-a-layout.md).
 
+A repeater that had just begun later [passed this try](../bugs/half-pulled-places-pass-by-residuals.md), which now counts only if every sharp place is on the layout.
+
 The try still assumes that echoes move each satellite's peak by itself. Echoes that moved a whole place and left no residual would weaken it. The first try needs no such model.

@@ -130,6 +130,16 @@ TEST(ProveLayout, TakesASmallGroupWhoseResidualsShowLittleNoise) {
   EXPECT_LT((Ring{.radius_m = 36, .sigma_m = 11, .freedom = 1}.share_of_epochs(1000, is_proven)), 0.1);
 }
 
+TEST(ProveLayout, DoesWithoutTheResidualsWhileAPlaceIsOffTheLayout) {
+  Observed stray;
+  stray.ranged.layout_m = Vec2::Zero();
+  stray.signal = {.position_m = {200, 0}, .sigma_m = 11, .freedom = 20};
+  const auto is_proven = [&](const Group& group) {
+    return prove_layout(joined(group, {&stray})).has_value();
+  };
+  EXPECT_LT((Ring{.radius_m = 36, .sigma_m = 11}.share_of_epochs(1000, is_proven)), 0.1);
+}
+
 // Noise best mimics a layout of about its own size. The residuals of a few satellites understate harsh
 // echoes.
 TEST(RarityByResiduals, HoldsForOneAntennaWhateverItsEchoesAndSatellites) {
