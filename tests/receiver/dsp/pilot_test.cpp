@@ -204,6 +204,12 @@ TEST(Pilot, ShiftsMatchWholeCorrelationsAndFindTheTime) {
   // The two have different filters, so 4% of their noise differs. One period of a wrong sign would give 0.9.
   EXPECT_LT((fast - plain).norm() / std::sqrt(2 * kShifts), 0.23);
   EXPECT_LT((fast - plain).cwiseAbs().maxCoeff(), 0.6);
+  // A shift that is asked for by itself has the same filter, and so the same noise.
+  for (int k = 0; k < 2 * kShifts; ++k) {
+    const hal::Replica one = hal::shifted(early[k / kShifts], k % kShifts);
+    correlator.correlate_shifts({&one, 1}, 1, {&plain[k], 1}, {fills.data(), 1});
+  }
+  EXPECT_LT((fast - plain).cwiseAbs().maxCoeff(), 1e-3);
   int best = 0;
   (fast.head(kShifts).cwiseAbs2() + fast.tail(kShifts).cwiseAbs2()).maxCoeff(&best);
   EXPECT_EQ(best, kLateMs);

@@ -212,6 +212,9 @@ TEST(RecentFixes, ConfidenceFallsWithThePeersAcrossARestart) {
   after.restore(before.state());
   EXPECT_LT(after.most_confidence(4, 3), 0.9);
   EXPECT_LT(after.most_confidence(6, 3), 0.9);
+  // An unsynced fix may have had 13 peers. That costs a fix with 5 or 6 little, and only after a restart.
+  EXPECT_EQ(before.most_confidence(4, 5), 1);
+  EXPECT_GT(after.most_confidence(4, 5), 0.74);
   EXPECT_EQ(after.most_confidence(4, 7), 1);
   EXPECT_EQ(after.most_confidence(7, 3), 1);
   EXPECT_EQ(after.most_confidence(-100, 3), 1);
