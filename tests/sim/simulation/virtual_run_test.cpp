@@ -96,9 +96,7 @@ TEST_F(VirtualRun, AStrongCrowdSleepsAndTakesWholeWindowsAgainInAFade) {
     EXPECT_EQ(gaps_ms.back(), 0);
     return static_cast<double>(std::ranges::max(gaps_ms));
   });
-  testing::expect_at_least(longest_ms, {.mean = 340, .each = 20});
-  if (testing::kInstrumented) return;
-  EXPECT_GE(std::ranges::count_if(longest_ms.values, [](double gap_ms) { return gap_ms >= 400; }), 3);
+  testing::expect_at_least(longest_ms, {.mean = 400, .each = 60});
 }
 
 TEST_F(VirtualRun, TheSeedOptionReplacesTheScenarios) {
