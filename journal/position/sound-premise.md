@@ -48,7 +48,7 @@ An earlier trial that counted nobody broke a claim by 1.19, under blocked ranges
 
 In 48 written scenarios, wrong ranging or a lie ended in mid-run, or went on among peers without grids, in a hall or an annex, and a third had a ride. No claim was false, and the worst `sound_lever` was 0.93, where the strict `lever` was 0.76.
 
-## A second pool, with the peers that the repeater test sets aside
+## Rejected: a second pool, with the peers that the repeater test sets aside
 
 Among 80 strong signals with late echoes, a few always lie off the layout, and the test for a repeater then sets aside everyone near them. In `hard/racecourse` that was over a fifth of the grids in 30 to 55% of the fixes.
 The sound bounds assume no repeater, so they may rest on all grids. A first trial made a second whole fix whenever any peer was set aside and the sound bound passed 65 m, and added the two positions' distance. It cost about 35% more CPU there.
@@ -62,11 +62,12 @@ A trace of two seeds showed where such a fix brought the sound bound within 75 m
 | A fifth to a half | 75 to 100 m | 251 | 72 |
 | A fifth to a half | Over 100 m | 68 | 6 |
 
-So the second pool is made only in the third row's case. It has one geometry and one separation, about the fix's own position, and no choice of position, no hypothesis of wrong peers and no check of the pool.
+So the second pool (ad452525) was made only in the third row's case. It had one geometry and one separation, about the fix's own position, and no choice of position, no hypothesis of wrong peers and no check of the pool.
 On seed 302 from 8 s, the sound rate rose from 61.5 to 64.4%, for 0.6% more CPU. The good-fix rate is 0 either way, and no position or strict bound changed.
 
-A fix that names more grids owes its sound bounds less often. So it takes the second pool's only if they come within 75 m, and never once a repeater is shown. Its other claims keep the first pool's peers as their premise.
-The audit's record holds both pools, and such fixes replay.
+It was reverted. A fix that names more grids owes its sound bounds less often, and the further grids were just those that looked wrong. No bound may cover less than it did, and the gain was three points in one scenario.
+The loss of cover was small in practice. With 8% of a smaller `racecourse` under a repeater or lying, 84 fixes had a second pool, and in none did it add the first wrong peer.
+To bring it back, derive a level that holds whichever of the further peers are wrong.
 
 ## What it gains and costs
 

@@ -10,6 +10,9 @@ namespace {
 using enum BoundCause;
 using integrity::Threat;
 
+// That of a good fix.
+constexpr double kNarrowBoundM = 75;
+
 constexpr auto kTexts = std::to_array<BoundCauseText>({
     {"narrow", ""},
     {"repeater_shown", "devices that stand apart have one antenna's signal, so a repeater is near"},

@@ -8,9 +8,6 @@
 
 namespace canopy::device {
 
-// The widest bound of a good fix.
-inline constexpr double kNarrowBoundM = 75;
-
 enum class BoundCause : std::uint8_t {
   kNarrow,
   kRepeaterShown,

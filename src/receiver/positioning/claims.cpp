@@ -242,19 +242,4 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   return claims;
 }
 
-void claim_second_pool(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Fix& fix) {
-  hal::Claims& claims = fix.claims;
-  // The earlier claims must hold whatever the further peers do, so their premises keep to the first pool.
-  const auto keep_peers = [&](hal::Claim& claim) {
-    if ((claim.premise.wrong_peers || claim.premise.ride != Premise::Ride::kAny) && claim.peers.empty())
-      claim.peers = claims.peers;
-  };
-  std::ranges::for_each(claims.regions, keep_peers);
-  std::ranges::for_each(claims.limits, keep_peers);
-  claims.peers = named_peers(fix, setting.self);
-  claims.region("sound_bound", gnss::to_ecef(fix.position), fix.sound_bound_h_m, fix.sound_bound_v_m,
-                {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = 0});
-  state_sound_lever(lever_places(input, setting, sums), setting.geometry(), claims);
-}
-
 }  // namespace canopy::device

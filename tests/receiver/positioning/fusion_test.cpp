@@ -5,7 +5,6 @@
 #include "positioning/monitor.h"
 #include "positioning/recent_fixes.h"
 #include "positioning/replay.h"
-#include "positioning/set_aside.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -268,53 +267,6 @@ TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
   EXPECT_EQ(again.position.lat_deg, fix.position.lat_deg);
   EXPECT_EQ(again.bound_h_m, fix.bound_h_m);
   EXPECT_THROW(recompute_fix(alignment, std::span(fix.grids).first(9), lookup), InputError);
-}
-
-// The fix has the first ten of 30 grids, and a loose geometry. The second pool has them all.
-struct SecondPool : testing::Test {
-  SecondPool() {
-    cluster.add_scattered(30, 2);
-    all = cluster.all();
-    first.geometries.front().allowance.plane_m = 70;
-    sums = cluster.sums(std::span(all).first(10));
-    fix = make_fix(first, sums).fix;
-  }
-
-  Cluster cluster{7};
-  std::vector<const Contribution*> all;
-  Setting first = cluster.setting(10);
-  Setting second = cluster.setting(0);
-  Sums sums;
-  hal::Fix fix;
-};
-
-TEST_F(SecondPool, NarrowsOnlyTheSoundBoundsAndNamesEachGridOnce) {
-  const hal::Fix before = fix;
-  ASSERT_TRUE(narrow_sound_bounds(fix, second, cluster.sums(all)));
-  EXPECT_GT(before.sound_bound_h_m, 75);
-  EXPECT_LT(fix.sound_bound_h_m, 75);
-  EXPECT_EQ(fix.bound_h_m, before.bound_h_m);
-  EXPECT_EQ(fix.position.lat_deg, before.position.lat_deg);
-  EXPECT_EQ(fix.grids.size(), 30);
-  EXPECT_EQ(fix.peers, before.peers + 20);
-}
-
-TEST_F(SecondPool, LeavesAFixThatLiesFarFromIt) {
-  fix.position = gnss::to_geodetic(first.reference.moved({80, 0, 0}).ecef);
-  EXPECT_FALSE(narrow_sound_bounds(fix, second, cluster.sums(all)));
-  EXPECT_EQ(fix.grids.size(), 10);
-}
-
-TEST_F(SecondPool, IsReplayed) {
-  Bytes alignment = record_alignment(first, sums);
-  ASSERT_TRUE(narrow_sound_bounds(fix, second, cluster.sums(all)));
-  record_second_pool(second, cluster.sums(all), alignment);
-  const auto lookup = [&](const hal::GridId& id) { return cluster.payloads.at(id.device - 1); };
-  const hal::Fix again = recompute_fix(alignment, fix.grids, lookup).value_or(hal::Fix{});
-  EXPECT_EQ(again.sound_bound_h_m, fix.sound_bound_h_m);
-  EXPECT_EQ(again.grids, fix.grids);
-  EXPECT_THROW(recompute_fix(alignment, std::span(fix.grids).first(10), lookup), InputError);
-  EXPECT_THROW(recompute_fix(ByteView(alignment).first(20), fix.grids, lookup), InputError);
 }
 
 }  // namespace
