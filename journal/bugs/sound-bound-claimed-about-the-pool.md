@@ -8,7 +8,7 @@
 It joined the two by taking the larger radius about the pool's place. But the sound bound lies about the fix, and here the fix was the own grid's.
 The storm put that 72 m from the truth, and a pool of 18 satellites lay 78 m further on. The bound itself had always covered each region about its own centre.
 
-**Fix.** The claim's disc now holds both regions. Where the fix is the pool's, it is as before. No other claim joins regions that have different centres.
+**Fix.** A second claim, `confirmed_reach`, has a disc that holds both regions, and `confirmed_pool` is judged only where there has been no storm. The wide disc alone was over 10% larger in a fifth of the fixes under a repeater, where the old one holds. No other claim joins regions that have different centres.
 
 **A wrong guess.** We first took it for a hole in the bound, which is the larger of the pool's level and the check's reach, while a storm and lying peers add up. 9c158ac0 widened the reach by a storm that plainly shows.
 That left all four claims false, because the log odds of this storm were only 2. Nor did the bound need it. Twenty runs had the steepest storm, and all whom a device heard were liars, 25 to 70 m off along its slope or against it.

@@ -57,6 +57,7 @@ void to_json(json& object, const Premise& premise) {
   put(object, "ride", premise.ride, usual.ride);
   put(object, "ride_s", premise.ride_s, usual.ride_s);
   put(object, "no_clock_step", premise.no_clock_step, usual.no_clock_step);
+  put(object, "no_storm", premise.no_storm, usual.no_storm);
   if (premise.wrong_peers) object["wrong_peers"] = *premise.wrong_peers;
 }
 void from_json(const json& object, Premise& premise) {
@@ -64,6 +65,7 @@ void from_json(const json& object, Premise& premise) {
   take(object, "ride", premise.ride);
   take(object, "ride_s", premise.ride_s);
   take(object, "no_clock_step", premise.no_clock_step);
+  take(object, "no_storm", premise.no_storm);
   if (object.contains("wrong_peers")) premise.wrong_peers = object["wrong_peers"].get<std::size_t>();
 }
 

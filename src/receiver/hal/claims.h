@@ -29,6 +29,7 @@ struct Premise {
   double ride_s = 10;
   bool no_clock_step = false;  // no oscillator of this device or of a neighbour has ever stepped
   std::optional<std::size_t> wrong_peers{};  // at most this many of the peers are wrong
+  bool no_storm = false;                     // the ionosphere has had no storm so far
 };
 
 // One device's true place, times a weight.

@@ -48,18 +48,21 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
   // The check sees no error that the own signal shares with the pool, such as a storm's. The sound bounds do.
   if (setting.without_peers.size() > 1) {
     const Region& region = setting.without_peers.back();
-    // Those lie about the fix, which may be the own grid's and far from the pool's place.
+    const auto state_confirmed = [&](const char* kind, double sound_m, double sound_vertical_m,
+                                     bool no_storm) {
+      claims
+          .region(kind, setting.reference.moved(region.centre_m).ecef, std::max(region.level_m, sound_m),
+                  std::max(region.vertical_m, sound_vertical_m),
+                  {.own_signal = Premise::OwnSignal::kSound, .no_storm = no_storm})
+          .places = {{.at_s = kMiddleS}};
+    };
+    state_confirmed("confirmed_pool", verdict.fix.sound_bound_h_m, verdict.fix.sound_bound_v_m, true);
+    // The sound bounds lie about the fix, which a storm can put far from the pool's place.
     const Region sound{
         integrity::to_enu(setting.reference.ecef, fix - setting.reference.ecef) - setting.travel_m,
         verdict.fix.sound_bound_h_m, verdict.fix.sound_bound_v_m};
-    const integrity::ProtectionLevels about_pool =
-        sound.levels_about(region.centre_m, integrity::Threat::kPeers);
-    claims
-        .region("confirmed_pool", setting.reference.moved(region.centre_m).ecef,
-                std::max(region.level_m, about_pool.horizontal.metres),
-                std::max(region.vertical_m, about_pool.vertical.metres),
-                {.own_signal = Premise::OwnSignal::kSound})
-        .places = {{.at_s = kMiddleS}};
+    const integrity::ProtectionLevels reach = sound.levels_about(region.centre_m, integrity::Threat::kPeers);
+    state_confirmed("confirmed_reach", reach.horizontal.metres, reach.vertical.metres, false);
   }
   // It takes the place of the count of wrong peers, so it must hold whoever is wrong.
   if (setting.vouched) state("vouched_pool", verdict.bound.levels, {});

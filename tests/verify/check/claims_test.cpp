@@ -245,6 +245,11 @@ TEST(Claims, AreJudgedOnlyUnderATruePremise) {
   const world::World jump = world_with("kind = 'clock_jump'\njump_us = 1000");
   EXPECT_TRUE(holds(jump, kInRoom, 59, {.no_clock_step = true}));
   EXPECT_FALSE(holds(jump, kInRoom, 99, {.no_clock_step = true}));
+  const world::World storm(
+      world::parse_scenario("venue = [{devices = 1, churn_per_min = 0}]\nevent = [{kind = 'storm', at_s = "
+                            "60, for_s = 9, extra_m = 5}]"));
+  EXPECT_TRUE(holds(storm, 1, 59, {.no_storm = true}));
+  EXPECT_FALSE(holds(storm, 1, 60, {.no_storm = true}));
 }
 
 TEST(Claims, AMissOfOneThatStatesItsRiskFailsTheRunUnlessAHigherRungHolds) {

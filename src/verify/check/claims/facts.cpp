@@ -117,6 +117,14 @@ bool Facts::has_clock_step() const {
   return false;
 }
 
+bool Facts::has_storm() const {
+  const world::IonosphereSettings& usual = world_.scenario().ionosphere;
+  return usual.extra_m != 0 || usual.east_m_deg != 0 || usual.north_m_deg != 0 ||
+         std::ranges::any_of(world_.scenario().events, [&](const world::Event& event) {
+           return event.kind == EventKind::kStorm && event.at_s < from_s_ + 1;
+         });
+}
+
 bool Facts::premise_holds(const hal::Claim& claim) const {
   return (claim.premise.own_signal == Premise::OwnSignal::kAny || has_one_source(device_)) &&
          premise_holds_through(claim, instants_s_);
@@ -135,6 +143,7 @@ bool Facts::premise_holds_through(const hal::Claim& claim, std::span<const doubl
       is_moved(device_, instants_s.front()) != (premise.own_signal == Premise::OwnSignal::kMoved))
     return false;
   if (premise.no_clock_step && has_clock_step()) return false;
+  if (premise.no_storm && has_storm()) return false;
   if (premise.ride != Premise::Ride::kAny && has_ride(claim) != (premise.ride == Premise::Ride::kSome))
     return false;
   if (!premise.wrong_peers) return true;

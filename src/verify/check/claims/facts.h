@@ -39,6 +39,7 @@ class Facts {
   bool has_one_source(const world::Device& device) const;
   bool has_ride(const hal::Claim& claim) const;
   bool has_clock_step() const;
+  bool has_storm() const;
 
   const world::World& world_;
   const world::Device& device_;
