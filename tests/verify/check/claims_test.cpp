@@ -245,9 +245,8 @@ TEST(Claims, AreJudgedOnlyUnderATruePremise) {
   const world::World jump = world_with("kind = 'clock_jump'\njump_us = 1000");
   EXPECT_TRUE(holds(jump, kInRoom, 59, {.no_clock_step = true}));
   EXPECT_FALSE(holds(jump, kInRoom, 99, {.no_clock_step = true}));
-  const world::World storm(
-      world::parse_scenario("venue = [{devices = 1, churn_per_min = 0}]\nevent = [{kind = 'storm', at_s = "
-                            "60, for_s = 9, extra_m = 5}]"));
+  const world::World storm(world::parse_scenario(
+      "venue = [{churn_per_min = 0}]\nevent = [{kind = 'storm', at_s = 60, extra_m = 5}]"));
   EXPECT_TRUE(holds(storm, 1, 59, {.no_storm = true}));
   EXPECT_FALSE(holds(storm, 1, 60, {.no_storm = true}));
 }
@@ -322,7 +321,7 @@ TEST(ClaimsFile, KeepsEveryMember) {
   claims::Record written{7, 8, {}};
   written.claims.peers = {2, 3};
   written.claims.fix_instant = 123'456'789'012'345'678;
-  const Premise premise{Premise::OwnSignal::kMoved, Premise::Ride::kNone, 2, true, 3};
+  const Premise premise{Premise::OwnSignal::kMoved, Premise::Ride::kNone, 2, true, 3, true};
   written.claims.region("region", {1, 2, 3}, 4, hal::kNoLimit, premise).places = {
       {5, -0.25, 0.5, true, {7, 8, 9}}};
   written.claims.regions.back().of_offsets = true;
@@ -343,7 +342,7 @@ TEST(ClaimsFile, KeepsEveryMember) {
   const hal::Region& region = read.regions.at(0);
   EXPECT_EQ(std::tuple(region.kind, region.ecef_m, region.horizontal_m, region.vertical_m),
             std::tuple("region", Vec3(1, 2, 3), 4, hal::kNoLimit));
-  EXPECT_THAT(region.premise, ::testing::FieldsAre(premise.own_signal, premise.ride, 2, true, 3));
+  EXPECT_THAT(region.premise, ::testing::FieldsAre(premise.own_signal, premise.ride, 2, true, 3, true));
   EXPECT_THAT(region.places, ElementsAre(::testing::FieldsAre(5, -0.25, 0.5, true, Vec3(7, 8, 9))));
   EXPECT_TRUE(region.of_offsets);
   const hal::Limit& back = read.limits.at(0);
