@@ -20,18 +20,18 @@ Any peer with a signal ended the turns, and a train is within a link's reach of 
 
 In virtual time, with 20 riders, a platform of 8 and three seeds, riders wait in turns for 93% of the tunnel and take a window in 12% of it. Each makes 510 scans a second. The wait after the tunnel is 2.75 s in the mean, and was 2.73.
 
-These are real daemons on three cores of a busy machine, by `bench/receiver/steering/phases.py`: 16 riders and 6 on a platform, at the daemon's default limits, on one seed.
+These are real daemons on three cores of a busy machine, by `bench/receiver/steering/phases.py`: 16 riders and 6 on a platform, at the daemon's default limits, on two seeds.
 The new build also has [cheaper scans](scans-that-share-a-spectrum.md) and a cheaper tracking correlator. Some of the old build's riders had no fix before the tunnel or after it.
 
 | | 2a8cfd6a | Now | Ratio |
 |---|---|---|---|
-| Milliseconds for a second of the tunnel, mean | 39.7 | 15.3 | 0.39 |
-| Median | 20.5 | 8.7 | 0.42 |
-| Seconds to the first fix after it, median | 5 | 4 | |
+| Milliseconds for a second of the tunnel, mean | 39.7, 43.7 | 15.3, 15.2 | 0.37 |
+| Median | 20.5, 21.5 | 8.7, 8.5 | 0.41 |
+| Seconds to the first fix after it, median | 5, 4 | 4, 3 | |
 
 The aim was 0.2.
 
-The median second is one of rest. No search runs in it, so it is the link's, the ranging's and the kernel's, and that alone is over the aim. The mean is higher by about 4.5 ms of scans, and by the first two seconds, in which every rider still looks for a step of its velocity.
+The median second is one of rest. No search runs in it, so it is the link's, the ranging's and the kernel's, and that alone uses up the aim. The mean is higher by about 4.5 ms of scans, and by the first two seconds, in which every rider still looks for a step of its velocity.
 A round's guesses are 35 Hz apart, so they share no spectrum.
 
 ## What it costs

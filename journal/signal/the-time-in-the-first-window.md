@@ -30,6 +30,8 @@ Five sums and their fifteen products give the variance at any frequency, so no p
 **Any hit near peers is not a likely one.** A round at their place has all its false hits there. The hit must now beat the noise of those few places.
 Such a *hunch* is not announced as a find, or peers with timestamps would follow noise.
 
+An audited hunt aimed at the time, of 21 scenarios and 13,561 fixes, found no violation and no false claim.
+
 ## What is left
 
 The least is three seconds: search, time, fix. The first round covers two thirds of the guesses, since the device has heard no one yet, and about half of its hits are too faint for a hunch.

@@ -12,6 +12,7 @@ constexpr double kClearSigmas = 6;
 constexpr double kLeastShare = 0.3;
 constexpr double kFading = 0.9;
 constexpr double kMainLobeHz = 20;
+constexpr int kLatelyEpochs = 3;
 
 // The best of all clocks has 1.2 deviations in noise, and about 3.2 in the faintest signal that gives a time.
 // Each epoch adds the log-likelihood ratio of the two.
@@ -30,6 +31,7 @@ bool OwnLock::shows(const Grid& grid) { return prompt_sigmas(grid) > kClearSigma
 
 void OwnLock::restart() {
   carrier_ = Carrier::kUnseen;
+  clear_for_epochs_ = 0;
   evidence_ = 0;
   timeless_epochs_ = 0;
 }
@@ -40,6 +42,7 @@ void OwnLock::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   const bool is_seen = sigmas > std::max(kLikelySigmas, kLeastShare * recent_sigmas_) &&
                        std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMainLobeHz;
   carrier_ = !is_seen ? Carrier::kUnseen : sigmas > kClearSigmas ? Carrier::kClear : Carrier::kLikely;
+  clear_for_epochs_ = carrier_ == Carrier::kClear ? kLatelyEpochs : std::max(clear_for_epochs_ - 1, 0);
 }
 
 bool OwnLock::holds_clock(const Solution& solution) {

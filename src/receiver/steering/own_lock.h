@@ -20,6 +20,8 @@ class OwnLock {
   // How surely that showed on the main lobe of its Doppler shift.
   enum class Carrier : std::uint8_t { kUnseen, kLikely, kClear };
   Carrier carrier() const { return carrier_; }
+  // Whether it was clear in this epoch or one of the two before. A fade or an echo can hide it for one.
+  bool was_lately_clear() const { return clear_for_epochs_ > 0; }
 
   // Whether a solution may steer the reference. Unless ranging ties the clocks, the own signal must show at
   // it.
@@ -34,6 +36,7 @@ class OwnLock {
 
   double recent_sigmas_ = 0;  // the highest of the prompt power, fading
   Carrier carrier_ = Carrier::kUnseen;
+  int clear_for_epochs_ = 0;
   double evidence_ = 0;  // a log-likelihood ratio, for the own signal being at the clock
   int timeless_epochs_ = 0;
   int patience_epochs_ = kFirstPatienceEpochs;

@@ -240,7 +240,7 @@ void Tracker::try_found(const Reference& reference) {
   }
   // Four satellites line up at many times, so a find does not overrule the time that a present signal has
   // given.
-  if (knows_time() && quiet_epochs_ == 0 && own_lock_.carrier() == OwnLock::Carrier::kClear &&
+  if (knows_time() && quiet_epochs_ == 0 && own_lock_.was_lately_clear() &&
       std::abs(seconds_ahead(reference, present_clock())) > kTimeReachMs * 1e-3)
     return;
   replace(reference);

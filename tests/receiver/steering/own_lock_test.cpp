@@ -38,6 +38,21 @@ TEST(OwnLock, ALockThatGivesNoTimeIsDroppedAndTheNextGetsTwiceAsLong) {
   EXPECT_EQ(epochs_until_dropped(false), 40);
 }
 
+TEST(OwnLock, ASignalThatWasClearCountsForTwoMoreEpochs) {
+  OwnLock lock;
+  Grid grid;
+  grid.slices.emplace_back().looks = 1;
+  std::vector<bool> counts;
+  for (const float sigmas : {20.0F, 0.0F, 0.0F, 0.0F, 20.0F}) {
+    grid.slices[0].taps[hal::kPromptTap] = sigmas;
+    lock.observe({}, grid);
+    counts.push_back(lock.was_lately_clear());
+  }
+  EXPECT_EQ(counts, (std::vector{true, true, true, false, true}));
+  lock.restart();
+  EXPECT_FALSE(lock.was_lately_clear());
+}
+
 // How far the carrier moves when the device follows peers whose rate is 120 Hz from its own, after epochs in
 // which its own signal had these deviations.
 double carrier_moves_hz(std::initializer_list<float> own_sigmas, double tuner_limit_hz) {
