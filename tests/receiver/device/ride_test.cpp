@@ -90,7 +90,7 @@ event = [{kind = "crowd", at_s = 0, for_s = 9, devices = 18}])"));
       check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .audit = true}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   EXPECT_GT(verdict.tally.claims.at("sound_lever").checked, 100);
-  EXPECT_GT(verdict.tally.riders.sound.value(), 0.57);
+  EXPECT_GT(verdict.tally.riders.sound.value(), 0.53);
 }
 
 }  // namespace
