@@ -7,6 +7,8 @@ two-core machines spend its time on the metro's lines, at the knee and at the br
 
 After the first cures of the bounds, the searches, the correlator and the timetable, the question is: **do real machines now match virtual time, and where is the knee?** The same team and seeds answer it.
 
+That run found that rests in planned turns cost most true fixes, and its machines were slower than the first. So a third asks: **is overload now no worse than at 2a8cfd6a, and what is the CPU of both builds on the same machines?**
+
 ## Method
 
 `scenarios/lines.toml` ran in real time on samples for 180 s, without `--stagger`, on 32 virtual AMD EPYC machines of two cores, joined by tunnels with an MTU of 1500. Such machines differ in speed by up to a factor of 2.
