@@ -13,6 +13,10 @@ The envelope is unchanged, and no scenario has another seed.
 | `Pilot.ShiftsMatch…` | 0.5 became 0.6, since its reference has another filter | Each shift must also match itself on the same filter, to 0.001 |
 | `RecentFixes.ConfidenceFalls…Restart` | A fix with 5 of 9 peers is now capped after a restart. That mends a broken promise, and stays | The cap must leave 0.74 of 0.9, and only a restart may set it |
 
+## Still weaker
+
+`lane_kernels.cpp` is [built without the sanitizers](../signal/lanes.md), where the kernels that it replaces had them. Its author ran the tests of `dsp` once with them. A sanitized copy of that file, linked into those tests alone, would restore the check.
+
 ## One seed became eight
 
 | Test | Verdict | With its bug restored |
