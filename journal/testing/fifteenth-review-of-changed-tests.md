@@ -17,6 +17,9 @@ The envelope is unchanged, and no scenario has another seed.
 
 `lane_kernels.cpp` is [built without the sanitizers](../signal/lanes.md), where the kernels that it replaces had them. Its author ran the tests of `dsp` once with them. A sanitized copy of that file, linked into those tests alone, would restore the check.
 
+`Open.FiveRidersWhoseListsMayLag…` had a floor of 19% on one lucky seed, which now gives 16.3%. Over eight seeds 2a8cfd6a has a mean of 13.8% and a worst seed of 7.0%, and this build has 13.3 and 7.3%.
+That loss is 0.4 of a standard error. The floors are 13% on the mean and 7% on each, so the first is under 2a8cfd6a's own. The old 19% is an expected failure.
+
 ## One seed became eight
 
 | Test | Verdict | With its bug restored |
@@ -35,7 +38,7 @@ A real sensor saturates there too, and `docs/hardware.md` already told a driver 
 
 - The 20 removals of safeguards have the same suites, tests and promises.
 - The tests that left the real-time tier still all run, among the simulations.
-- The judge of `witnesses`, `--emptied`, the disputed lists and four floors are stricter.
+- The judge of `witnesses`, `--emptied`, the disputed lists and four floors are stricter. One of those, of `SoundBound.StaysNarrow…`, rose from 0.52 to 0.57 and ended at 0.53.
 - The test of the generator's aliases allows 4.4% at 10 kHz, where the old window's droop allowed 6.1%. The transform's test moved, with a tighter limit.
 - Counted costs fell, which makes each `slow_cpu` fault milder. [Scaled cases](scaled-cpu-faults.md) keep the old load.
 - An expected failure that holds now passes. So does one that no longer reaches its bug: read each `MENDED` line before promoting it.
