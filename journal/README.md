@@ -187,6 +187,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A second checker](testing/audit.md)
 - [Proving that each safeguard is held by a test](testing/safeguards.md)
 - [Tests that let a gain land: seeds, mended bugs, the gate and cores of their own](testing/letting-a-gain-land.md)
+- [Trying to break the narrowed bounds](testing/breaking-the-narrowed-bounds.md)
 - [Faults of CPU that follow the counted costs](testing/scaled-cpu-faults.md)
 - [The nine eased checks](testing/the-nine-eased-checks.md)
 - [What each large sweep found](testing/large-sweeps.md)
