@@ -29,7 +29,7 @@ None of the 89,386 fixes broke a bound. The ratio of 0.94 is that of an abrupt s
 ## Finds
 
 - [Former liars turned a small pool's layout](../bugs/former-liars-turn-a-small-pool.md). It was new, and is mended.
-- **Open:** `open/rider_paused_after_an_abrupt_start` has a false `remembered_place`. Four of six variants show it, by up to 1.26, and none does on 2a8cfd6a. It is not traced.
+- `rider_paused_after_an_abrupt_start` had a false `remembered_place`. Four of six variants show it, by up to 1.26, and none does on 2a8cfd6a. It is [mended](../bugs/remembered-place-forgot-a-ride.md).
   The ride's level kept the bound, at up to 0.93. A guess is that the remembered place's level lacks the ride from the signal's middle to the fix.
 
 ## What this does not show

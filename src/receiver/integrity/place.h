@@ -11,6 +11,7 @@ struct Place {
   double level_m = 0;  // horizontal
   double vertical_m = kUnbounded;
   double lasting_m = 0;  // the part of the horizontal level that may be the same in every epoch
+  double ride_m = 0;     // how far beyond the levels a ride that began unseen can have taken the device
 };
 
 // East, north and up at `ecef`, of a step that is given in the Earth's frame.

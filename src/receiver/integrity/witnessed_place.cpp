@@ -9,7 +9,7 @@ constexpr double kReckoningShare = 0.3;
 constexpr double kHalfWindowS = 0.5;
 
 Place grown(const Place& place, double metres) {
-  return {place.ecef, place.level_m + metres, place.vertical_m + metres};
+  return {place.ecef, place.level_m + metres, place.vertical_m + metres, 0, place.ride_m};
 }
 
 // The smallest region that holds both.
@@ -136,7 +136,9 @@ std::optional<WitnessedPlace::Carried> WitnessedPlace::where(const std::optional
   const Place anywhere = after_any_ride();
   const std::optional<Place> assisted = by_assistance(signal, may_be_repeated);
   if (assisted && assisted->level_m < anywhere.level_m) return {{*assisted, Carrier::kAssistance}};
-  return {{anywhere, Carrier::kNone}};
+  // The ride may have been under way when the peers placed the device. Their reach for it ends with that
+  // window, so it includes the half window that `anywhere` allows for.
+  return {{grown(anywhere, std::max(anywhere.ride_m - fastest_ride_m(kHalfWindowS), 0.0)), Carrier::kNone}};
 }
 
 std::optional<Place> WitnessedPlace::likely() const {
