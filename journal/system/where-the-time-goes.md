@@ -228,3 +228,143 @@ Answers, in ms. One that waits for every grid takes at least 180. For the rest o
 | all | 175980 | 101 | 230 | 24.68 | 271.34 | 34 | 11% |
 | the slowest 1% | 1760 | 238 | 249 | 32.50 | 533.12 | 38 | 23% |
 | missed while tracking | 3279 | 250 | 268 | 27.28 | 661.40 | 0 | 32% |
+
+## After the first cures
+
+| Build | Devices a core | Good from 30 s | Sound, whole run | Missed | CPU, and times the limit | Idle |
+|---|---|---|---|---|---|---|
+| 9d1b15ac, on machines about 1.3 times slower | 4.8 | 73.2% | 88.7% | 1.7% | 45.7 ms | 70% |
+| | 10 | 56.7% | 77.8% | 10.6% | 44.0 ms | 46% |
+| | 21 | 2.2% | **18.4%** | **71.4%** | 36.6 ms | 10% |
+| 2a8cfd6a, on the third set of machines | 4.8 | 37.4% | 85.2% | 0.9% | 53.8 ms, 11.8 | 66% |
+| 8092210d, on those machines | 4.8 | 74.0% | 89.5% | 1.1% | 34.6 ms, 7.6 | 77% |
+| | 10 | 56.9% | 84.7% | 3.2% | 35.8 ms, 7.8 | 56% |
+| | 10, with accelerometers and `--audit` | 64.9% | 83.5% | 4.9% | 38.2 ms | 50% |
+| | 21 | 0.0% | 61.2% | 14.1% | 32.0 ms, 7.0 | 21% |
+
+No promise broke. At 21 a core the probe of one machine failed when a daemon ended under it, so that machine's share is unchecked. The probe is mended.
+
+- **Rests in planned turns failed on real machines,** though they had won in one hall on loopback. A resting device still took 20 ms a second, so the rests freed little and cost most true fixes. They were taken out before 8092210d.
+- **At 4.8 a core, real machines are within 3 points of virtual time:** 74.0% against 76.2% on that seed, where 2a8cfd6a lost 22.
+- **CPU is 0.64 of 2a8cfd6a's on the same machines.** A tunnel takes 0.24, and the signal path 0.42. A tracking daemon still takes 0.89, and it is 79% of the seconds.
+- **What stands in the way** is the rest of the daemon, which is 16.6 of its 26.9 ms and has hardly moved. All of a machine's answers fall in the same 150 ms, so from 10 a core on devices answer early with half of the CPU idle, and the ride's term takes their bounds.
+  At 21 a core it takes 64 points. So the answer itself must get cheap, before any other saving counts.
+- **Machines of one kind differ from one loan to the next,** so compare CPU only within one.
+
+## 8092210d at 4.8 devices a core
+
+Devices: 310, for 180 s.
+From 30 s on, 74.0% of the seconds with signal had a good fix, and 1.1% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 4% | 79% | 16% | 1% |  |  |  |
+| Scans and steering | 37.85 | 0.67 | 3.53 | 34.72 | 2.96 | 0.60 | 4.9 |
+| Filters, correlators, time | 14.42 | 7.89 | 2.74 | 12.91 | 7.38 | 1.80 | 4.1 |
+| Signatures | 3.44 | 3.32 | 3.02 | 3.48 | 3.28 | 0.16 | 20.5 |
+| Geometry | 1.57 | 3.49 | 3.21 | 2.86 | 3.36 | 0.20 | 16.8 |
+| Integrity | 0.24 | 1.78 | 0.29 | 0.22 | 1.47 | 0.17 | 8.6 |
+| Fusion | 0.23 | 1.55 | 0.26 | 0.24 | 1.28 | 0.12 | 10.6 |
+| Link | 0.78 | 0.85 | 0.85 | 0.89 | 0.84 | 0.06 | 14.1 |
+| Allocation | 1.31 | 0.87 | 0.46 | 1.08 | 0.83 | 0.00 |  |
+| Kernel and log | 10.75 | 2.28 | 1.79 | 3.93 | 2.57 | 0.40 | 6.4 |
+| libm, libc, main loop, output | 8.44 | 2.86 | 2.07 | 4.39 | 2.98 | 0.10 | 29.8 |
+| **canopyd** | 79.02 | 25.56 | 18.23 | 64.72 | 26.94 | 3.61 | 7.5 |
+| Generator and recorder |  |  |  |  | 5.03 | 0.60 | 8.4 |
+| Relay |  |  |  |  | 2.60 | 0.35 | 7.4 |
+| **together** |  |  |  |  | 34.57 | 4.56 | 7.6 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 11.9 | 13.7 | 17.1 | 19.6 |
+| sending | 0.8 | 1.5 | 1.9 | 2.1 |
+| disk | 0 | 0 | 0.1 | 0.1 |
+| other kernel | 1 | 1.6 | 2.2 | 3.5 |
+| other programs | 2.3 | 3.3 | 4.1 | 4.7 |
+| idle, with a disk busy | 0.1 | 0.1 | 0.2 | 0.2 |
+| idle | 61 | 76.8 | 81.1 | 83.2 |
+| stolen | 0.1 | 1.3 | 6.9 | 15.5 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 359 | 3 | 7, 11, 63 | 7, 8, 10 | green-deep 39%, green-train 19% | missed 100%, finding_time 0% |
+| cold start, to a good fix | 359 | 3 | 9, 28, never | 10, 11, 12 | green-deep 47%, blue-quiet 25% | wide 83%, missed 17% |
+| return, to a fix | 176 | 2 | 3, 4, 9 | 3, 3, 4 | red-train 50%, blue-train 33% | finding_time 53%, searching 29% |
+| return, to a good fix | 176 | 2 | 6, never, never | 6, 8, 9 | red-train 94%, green-train 6% | wide 83%, searching 8% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 90 | 200 | 247 | 36.69 | 29.98 | 0 | 9% |
+| tracking | 43917 | 192 | 225 | 24.72 | 39.38 | 38 | 12% |
+| tunnel | 8909 | 187 | 218 | 17.70 | 26.98 | 1 | 13% |
+| return | 366 | 193 | 229 | 78.58 | 36.92 | 0 | 12% |
+| all | 53282 | 191 | 224 | 23.94 | 37.27 | 31 | 12% |
+| the slowest 1% | 533 | 229 | 247 | 36.81 | 86.38 | 37 | 24% |
+| missed while tracking | 113 | 250 | 272 | 41.16 | 297.64 | 0 | 54% |
+
+## 8092210d at 21 devices a core, on 31 of the 32 machines
+
+Devices: 1302, for 180 s.
+From 30 s on, 0.0% of the seconds with signal had a good fix, and 14.1% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 14% | 71% | 14% | 2% |  |  |  |
+| Scans and steering | 13.67 | 0.53 | 5.24 | 15.96 | 3.21 | 0.60 | 5.4 |
+| Filters, correlators, time | 6.07 | 6.12 | 2.66 | 7.30 | 5.67 | 1.80 | 3.1 |
+| Signatures | 3.93 | 3.65 | 2.93 | 4.35 | 3.60 | 0.16 | 22.5 |
+| Geometry | 2.90 | 4.32 | 2.60 | 3.76 | 3.89 | 0.20 | 19.4 |
+| Integrity | 0.61 | 2.00 | 0.22 | 0.43 | 1.55 | 0.17 | 9.1 |
+| Fusion | 0.53 | 1.61 | 0.21 | 0.59 | 1.25 | 0.12 | 10.5 |
+| Link | 0.72 | 0.84 | 0.77 | 0.96 | 0.82 | 0.06 | 13.6 |
+| Allocation | 1.15 | 1.07 | 0.56 | 1.10 | 1.02 | 0.00 |  |
+| Kernel and log | 5.83 | 2.56 | 2.16 | 4.13 | 2.98 | 0.40 | 7.5 |
+| libm, libc, main loop, output | 3.96 | 2.78 | 2.02 | 3.14 | 2.84 | 0.10 | 28.4 |
+| **canopyd** | 39.38 | 25.49 | 19.38 | 41.72 | 26.83 | 3.61 | 7.4 |
+| Generator and recorder |  |  |  |  | 3.32 | 0.60 | 5.5 |
+| Relay |  |  |  |  | 1.87 | 0.35 | 5.3 |
+| **together** |  |  |  |  | 32.02 | 4.56 | 7.0 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 41.5 | 57.8 | 63.7 | 66.5 |
+| sending | 2.9 | 4.5 | 6 | 6.3 |
+| disk | 0.1 | 0.2 | 0.3 | 0.3 |
+| other kernel | 4.1 | 6.6 | 8.2 | 12.4 |
+| other programs | 4.1 | 7.4 | 9.5 | 11.2 |
+| idle, with a disk busy | 0 | 0.1 | 0.2 | 0.3 |
+| idle | 2.5 | 20.7 | 27.4 | 34 |
+| stolen | 0.5 | 1.9 | 7.6 | 27.9 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 1563 | 3 | 17, 59, never | 16, 30, 71 | red-hall 24%, red-train 24% | missed 100%, absent 0% |
+| cold start, to a good fix | 1563 | 3 | never, never, never | never, never, never | red-hall 29%, red-train 12% | wide 79%, missed 21% |
+| return, to a fix | 654 | 2 | 4, 13, never | 4, 9, 13 | red-train 64%, green-train 33% | missed 84%, searching 13% |
+| return, to a good fix | 654 | 2 | never, never, never | never, never, never | red-train 53%, green-train 39% | wide 78%, missed 13% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 319 | 144 | 248 | 38.17 | 414.91 | 0 | 16% |
+| tracking | 150992 | 130 | 244 | 24.28 | 273.49 | 38 | 14% |
+| tunnel | 27667 | 136 | 237 | 16.64 | 176.17 | 0 | 14% |
+| return | 1614 | 164 | 247 | 54.72 | 321.05 | 0 | 11% |
+| all | 180592 | 131 | 244 | 23.41 | 259.25 | 32 | 14% |
+| the slowest 1% | 1806 | 246 | 249 | 27.47 | 373.78 | 37 | 20% |
+| missed while tracking | 15833 | 250 | 260 | 26.83 | 532.37 | 0 | 9% |

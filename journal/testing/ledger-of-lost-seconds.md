@@ -44,3 +44,28 @@ It was taken at b49966ba, which computes the same bounds. Figures are points of 
 | `tall-library` | 1.9 | 26.0 | ride 52.7, own_signal/repeater_possible 23.6, geometry 11.2, ionosphere 9.4 | 0.0 | ionosphere 41.7, geometry 22.5, ride 7.3, satellites 2.5 |
 | `racecourse` | 0.0 | 15.8 | ride 62.5, own_signal/repeater_possible 12.9, own_signal/weak_signal 11.7, ionosphere 6.7 | 0.0 | ionosphere 28.3, ride 27.4, satellites 16.8, geometry 11.7 |
 | `quiet-halts` | 0.0 | 46.4 | own_signal/no_crowd 90.7, own_signal/just_started 6.4, own_signal/repeater_possible 2.9 | 90.7 | ionosphere 50.3, satellites 1.6, geometry 0.8, ride 0.6 |
+
+## The ledger of 8092210d
+
+`lines` is the same run as above. The others are means over skies from 1101 on, as [the figures](../../docs/figures.md#beside-the-last-release) give them, so they are other runs than above.
+
+| Scenario | Good | Sound | Lost by the strict bound | Forced | Lost by the sound bound |
+|---|---|---|---|---|---|
+| `lines` | 76.2 | 94.5 | ride 11.0, own_signal/repeater_possible 3.5, ionosphere 2.8, peers/crowd_too_weak 2.6 | 0.9 | waits 1.5, ionosphere 1.5, ride 1.3, geometry 0.9 |
+| `lines`, with accelerometers | 81.4 | 94.8 | ride 5.2, own_signal/repeater_possible 3.8, ionosphere 3.1, peers/crowd_too_weak 2.3 | 0.9 | waits 1.5, ionosphere 1.5, geometry 1.0, ride 1.0 |
+| `mall` | 62.9 | 93.9 | ride 29.8, waits 4.9, peers/crowd_too_weak 1.1 | 0.0 | waits 4.9, ride 0.9 |
+| `mall`, with accelerometers | 80.3 | 94.2 | ride 12.5, waits 5.0, peers/crowd_too_weak 1.2 | 0.0 | waits 5.0 |
+| `commute` | 73.1 | 94.2 | ride 17.5, own_signal/no_crowd 4.5, waits 1.9, peers/crowd_too_weak 1.0 | 4.5 | waits 1.9, ionosphere 1.4, ride 1.1, geometry 1.0 |
+| `commute`, with accelerometers | 84.6 | 94.5 | ride 5.6, own_signal/no_crowd 4.5, waits 1.8, peers/crowd_too_weak 1.1 | 4.5 | waits 1.8, ionosphere 1.4, geometry 1.0, ride 0.8 |
+| `stragglers` | 63.8 | 93.9 | own_signal/repeater_possible 19.9, ride 8.8, waits 4.9, ionosphere 1.6 | 0.0 | waits 4.9, ionosphere 0.7 |
+| `life/station` | 93.1 | 95.6 | waits 2.8, peers/crowd_too_weak 1.9, ionosphere 1.1 | 0.0 | waits 2.8, ride 1.0, ionosphere 0.6 |
+| `pilot` | 8.0 | 99.4 | own_signal/repeater_possible 84.8, ride 7.1 | 0.0 |  |
+| `slow-evening` | 11.2 | 74.9 | ride 70.8, own_signal/repeater_possible 11.8, own_signal/weak_signal 1.7, ionosphere 1.4 | 0.0 | ride 23.4, no fix: unconfirmed 0.7 |
+| `turnstiles` | 0.0 | 87.2 | own_signal/repeater_possible 98.1, unlucky_sample/crowd_too_weak 1.2 | 0.0 | ride 6.5, geometry 3.1, ionosphere 1.5, satellites 0.7 |
+| `arcade` | 0.0 | 72.6 | ride 61.8, own_signal/repeater_possible 34.5, waits 2.9 | 0.0 | ionosphere 9.9, satellites 7.2, ride 5.1, waits 2.9 |
+| `quick-looks` | 59.5 | 87.7 | ride 27.5, waits 9.9, peers/crowd_too_weak 2.2 | 0.0 | waits 9.9, ride 2.1 |
+| `ferry-terminal` | 42.0 | 84.7 | anchors 47.2, ride 6.4, own_signal/repeater_possible 1.6, waits 1.4 | 0.4 | geometry 5.6, anchors 4.3, ride 1.9, waits 1.4 |
+| `office-block` | 9.2 | 70.0 | ride 68.2, own_signal/repeater_possible 16.6, peers/pool_unchecked 3.6, geometry 1.6 | 0.0 | ride 13.2, ionosphere 7.9, geometry 6.5, satellites 2.4 |
+| `tall-library` | 0.8 | 55.9 | ride 66.3, own_signal/repeater_possible 21.4, geometry 9.8 | 0.0 | ride 14.5, satellites 12.4, geometry 12.0, ionosphere 4.4 |
+| `racecourse` | 0.1 | 49.3 | ride 39.7, own_signal/repeater_possible 29.9, geometry 6.3, peers/pool_unchecked 6.3 | 0.0 | ride 16.1, geometry 15.5, satellites 14.4, ionosphere 3.7 |
+| `quiet-halts` | 0.0 | 38.8 | own_signal/no_crowd 82.5, own_signal/just_started 6.4, own_signal/repeater_possible 4.4, peers/crowd_too_weak 3.7 | 82.5 | ionosphere 36.9, satellites 12.4, geometry 4.7, ride 3.7 |

@@ -22,6 +22,13 @@ def read(path: Path) -> str:
         return ""
 
 
+def tasks_of(pid: int) -> list[Path]:
+    try:
+        return list(Path(f"/proc/{pid}/task").iterdir())
+    except OSError:
+        return []
+
+
 class Probe:
     """Writes KEPT/cpu and KEPT/threads.csv.gz at each `sample`, and KEPT/profile.csv.gz at the end."""
 
@@ -44,7 +51,7 @@ class Probe:
         now_s = time.monotonic()
         for pid in self.processes():
             main_us, wait_us, others_us = 0, 0, 0
-            for task in Path(f"/proc/{pid}/task").glob("*"):
+            for task in tasks_of(pid):
                 ran_us, waited_us = self.since_last(task)
                 if task.name == str(pid):
                     main_us, wait_us = ran_us, waited_us
@@ -54,8 +61,8 @@ class Probe:
 
     def processes(self) -> Iterator[int]:
         yield self.runner
-        for children in Path(f"/proc/{self.runner}/task").glob("*/children"):
-            for pid in map(int, read(children).split()):
+        for task in tasks_of(self.runner):
+            for pid in map(int, read(task / "children").split()):
                 words = [] if pid in self.device_of else read(Path(f"/proc/{pid}/cmdline")).split("\0")
                 if "--id" in words:
                     self.device_of[pid] = words[words.index("--id") + 1]
