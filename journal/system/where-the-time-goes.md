@@ -244,7 +244,7 @@ Answers, in ms. One that waits for every grid takes at least 180. For the rest o
 
 No promise broke. At 21 a core the probe of one machine failed when a daemon ended under it, so that machine's share is unchecked. The probe is mended.
 
-- **Rests in planned turns failed on real machines,** though they had won in one hall on loopback. A resting device still took 20 ms a second, so the rests freed little and cost most true fixes. They were taken out before 8092210d.
+- **Rests in planned turns failed on real machines,** which one hall on loopback had not shown. A resting device still took 20 ms a second, so the rests freed little and cost most true fixes. They were taken out before 8092210d.
 - **At 4.8 a core, real machines are within 3 points of virtual time:** 74.0% against 76.2% on that seed, where 2a8cfd6a lost 22.
 - **CPU is 0.64 of 2a8cfd6a's on the same machines.** A tunnel takes 0.24, and the signal path 0.42. A tracking daemon still takes 0.89, and it is 79% of the seconds.
 - **What stands in the way** is the rest of the daemon, which is 16.6 of its 26.9 ms and has hardly moved. All of a machine's answers fall in the same 150 ms, so from 10 a core on devices answer early with half of the CPU idle, and the ride's term takes their bounds.
