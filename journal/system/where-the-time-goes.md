@@ -251,6 +251,15 @@ No promise broke. At 21 a core the probe of one machine failed when a daemon end
   At 21 a core it takes 64 points. So the answer itself must get cheap, before any other saving counts.
 - **Machines of one kind differ from one loan to the next,** so compare CPU only within one.
 
+On one idle machine of 32 AMD EPYC cores, the two builds took turns at 120 s of the same scale on seed 7301, which is 10 devices a core. Every answer was checked, and no promise broke.
+
+| Three runs each | Good from 30 s, % | Sound, % | `canopyd`, ms | World, ms | Together, ms |
+|---|---|---|---|---|---|
+| 2a8cfd6a | 28.9, 30.8, 30.9 | 91.2, 91.8, 91.7 | 54.0, 52.5, 51.9 | 9.6, 9.1, 8.9 | 63.6, 61.6, 60.8 |
+| 12137f03 | 73.0, 73.2, 73.4 | 94.1, 94.2, 94.2 | 34.8, 35.2, 35.9 | 4.4, 4.6, 4.7 | 39.2, 39.8, 40.6 |
+
+The medians' ratio is 0.65, against the aim of a third.
+
 ## 8092210d at 4.8 devices a core
 
 Devices: 310, for 180 s.
