@@ -24,6 +24,11 @@ function(canopy_library name)
   if(sources)
     add_library(canopy_${name} STATIC ${sources})
     set(scope PUBLIC)
+    # These layers also go into libcanopy.so. With hidden symbols their calls stay direct, and can be inlined.
+    if(layer MATCHES "/src/(common|receiver|host)$")
+      set_target_properties(canopy_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden
+                                                      VISIBILITY_INLINES_HIDDEN ON)
+    endif()
   else()
     add_library(canopy_${name} INTERFACE)
     set(scope INTERFACE)

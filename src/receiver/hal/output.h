@@ -1,6 +1,7 @@
 // What a device tells its clients.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/types.h"
@@ -76,6 +77,17 @@ struct Fix {
   }
 };
 
+// Where a device without a fix is likely to be. It is no fix and no bound.
+struct Estimate {
+  enum class Source : std::uint8_t { kAnchors, kDeadReckoning };
+
+  double lat_deg = 0;
+  double lon_deg = 0;
+  double radius95_m = 0;
+  double age_s = 0;  // since the last fix or range to an anchor that it rests on
+  Source source = Source::kDeadReckoning;
+};
+
 struct Output {
   DeviceId device = 0;
   Epoch epoch = 0;
@@ -94,6 +106,7 @@ struct Output {
   LocalNs due_doubt_ns = 0;
   // Why a fix's `bound_h_m` is over 75 m, as docs/daemon.md names the causes. Otherwise empty.
   std::string bound_cause{};
+  std::optional<Estimate> estimate{};  // only with kNoFix
 };
 
 // Outputs without a position, each with its reason's sentence.
