@@ -90,6 +90,9 @@ class Navigator {
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches() { return steering_.finish_searches(); }
 
+  // Does the part of prepare() that needs only the own signal, so that the answer is quicker. It may be
+  // called any number of times once the last own part has been cut, or not at all.
+  void anticipate(std::size_t durable_parts);
   // The five calls below end an epoch, in this order and on the same inbox. They read only the first
   // `durable_parts` of the own parts, which a fix may name.
   void solve_neighbourhood(const Inbox& inbox, std::size_t durable_parts);
@@ -118,6 +121,7 @@ class Navigator {
   void open_window(const Reference& reference);
   bool glance_shows_signal(hal::Correlator& correlator);
   void open_late_window(hal::Correlator& correlator);
+  void observe_own_velocity(const Inbox& inbox);
   void choose_grids(const Inbox& inbox, std::size_t durable_parts);
   std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
@@ -161,6 +165,7 @@ class Navigator {
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;
+  std::size_t own_ride_parts_ = 0;  // that it was found from
   std::optional<integrity::MeasuredIonosphere> ionosphere_;
   OwnVelocity own_velocity_;
   std::vector<const NamedGrid*> grids_;
