@@ -83,22 +83,21 @@ ProtectionLevel level_beside_peers(const Evidence& evidence, const ProtectionLev
 }
 
 // Lets the peers limit the storm that sets the own grid's level, for the sound bound and then for the strict
-// one. `displaced_m` is the level of a moved signal, which the strict bound covers too.
-void narrow_by_peers(const Evidence& evidence, const ProtectionLevel& if_calm, double displaced_m,
-                     Bound& bound) {
-  ProtectionLevel& by_all = bound.parts.beside_all_peers;
-  by_all = level_beside_peers(evidence, if_calm, 0, bound.if_sound.horizontal.metres);
-  bound.if_sound.horizontal.narrow(by_all);
+// one. Each search is made only if it can narrow its bound.
+void add_pooled_storms(const Evidence& evidence, const ProtectionLevel& if_calm, RegionTable& regions) {
+  const auto add = [&](Basis basis, const ProtectionLevel& level) {
+    regions.add(basis, {level, {kUnbounded}});
+  };
+  const auto level_m = [&](Case each) { return regions.levels_in(each).horizontal.metres; };
+  const ProtectionLevel by_all = level_beside_peers(evidence, if_calm, 0, level_m(Case::kAllSound));
+  add(Basis::kBesideAllPeers, by_all);
   if (!evidence.pool) return;
   // More may be wrong only in a crowd, where the level of a moved signal needs the geometry anyway.
   const std::size_t wrong = evidence.pool->margins.back().wrong.count;
-  const double strict_m = bound.levels.horizontal.metres;
-  if (wrong > 1 || displaced_m >= strict_m) return;
-  ProtectionLevel& by_sound = bound.parts.beside_sound_peers;
-  const bool is_known =
-      wrong == 0 && (by_all.metres < kUnbounded || strict_m <= bound.if_sound.horizontal.metres);
-  by_sound = is_known ? by_all : level_beside_peers(evidence, if_calm, wrong, strict_m);
-  bound.levels.horizontal.narrow(by_sound);
+  const double strict_m = level_m(Case::kWrongPeers);
+  if (wrong > 1 || (evidence.doubt.is_open && level_m(Case::kOwnMoved) >= strict_m)) return;
+  const bool is_known = wrong == 0 && (by_all.metres < kUnbounded || strict_m <= level_m(Case::kAllSound));
+  add(Basis::kBesideSoundPeers, is_known ? by_all : level_beside_peers(evidence, if_calm, wrong, strict_m));
 }
 
 // A level beside wrong peers is named for them. One that a storm's hypothesis sets keeps that name, unless
@@ -140,7 +139,6 @@ Bound bound(const Evidence& evidence) {
   const ProtectionLevels none = ProtectionLevels::unbounded(Threat::kPeers);
   const Separation own =
       evidence.own ? bound_whole(*evidence.own, {evidence.own->ranges}, evidence) : Separation{none};
-  const ProtectionLevels& alone = own.levels;
   const Views pooled = evidence.pool ? views_of(evidence.pool->ranges, evidence.influence.shares_in_sum(),
                                                 evidence.wrong_satellites)
                                      : Views{};
@@ -155,32 +153,30 @@ Bound bound(const Evidence& evidence) {
   const ProtectionLevels remembered = doubt.levels_about(evidence.fix_m);
   const bool is_implied =
       by_peers.levels.is_bounded() && by_peers.levels.horizontal.metres < 2 * remembered.horizontal.metres;
-  Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels};
-  result.parts = {alone, result.levels, by_peers.levels, remembered};
-  result.if_sound = all;
-  result.if_sound.narrow(alone);
-  if (evidence.pool && evidence.sound_margin)
-    result.if_sound.narrow(
-        bound_whole({evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier}, pooled,
-                    evidence)
-            .levels);
-  result.levels.narrow(alone);
-  result.is_supported = result.levels.is_bounded() || !all.is_bounded();
-  // The levels if the own signal is a repeater's.
-  ProtectionLevels displaced = by_peers.levels;
-  displaced.narrow(remembered);
-  narrow_by_peers(evidence, own.if_calm, doubt.is_open ? displaced.horizontal.metres : 0, result);
-  if (!doubt.is_open) return result;
+  Bound result;
+  RegionTable& regions = result.regions;
+  regions.add(Basis::kWholePool, all);
+  regions.add(Basis::kPool, is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels);
+  regions.add(Basis::kOwnGrid, own.levels);
+  if (evidence.pool && evidence.sound_margin) {
+    const Source trusted{evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier};
+    regions.add(Basis::kSoundGeometry, bound_whole(trusted, pooled, evidence).levels);
+  }
+  regions.add(Basis::kByPeers, by_peers.levels);
+  result.is_supported = regions.levels_in(Case::kWrongPeers).is_bounded() || !all.is_bounded();
 
   // Rooms can leave too few satellites for a level, though the own grid bears the signal out. The remembered
   // regions need no signal.
   const bool has_rooms =
       evidence.pool && (!pooled.further.empty() || pooled.ranges.size() < evidence.pool->ranges.size());
-  const bool lacks_satellites = !result.is_supported && has_rooms && !doubt.is_displaced && evidence.own &&
-                                std::ssize(evidence.own->ranges) > kTime;
-  if (lacks_satellites) result.levels = remembered;
+  const bool lacks_satellites = doubt.is_open && !result.is_supported && has_rooms && !doubt.is_displaced &&
+                                evidence.own && std::ssize(evidence.own->ranges) > kTime;
+  regions.add(Basis::kRemembered, remembered,
+              lacks_satellites ? Cases{Case::kWrongPeers, Case::kOwnMoved} : Cases{Case::kOwnMoved});
+  add_pooled_storms(evidence, own.if_calm, regions);
+  if (!doubt.is_open) return result;
 
-  result.levels.cover(displaced);
+  regions.open(Case::kOwnMoved);
   result.by_peers_m = by_peers.centre_m;
   result.by_peers_level_m = by_peers.about_centre.horizontal.metres;
   result.by_peers_vertical_m = by_peers.about_centre.vertical.metres;

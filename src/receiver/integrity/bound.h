@@ -1,9 +1,9 @@
-// The bounds of one fix: the farthest that any hypothesis puts the truth, of those that the evidence has not
-// excluded.
+// The regions that one epoch's grids, and the places that the device remembers, give about a fix.
 #pragma once
 
 #include "integrity/own_doubt.h"
 #include "integrity/peers.h"
+#include "integrity/region_table.h"
 
 namespace canopy::integrity {
 
@@ -37,27 +37,13 @@ struct Evidence {
 };
 
 struct Bound {
-  ProtectionLevels levels;
+  RegionTable regions;
   // False if the pool's signal is there only while devices that could all be wrong are in it.
   bool is_supported = false;
   // Where peers alone put the device, if the own signal is in doubt, and how far from there it can be.
   Vec3 by_peers_m = Vec3::Zero();
   double by_peers_level_m = kUnbounded;
   double by_peers_vertical_m = kUnbounded;
-  // The levels that it was made of, for the claims of an audit. A level that it does not rest on is
-  // unbounded.
-  struct Parts {
-    ProtectionLevels own_grid;    // if the own signal is sound
-    ProtectionLevels pool;        // likewise
-    ProtectionLevels by_peers;    // if it is not
-    ProtectionLevels remembered;  // likewise
-    // The own grid's horizontal level beside the storm that its peers leave open: if all of them are sound,
-    // and whichever are wrong.
-    ProtectionLevel beside_all_peers{kUnbounded};
-    ProtectionLevel beside_sound_peers{kUnbounded};
-  } parts{};
-  // The levels if the own signal and every pooled grid are sound.
-  ProtectionLevels if_sound{};
 };
 
 Bound bound(const Evidence& evidence);

@@ -1,6 +1,7 @@
 #include "positioning/anchored_fix.h"
 
 #include "base/work.h"
+#include "positioning/stated_bounds.h"
 
 namespace canopy::device {
 namespace {
@@ -58,22 +59,18 @@ AnchorFinding hold_to_anchors(const AnchorEvidence& evidence, hal::Fix& fix, boo
   const double vertical_m = region.vertical_m() + evidence.ride_m;
   // A false bound can overlap the region, so one whose fix lies outside it is not believed.
   const bool stands_alone = evidence.stands_alone || finding.state != kAgree;
-  const auto state = [&](double level_m, double& bound_m, double& sound_bound_m, std::string& hypothesis) {
-    if (!stands_alone && bound_m <= level_m) return;
-    bound_m = level_m;
-    sound_bound_m = finding.state == kSignalMoved ? level_m : std::min(sound_bound_m, level_m);
-    hypothesis = integrity::row_of(integrity::Threat::kAnchors).name;
-  };
-  state(finding.level_m, fix.bound_h_m, fix.sound_bound_h_m, fix.bound_h_hypothesis);
-  state(vertical_m, fix.bound_v_m, fix.sound_bound_v_m, fix.bound_v_hypothesis);
-  if (fix.sound_bound_h_m == finding.level_m)
-    fix.sound_bound_h_hypothesis = integrity::row_of(integrity::Threat::kAnchors).name;
+  integrity::RegionTable regions = regions_of(fix);
+  regions.add(integrity::Basis::kAnchors, integrity::ProtectionLevels{{finding.level_m}, {vertical_m}}.named(
+                                              integrity::Threat::kAnchors));
+  if (stands_alone) regions.open(integrity::Case::kUnchecked);
+  if (finding.state == kSignalMoved) regions.open(integrity::Case::kExposed);
+  state_bounds(regions, fix);
   fix.radius95_m = std::min(fix.radius95_m, fix.bound_h_m);
   fix.height95_m = std::min(fix.height95_m, fix.bound_v_m);
   if (least_error_m > kSoundErrorM) admit_error(least_error_m, fix);
 
   if (stands_alone) withdraw_claims(fix.claims);
-  if (audit) fix.claims.region("anchors", ecef, finding.level_m, vertical_m);
+  if (audit) fix.claims.region(row_of(integrity::Basis::kAnchors).claim, ecef, finding.level_m, vertical_m);
   return finding;
 }
 

@@ -11,31 +11,33 @@ namespace {
 using hal::Premise;
 using hal::Quantity;
 
-// Each hypothesis that is open has a region about the fix. Without a count of the wrong peers the pool's may
-// not hold, so the remembered one stands in for it under a sound signal too.
+// The premise of the widest case in which a row holds.
+Premise premise_of(const integrity::RegionTable::Row& row, const Setting& setting) {
+  using integrity::Case;
+  if (row.holds_in.contains(Case::kOwnMoved)) return {.own_signal = Premise::OwnSignal::kMoved};
+  Premise premise{.own_signal = Premise::OwnSignal::kSound};
+  if (row_of(row.basis).counts_peers)
+    premise.wrong_peers = row.holds_in.contains(Case::kWrongPeers) ? setting.wrong_peers.most() : 0;
+  return premise;
+}
+
+// Each row of the table has a region about the fix. Without a count of the wrong peers the pool's may not
+// hold, so the remembered one stands in for it under a sound signal too.
 void state_hypotheses(const Setting& setting, const Verdict& verdict, bool counts_peers,
                       hal::Claims& claims) {
   const Vec3 fix = gnss::to_ecef(verdict.fix.position);
-  const auto state = [&](const char* kind, const integrity::ProtectionLevels& levels,
+  const auto state = [&](std::string_view kind, const integrity::ProtectionLevels& levels,
                          const Premise& premise) {
     claims.region(kind, fix, levels.horizontal.metres, levels.vertical.metres, premise);
   };
-  const integrity::Bound::Parts& parts = verdict.bound.parts;
-  state("own_grid", parts.own_grid, {.own_signal = Premise::OwnSignal::kSound});
-  claims.region("sound_bound", fix, verdict.fix.sound_bound_h_m, verdict.fix.sound_bound_v_m,
-                {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = 0});
-  state("pool", parts.pool,
-        {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = setting.wrong_peers.most()});
-  for (const auto& [level, wrong] : {std::pair(parts.beside_all_peers, std::size_t{0}),
-                                     std::pair(parts.beside_sound_peers, setting.wrong_peers.most())}) {
-    claims.region("pooled_storm", fix, level.metres, hal::kNoLimit,
-                  {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = wrong});
+  const integrity::RegionTable& regions = verdict.bound.regions;
+  const bool pool_holds = verdict.bound.is_supported && (counts_peers || setting.doubts_all_peers);
+  for (const integrity::RegionTable::Row& row : regions.rows()) {
+    const bool stands_in = row.basis == integrity::Basis::kRemembered && !pool_holds;
+    if (const std::string_view kind = row_of(row.basis).claim; !kind.empty())
+      state(kind, row.levels, stands_in ? Premise{} : premise_of(row, setting));
   }
-  state("by_peers", parts.by_peers, {.own_signal = Premise::OwnSignal::kMoved});
-  state("remembered_place", parts.remembered,
-        {.own_signal = verdict.bound.is_supported && (counts_peers || setting.doubts_all_peers)
-                           ? Premise::OwnSignal::kMoved
-                           : Premise::OwnSignal::kAny});
+  state("sound_bound", regions.sound(), {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = 0});
   if (setting.doubts_all_peers) {
     const Region& region = setting.without_peers.front();
     claims
@@ -44,7 +46,7 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
         .places = {{.at_s = kMiddleS}};
   }
   if (!setting.without_peers.empty())
-    state("checked_pool", verdict.bound.levels, {.own_signal = Premise::OwnSignal::kSound});
+    state("checked_pool", regions.strict(), {.own_signal = Premise::OwnSignal::kSound});
   // The check sees no error that the own signal shares with the pool, such as a storm's. The sound bounds do.
   if (setting.without_peers.size() > 1) {
     const Region& region = setting.without_peers.back();
@@ -65,7 +67,7 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, bool count
     state_confirmed("confirmed_reach", reach.horizontal.metres, reach.vertical.metres, false);
   }
   // It takes the place of the count of wrong peers, so it must hold whoever is wrong.
-  if (setting.vouched) state("vouched_pool", verdict.bound.levels, {});
+  if (setting.vouched) state("vouched_pool", regions.strict(), {});
   if (!setting.doubt.is_open) claims.limit("own_signal_sound", Quantity::kOwnSignalOffsetM, 0);
 }
 
@@ -173,7 +175,7 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
   };
   state_pools(ride_reach_m(setting.own_ride, pool_ride_m(*sums.pool, setting), geometry),
               Premise::OwnSignal::kSound);
-  if (verdict.bound.parts.by_peers.is_bounded())
+  if (verdict.bound.regions.levels_by(integrity::Basis::kByPeers).is_bounded())
     state_pools(suspects_ride_m(*sums.pool, setting, 0, geometry), Premise::OwnSignal::kMoved);
   // Unlike those, this reach is checked beside wrong peers too, since they may forge their calm.
   if (const std::optional<Geometry> calm = if_calm(geometry)) {

@@ -195,9 +195,11 @@ TEST(PooledStorm, MisplacedPeersDoNotMoveThePlane) {
 
 TEST(PooledStorm, NarrowsBothBoundsOfADeviceWithoutALayout) {
   const Bound result = bound(evidence_of({}));
-  EXPECT_EQ(result.parts.own_grid.horizontal.set_by, Threat::kIonosphere);
-  EXPECT_LT(result.if_sound.horizontal.metres, result.parts.own_grid.horizontal.metres - 3);
-  EXPECT_EQ(result.levels.horizontal.metres, result.if_sound.horizontal.metres);
+  EXPECT_EQ(result.regions.levels_by(Basis::kOwnGrid).horizontal.set_by, Threat::kIonosphere);
+  EXPECT_LT(result.regions.levels_in(Case::kAllSound).horizontal.metres,
+            result.regions.levels_by(Basis::kOwnGrid).horizontal.metres - 3);
+  EXPECT_EQ(result.regions.strict().horizontal.metres,
+            result.regions.levels_in(Case::kAllSound).horizontal.metres);
 }
 
 TEST(PooledStorm, HoldsInTheSteepestStormBesideOtherReflectionsAtThePeers) {
@@ -221,15 +223,19 @@ TEST(PooledStorm, StrictBoundDoesWithoutEachPeerThatMayBeWrong) {
   Evidence evidence = evidence_of({.peers = 5, .storm = {0, 2, 0}, .feigned_m_deg = -10});
   evidence.pool->margins.front().wrong.count = 1;
   const Bound hidden = bound(evidence);
-  EXPECT_GT(hidden.levels.horizontal.metres, hidden.if_sound.horizontal.metres + 10);
+  EXPECT_GT(hidden.regions.strict().horizontal.metres,
+            hidden.regions.levels_in(Case::kAllSound).horizontal.metres + 10);
 
   evidence = evidence_of({.peers = 9});
   evidence.pool->margins.front().wrong.count = 1;
   const Bound calm = bound(evidence);
-  EXPECT_LT(calm.levels.horizontal.metres, calm.parts.own_grid.horizontal.metres);
-  EXPECT_GT(calm.levels.horizontal.metres, calm.if_sound.horizontal.metres);
+  EXPECT_LT(calm.regions.strict().horizontal.metres,
+            calm.regions.levels_by(Basis::kOwnGrid).horizontal.metres);
+  EXPECT_GT(calm.regions.strict().horizontal.metres,
+            calm.regions.levels_in(Case::kAllSound).horizontal.metres);
   evidence.pool->margins.front().wrong.count = 2;
-  EXPECT_EQ(bound(evidence).levels.horizontal.metres, calm.parts.own_grid.horizontal.metres);
+  EXPECT_EQ(bound(evidence).regions.strict().horizontal.metres,
+            calm.regions.levels_by(Basis::kOwnGrid).horizontal.metres);
 }
 
 }  // namespace

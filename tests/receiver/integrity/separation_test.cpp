@@ -67,18 +67,21 @@ TEST(Bound, IsNotWidenedByFaintPeersWhereARememberedRegionIsNarrow) {
                         .variance = shares(0.1)};
   evidence.doubt = {.is_open = true, .regions = {{Vec3::Zero(), 30, 30}}};
   const Bound result = bound(evidence);
-  ASSERT_TRUE(result.parts.by_peers.is_bounded());
-  EXPECT_LT(result.levels.horizontal.metres, result.parts.by_peers.horizontal.metres / 2);
-  EXPECT_EQ(result.levels.horizontal.metres, result.if_sound.horizontal.metres);
+  ASSERT_TRUE(result.regions.levels_by(Basis::kByPeers).is_bounded());
+  EXPECT_LT(result.regions.strict().horizontal.metres,
+            result.regions.levels_by(Basis::kByPeers).horizontal.metres / 2);
+  EXPECT_EQ(result.regions.strict().horizontal.metres,
+            result.regions.levels_in(Case::kAllSound).horizontal.metres);
   evidence.doubt.regions.clear();
-  EXPECT_EQ(bound(evidence).levels.horizontal.metres, result.parts.by_peers.horizontal.metres);
+  EXPECT_EQ(bound(evidence).regions.strict().horizontal.metres,
+            result.regions.levels_by(Basis::kByPeers).horizontal.metres);
 }
 
 TEST(Bound, CalmNarrowsOnlyTheHorizontalLevelAndTakesMoreDeviations) {
   const auto levels = [](double ride_m, double calm_m) {
     Evidence evidence;
     evidence.own = {some_ranges(26, 3, 0, 3), {{.ride_m = ride_m, .calm_ride_m = calm_m}}};
-    return bound(evidence).levels;
+    return bound(evidence).regions.strict();
   };
   const ProtectionLevels plain = levels(500, kUnbounded);
   EXPECT_EQ(levels(500, 300).vertical.metres, plain.vertical.metres);
@@ -95,7 +98,8 @@ TEST(Bound, ARideMayGoUpwards) {
     const Eigen::ArrayXXd whole = Eigen::ArrayXXd::Ones(26, 1);
     evidence.influence = {{{}}, 30 * whole, whole, 0 * whole, whole, whole};
     const Bound result = bound(evidence);
-    for (const ProtectionLevel& level : {result.levels.vertical, result.if_sound.vertical}) {
+    for (const ProtectionLevel& level :
+         {result.regions.strict().vertical, result.regions.levels_in(Case::kAllSound).vertical}) {
       EXPECT_GT(level.metres, 500);
       EXPECT_LT(level.metres, 600);
       EXPECT_EQ(level.set_by, Threat::kRide);
