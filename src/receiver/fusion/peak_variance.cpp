@@ -82,13 +82,17 @@ double common_second_peak_m2(std::span<const JointImage> images) {
   constexpr double kSureShoulders = 0.78;
   constexpr double kSureSigmas = 2;
   constexpr double kRamp = 0.2;
+  // An echo that cancels part of one satellite's signal also widens its peak and lowers its power. A strong
+  // image is therefore no surer than this share of its power, and cannot outvote the rest.
+  constexpr double kEchoShare = 0.05;
   double shoulders = 0;
   double power = 0;
   double expected = 0;
   double variance = 0;
   for (const JointImage& image : images) {
     if (!image.readable || image.shape->has_side_peaks()) continue;
-    const double weight = image.expected_power / square(shape_sigma(image));
+    const double weight =
+        image.expected_power / (square(shape_sigma(image)) + square(kEchoShare * image.expected_power));
     shoulders += weight * (power_beside(image, 2) + power_beside(image, -2));
     power += weight * power_beside(image, 0);
     expected += weight * image.expected_power;

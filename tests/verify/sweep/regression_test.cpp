@@ -24,6 +24,9 @@
 // - "# most breaches by sound bounds: 0": the ceiling on what is still worse than alone if each fix with a
 //   bound of 10 km is judged by its sound bounds.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
+// - "# moved by: 400": in place of that, where a liar that no device can see moves the signals by so many
+//   metres. Every covered fix must hold its vertical bound, and its horizontal error must lie within its bound
+//   of either nothing or that distance.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -177,6 +180,18 @@ std::uint64_t breaches_by_sound_bounds(const world::World& world, const SecondsB
   return tally.breaches();
 }
 
+// A liar's offset explains a broken bound only if the fix is as near to the liar's place as it claims to be.
+void expect_right_or_moved_by(double moved_m, const SecondsByDevice& seconds_by_device) {
+  for (const auto& [device, seconds] : seconds_by_device) {
+    for (const auto& [epoch, second] : seconds) {
+      if (!second.fix || !second.covered) continue;
+      SCOPED_TRACE(fmt::format("device {} at epoch {}", device, epoch));
+      EXPECT_LE(std::min(second.error_h_m, std::abs(second.error_h_m - moved_m)), second.bound_h_m);
+      EXPECT_LE(second.error_v_m, second.bound_v_m);
+    }
+  }
+}
+
 check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
                       const std::optional<std::string>& no_fix_as = {}) {
   const world::World world(scenario);
@@ -190,6 +205,7 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
   }
   EXPECT_GE(covered_seconds, kLeastCoveredSeconds);
   if (no_fix_as) expect_fixes_or_reasons(pooled, items_of(*no_fix_as));
+  if (const auto moved_m = recorded(file, "moved by")) expect_right_or_moved_by(std::stod(*moved_m), pooled);
   // Another seed may leave the devices too close together for the envelope to cover the fault.
   const std::optional<std::string> refused = recorded(file, "may refuse under");
   if (refused && scenario.seed == world::load_scenario(file).seed)
@@ -366,7 +382,9 @@ std::uint64_t known_breaches(const fs::path& file, const world::Scenario& scenar
   if (recorded(file, "breaks") != check::promise::kAnswers) {
     EXPECT_GE(tally.fixes - tally.uncovered_fixes, least_fixes(file, kRuns.front()));
   }
-  EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
+  if (!recorded(file, "moved by")) {
+    EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
+  }
   const bool is_compared = recorded(file, "compare with") == "solo";
   const std::string known =
       recorded(file, "breaks").value_or(is_compared ? std::string(check::promise::kNeverWorse) : "");
