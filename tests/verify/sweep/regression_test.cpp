@@ -25,8 +25,8 @@
 //   bound of 10 km is judged by its sound bounds.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
 // - "# moved by: 400": in place of that, where a liar that no device can see moves the signals by so many
-//   metres. Every covered fix must hold its vertical bound, and its horizontal error must lie within its bound
-//   of either nothing or that distance.
+//   metres. Every covered fix must hold its vertical bound, and its horizontal error must lie within its
+//   bound of either nothing or that distance.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
