@@ -29,6 +29,6 @@ include(cmake/Install.cmake)
 # Last of all, so that no later line can add a link.
 cmake_language(DEFER CALL canopy_enforce_isolation)
 
-# What `canopy run` needs, without the tests.
+# What `canopy run` and an app need, without the tests.
 add_custom_target(programs)
-add_dependencies(programs canopy canopyd canopy_diskshim_preload)
+add_dependencies(programs canopy canopyd canopy_shared canopy_diskshim_preload)

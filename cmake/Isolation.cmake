@@ -61,6 +61,7 @@ endfunction()
 function(canopy_enforce_isolation)
   canopy_modules_in(simulator sim verify apps)
   canopy_forbid(canopyd world ${simulator})
+  canopy_forbid(canopy_shared world ${simulator})
   # No layer may use one after it.
   set(later receiver host sim verify apps)
   foreach(layer common receiver host sim verify)

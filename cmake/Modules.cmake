@@ -16,10 +16,10 @@ function(canopy_add_folders)
   endforeach()
 endfunction()
 
-# canopy_library(NAME [LIBRARIES...]) makes canopy_NAME from every .cpp here and below, but for programs and preloaded libraries.
+# canopy_library(NAME [LIBRARIES...]) makes canopy_NAME from every .cpp here and below, but for programs and shared libraries.
 function(canopy_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-  list(FILTER sources EXCLUDE REGEX "/(main|preload/[^/]*)\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "/(main|exports|preload/[^/]*)\\.cpp$")
   get_filename_component(layer ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
   if(sources)
     add_library(canopy_${name} STATIC ${sources})

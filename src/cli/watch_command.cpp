@@ -66,9 +66,14 @@ void watch(const Request& request) {
   client.add(client::kAnyDevice, request.endpoint, [&](const hal::Output& output) {
     if (printed++ < request.epochs) printer.print(output, client.due());
   });
+  bool is_starting = false;
+  client.on_starting([&](DeviceId device) {
+    if (printed == 0 && !std::exchange(is_starting, true))
+      fmt::print(stderr, "canopy: device {} is starting. Its outputs begin once it knows the time\n", device);
+  });
   const std::int64_t patience_ends_ns = os::monotonic_ns() + 3 * kNsPerSecond;
   while (printed == 0 && os::monotonic_ns() < patience_ends_ns) client.poll(200);
-  if (printed == 0)
+  if (printed == 0 && !is_starting)
     fmt::print(stderr, "canopy: waiting for outputs from a canopyd at {}\n", request.endpoint);
   while (printed < request.epochs) client.poll(printer.is_caught_up() ? 1000 : 50);
 }

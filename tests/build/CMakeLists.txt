@@ -14,5 +14,7 @@ endforeach()
 # The examples are built against an installation by tools/test_install.sh, and here so that the linter sees them.
 add_library(client_example OBJECT ${PROJECT_SOURCE_DIR}/examples/client/where.cpp)
 target_link_libraries(client_example PRIVATE Canopy::client)
+add_executable(c_example ${PROJECT_SOURCE_DIR}/examples/c/locate.c)
+target_link_libraries(c_example PRIVATE Canopy::canopy Threads::Threads)
 add_executable(device_example ${PROJECT_SOURCE_DIR}/examples/device/embed.cpp)
 target_link_libraries(device_example PRIVATE Canopy::device Canopy::dsp Canopy::store)

@@ -88,6 +88,7 @@ class Client::State {
     if (!refusals_.empty()) throw InputError(std::exchange(refusals_, {}));
   }
 
+  void on_starting(std::function<void(DeviceId)> handler) { on_starting_ = std::move(handler); }
   std::int64_t arrival_ns() const { return arrival_ns_; }
   Due due() const { return due_; }
 
@@ -157,6 +158,8 @@ class Client::State {
       arrive();
       note_clocks(connection.sequencer);
       connection.sequencer.receive(line->output, due_, [this] { return arrive(); });
+    } else if (line && line->is_notice) {
+      if (on_starting_) on_starting_(line->output.device);
     } else if (const std::optional<std::string> why = parse_refusal(text)) {
       if (std::exchange(connection.refused, true)) return;
       refusals_ += fmt::format("{}the canopyd at {} refuses this reader: {}", refusals_.empty() ? "" : "; ",
@@ -189,6 +192,7 @@ class Client::State {
   std::array<char, 16384> chunk_{};
   std::int64_t arrival_ns_ = 0;
   Due due_;
+  std::function<void(DeviceId)> on_starting_;
   std::string refusals_;  // yet to be thrown
 };
 
@@ -205,6 +209,8 @@ void Client::expect(DeviceId device, Epoch epoch, std::int64_t due_monotonic_ns)
 }
 
 void Client::remove(DeviceId device) { state_->remove(device); }
+
+void Client::on_starting(std::function<void(DeviceId)> handler) { state_->on_starting(std::move(handler)); }
 
 std::int64_t Client::arrival_ns() const { return state_->arrival_ns(); }
 

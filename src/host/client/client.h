@@ -23,6 +23,8 @@ class Client {
   // See Sequencer::expect. The time is CLOCK_MONOTONIC.
   void expect(DeviceId device, Epoch epoch, std::int64_t due_monotonic_ns);
   void remove(DeviceId device);
+  // Optional. `handler` is called about once a second for a daemon that runs but cannot name its epochs yet.
+  void on_starting(std::function<void(DeviceId)> handler);
 
   // Waits at most `timeout_ms`, or without limit if that is negative, for something to do, and does it.
   // Handlers run inside this call. Throws InputError, once, if a daemon does not admit this user. The

@@ -21,6 +21,7 @@ struct Line {
   std::optional<std::int64_t> due_boottime_ns;
   // The true deadline is at most this much later.
   std::int64_t due_doubt_ns = 0;
+  bool is_notice = false;  // as from starting_line()
 };
 
 // Appends one line with its newline. Numbers are rounded far below their errors, and bounds upwards.
@@ -35,6 +36,10 @@ void append_fix_summary(std::string& out, const hal::Fix& fix);
 
 // Ignores members that it does not know. Throws InputError. Safe to call from many threads.
 Line parse_json(std::string_view text);
+
+// Says that a device runs but cannot name its epochs yet. The line is no part of their sequence: it has no
+// deadline, and its epoch is by the rough time.
+std::string starting_line(DeviceId device, Epoch rough_epoch);
 
 // The one line that a reader gets if the daemon does not admit it.
 std::string refusal_line(std::string_view why);

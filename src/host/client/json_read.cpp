@@ -126,6 +126,18 @@ hal::Fix parse_fix(Object object) {
   return fix;
 }
 
+hal::Estimate parse_estimate(Object object) {
+  const hal::Estimate estimate{member<double>(object, "lat_deg"), member<double>(object, "lon_deg"),
+                               member<double>(object, "radius95_m"), member<double>(object, "age_s"),
+                               member<std::string_view>(object, "source") == "anchors"
+                                   ? hal::Estimate::Source::kAnchors
+                                   : hal::Estimate::Source::kDeadReckoning};
+  if (std::abs(estimate.lat_deg) > 90 || std::abs(estimate.lon_deg) > 180 ||
+      !(estimate.radius95_m >= 0 && estimate.radius95_m < 1e9) || !(std::abs(estimate.age_s) < 1e9))
+    refuse("estimate");
+  return estimate;
+}
+
 hal::Status parse_status(std::string_view name) {
   for (const hal::Status status : {hal::Status::kFix, hal::Status::kNoFix, hal::Status::kMissed}) {
     if (name == status_name(status)) return status;
@@ -152,6 +164,10 @@ Line parse_line(Object object) {
     output.reason = member<std::string_view>(object, "reason");
     output.reason_code =
         hal::parse_reason(optional_member<std::string_view>(object, "reason_code").value_or(""));
+    if (const auto estimate = optional_member<Object>(object, "estimate");
+        estimate && output.status == hal::Status::kNoFix)
+      output.estimate = parse_estimate(*estimate);
+    line.is_notice = optional_member<bool>(object, "epoch_is_rough").value_or(false);
   }
   output.unlisted_leap_seconds =
       static_cast<int>(in_range(optional_member<std::int64_t>(object, "unlisted_leap_seconds").value_or(0),

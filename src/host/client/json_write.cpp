@@ -134,6 +134,15 @@ void put_fix(std::string& out, const hal::Fix& fix, std::string_view bound_cause
   out += ']';
 }
 
+void put_estimate(std::string& out, const hal::Estimate& estimate) {
+  put_member<7>(out, R"(,"estimate":{"lat_deg":)", estimate.lat_deg);
+  put_member<7>(out, R"(,"lon_deg":)", estimate.lon_deg);
+  put_member<2>(out, R"(,"radius95_m":)", rounded_bound_m(estimate.radius95_m));
+  put_member<1>(out, R"(,"age_s":)", estimate.age_s);
+  out += estimate.source == hal::Estimate::Source::kAnchors ? R"(,"source":"anchors"})"
+                                                            : R"(,"source":"dead_reckoning"})";
+}
+
 }  // namespace
 
 std::string grid_name(const hal::GridId& id) { return fmt::format("{}/{}/{}", id.device, id.epoch, id.part); }
@@ -141,6 +150,12 @@ std::string grid_name(const hal::GridId& id) { return fmt::format("{}/{}/{}", id
 std::string_view status_name(hal::Status status) {
   if (status == hal::Status::kFix) return "fix";
   return status == hal::Status::kNoFix ? "no_fix" : "missed";
+}
+
+std::string starting_line(DeviceId device, Epoch rough_epoch) {
+  std::string line;
+  append_json(line, hal::missed(device, rough_epoch, hal::Reason::kStarting));
+  return line.insert(line.rfind('}'), R"(,"epoch_is_rough":true)");
 }
 
 std::string refusal_line(std::string_view why) {
@@ -204,6 +219,7 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
     out += hal::reason_code(output.reason_code == hal::Reason::kNone ? hal::Reason::kUnknown
                                                                      : output.reason_code);
     out += '"';
+    if (output.status == hal::Status::kNoFix && output.estimate) put_estimate(out, *output.estimate);
   }
   out += "}\n";
 }

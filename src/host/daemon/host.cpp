@@ -83,21 +83,35 @@ std::unique_ptr<hal::Correlator> open_correlator(const Options& options, fronten
   return std::make_unique<frontend::RemoteCorrelator>(os::Endpoint(options.correlator), front_end);
 }
 
+class SignalSupervisor final : public Supervisor {
+ public:
+  int fd() const override { return signals_.fd(); }
+  Order take_order() override {
+    const int number = signals_.take();
+    if (number == SIGHUP) note("SIGHUP: looking for changed files");
+    return number == 0 ? Order::kNone : number == SIGHUP ? Order::kReload : Order::kStop;
+  }
+
+ private:
+  Signals signals_{SIGINT, SIGTERM, SIGHUP};
+};
+
 class Host {
  public:
-  explicit Host(const Options& options);
+  Host(const Options& options, Supervisor& supervisor);
+  ~Host() { supervisor_.on_stop(); }
   void run();
 
  private:
   bool is_over();
   void sleep_until(LocalNs next);
-  void take_signal();
+  void take_order();
   void reload();
   void review();
   Status status();
 
   const Options& options_;
-  Signals signals_{SIGINT, SIGTERM, SIGHUP};
+  Supervisor& supervisor_;
   Poller poller_;
   os::Bell log_settled_;
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
@@ -132,8 +146,9 @@ class Host {
   std::string reported_;
 };
 
-Host::Host(const Options& options)
+Host::Host(const Options& options, Supervisor& supervisor)
     : options_(options),
+      supervisor_(supervisor),
       disk_(options.data, store::FolderDisk::Access::kWrite),
       nmea_port_(options.nmea.empty()
                      ? nullptr
@@ -155,7 +170,8 @@ Host::Host(const Options& options)
            },
            [this](DeviceId id) { front_end_.addresses().try_another(id); }},
           options.multicast),
-      publisher_(options, front_end_, poller_, nmea_port_.get()),
+      publisher_(options, front_end_, poller_, nmea_port_.get(),
+                 [this](std::string_view lines) { supervisor_.take_lines(lines); }),
       outputs_(standalone_.get(), log_, options.data, all_clear_),
       status_port_(options.data, poller_, [this] { return status(); }),
       device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
@@ -176,11 +192,12 @@ Host::Host(const Options& options)
   if (!standalone_) front_end_.expect_jitter();
   if (const auto held = deadline_.read()) front_end_.recall_deadline(*held);
   front_end_.announce(network_.address());
-  poller_.watch(signals_.fd(), [this] { take_signal(); });
+  poller_.watch(supervisor_.fd(), [this] { take_order(); });
   poller_.watch(log_settled_.fd(), [this] {
     log_settled_.silence();
     step_now_ = true;
   });
+  supervisor_.on_start(standalone_.get());
 }
 
 void Host::run() {
@@ -189,6 +206,7 @@ void Host::run() {
     const LocalNs next = device_.step();
     if (inputs_.take_has_requested() && standalone_) standalone_->send_requests();
     network_.flush();
+    publisher_.say_starting(options_.id, inputs_.assistance());
     publisher_.flush();
     deadline_.keep(front_end_.held_deadline());
     inputs_.follow(device_.bulletins().held());
@@ -227,15 +245,14 @@ void Host::sleep_until(LocalNs next) {
   } while (!stopping_ && !std::exchange(step_now_, false) && os::monotonic_ns() < wake_ns);
 }
 
-void Host::take_signal() {
-  const int number = signals_.take();
-  if (number == SIGHUP) reload();
-  stopping_ = stopping_ || number == SIGINT || number == SIGTERM;
+void Host::take_order() {
+  const Supervisor::Order order = supervisor_.take_order();
+  if (order == Supervisor::Order::kReload) reload();
+  stopping_ = stopping_ || order == Supervisor::Order::kStop;
 }
 
 void Host::reload() {
   keys_.reload();
-  note("SIGHUP: looking for changed files");
   if (standalone_) standalone_->reload();
 }
 
@@ -291,10 +308,15 @@ Status Host::status() {
 
 }  // namespace
 
+void run_device(const Options& options, Supervisor& supervisor) {
+  client::load_geoid();
+  std::make_unique<Host>(options, supervisor)->run();
+}
+
 void run_device(const Options& options) {
   if (options.retract) return retract_nmea(options.data, options.nmea);
-  client::load_geoid();
-  std::make_unique<Host>(options)->run();
+  SignalSupervisor supervisor;
+  run_device(options, supervisor);
 }
 
 }  // namespace canopy::daemon

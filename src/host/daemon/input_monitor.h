@@ -43,6 +43,7 @@ class InputMonitor final : public hal::Hardware {
   void note_signal_time(Epoch epoch) { signal_time_ = {epoch, 0}; }
   // With the records of a bulletin. Null until either has come.
   std::shared_ptr<const gnss::NavigationData> navigation() const { return navigation_; }
+  const std::optional<hal::Assistance>& assistance() const { return assistance_; }
   Inputs inputs() const;
 
  private:

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <cstdio>
 #include <mutex>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -20,14 +21,24 @@ struct Queue {
   std::condition_variable changed;
   std::vector<std::string> lines;
   bool open = false;
+
+  std::mutex writers_mutex;
+  int writers = 0;
+  std::thread thread;
+
+  std::mutex reader_mutex;
+  std::function<void(const std::string&)> reader;
 };
 
 Queue& queue() {
-  static Queue only;
+  // A program may exit while a device runs, so the queue and its thread are never destroyed.
+  static Queue& only = *new Queue;
   return only;
 }
 
-void write_line(const std::string& line) {
+void write_line(const std::string& text) {
+  if (const std::lock_guard lock(queue().reader_mutex); queue().reader) return queue().reader(text);
+  const std::string line = ("canopyd: " + text).substr(0, PIPE_BUF - 1) + "\n";
   pollfd writable{STDERR_FILENO, POLLOUT, 0};
   if (::poll(&writable, 1, 0) > 0) std::fputs(line.c_str(), stderr);
 }
@@ -52,25 +63,35 @@ void set_open(bool open) {
 }  // namespace
 
 void note(const std::string& text) {
-  std::string line = ("canopyd: " + text).substr(0, PIPE_BUF - 1) + "\n";
   std::unique_lock lock(queue().mutex);
   if (!queue().open) {
     lock.unlock();
-    write_line(line);
+    write_line(text);
   } else if (queue().lines.size() < kMostQueued) {
-    queue().lines.push_back(std::move(line));
+    queue().lines.push_back(text);
     queue().changed.notify_one();
   }
 }
 
+void divert_notes(std::function<void(const std::string&)> reader) {
+  const std::lock_guard lock(queue().reader_mutex);
+  queue().reader = std::move(reader);
+}
+
 NoteWriter::NoteWriter() {
-  set_open(true);
-  thread_ = std::thread(write_queued);
+  const std::lock_guard lock(queue().writers_mutex);
+  if (queue().writers == 0) {
+    set_open(true);
+    queue().thread = std::thread(write_queued);
+  }
+  ++queue().writers;
 }
 
 NoteWriter::~NoteWriter() {
+  const std::lock_guard lock(queue().writers_mutex);
+  if (--queue().writers > 0) return;
   set_open(false);
-  thread_.join();
+  queue().thread.join();
 }
 
 }  // namespace canopy::daemon

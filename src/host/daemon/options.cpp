@@ -199,7 +199,8 @@ std::vector<frontend::Neighbour> other_peers(const Typed& typed, DeviceId self) 
 standalone::Settings resolve(const Typed& typed, const Options& options) {
   standalone::Settings s = typed.settings;
   s.guest = options.guest;
-  if (!s.guest) s.samples = recording::describe(typed.samples, typed.format, note);
+  if (!s.guest) s.samples = recording::describe(s.is_pushed ? "-" : typed.samples, typed.format, note);
+  if (s.is_pushed) s.samples.data = "the pushed samples";
   if (!typed.time.empty()) s.samples.start = gnss::parse_utc(typed.time);
   if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
     throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
@@ -220,7 +221,7 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
     throw InputError(
         fmt::format("device {} has an IPv6 address, so --udp needs one too, like [::]:4710", peer.id));
   }
-  if (!options.solo && s.sensors.empty())
+  if (!options.solo && s.sensors.empty() && !s.is_pushed)
     note("without ranging from --sensors, no peer's signal can be pooled");
   return s;
 }
@@ -233,7 +234,7 @@ void require_guest_inputs(const Typed& typed, const Options& options) {
     throw InputError("--guest cannot be --solo, since a guest has only its neighbours' signal");
   if (options.key.empty())
     throw InputError("--guest needs --key. `canopy keys certify FOLDER ID --role guest` makes one");
-  if (options.frontend.empty() && typed.settings.sensors.empty())
+  if (options.frontend.empty() && typed.settings.sensors.empty() && !typed.settings.is_pushed)
     throw InputError(
         "--guest needs ranging, from --sensors or a --frontend, since only distances place a guest");
 }
@@ -258,9 +259,21 @@ std::optional<Options> retraction_in(int argc, const char* const* argv, const In
   return options;
 }
 
-std::optional<Options> parse_all(int argc, const char* const* argv) {
+// The caller takes the place of these inputs and ports, some of which need signals or a second process.
+void refuse_options_of_daemon(const CLI::App& app) {
+  for (const char* name :
+       {"--samples", "--frontend", "--correlator", "--sensors", "--ranging-requests", "--time", "--start-at",
+        "--header-bytes", "--listen", "--nmea", "--nmea-bound", "--readers", "--retract"}) {
+    if (app.count(name) > 0)
+      throw InputError(fmt::format(
+          "{} is only for canopyd. Here the caller pushes live inputs, and takes the outputs", name));
+  }
+}
+
+std::optional<Options> parse_all(int argc, const char* const* argv, bool is_pushed = false) {
   Options options;
   Typed typed;
+  typed.settings.is_pushed = is_pushed;
   CLI::App app{"One Canopy device", "canopyd"};
   app.set_version_flag("--version", built_version());
   add_config_option(app);
@@ -272,11 +285,12 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& request) {
-    app.exit(request);
+    if (!is_pushed) app.exit(request);
     return {};
   } catch (const CLI::ParseError& error) {
     throw InputError(error.what());
   }
+  if (is_pushed) refuse_options_of_daemon(app);
   if (options.retract) return options;
   if (!typed.surveyed.empty()) resolve_surveyed(typed, options);
   if (!options.solo && !options.guest && options.key.empty()) {
@@ -288,7 +302,7 @@ std::optional<Options> parse_all(int argc, const char* const* argv) {
   if (options.guest) {
     require_guest_inputs(typed, options);
     options.sample_delay_s = 0;
-  } else if (typed.samples.empty() == options.frontend.empty()) {
+  } else if (!is_pushed && typed.samples.empty() == options.frontend.empty()) {
     throw InputError("give either --samples or --frontend, or --guest for a device that has no front end");
   }
   if (options.frontend.empty()) {
@@ -311,6 +325,14 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
     if (!options) throw;
     return options;
   }
+}
+
+Options parse_library_options(std::span<const char* const> words) {
+  std::vector<const char*> argv{"libcanopy"};
+  argv.insert(argv.end(), words.begin(), words.end());
+  std::optional<Options> options = parse_all(static_cast<int>(argv.size()), argv.data(), true);
+  if (!options) throw InputError("--help and --version are only for canopyd");
+  return std::move(*options);
 }
 
 }  // namespace canopy::daemon

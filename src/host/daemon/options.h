@@ -62,5 +62,7 @@ struct Options {
 
 // Nothing if it printed the help or the version. Throws InputError.
 std::optional<Options> parse_options(int argc, const char* const* argv);
+// For a program that pushes samples and readings itself. The words do not begin with its name.
+Options parse_library_options(std::span<const char* const> words);
 
 }  // namespace canopy::daemon

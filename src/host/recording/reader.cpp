@@ -32,6 +32,13 @@ Reader::Reader(const Description& description, ByteView bytes, Warn warn, hal::B
     : Reader(description, fmemopen(const_cast<std::uint8_t*>(bytes.data()), bytes.size(), "rb"),
              std::move(warn), band) {}
 
+Reader::Reader(const Description& description, Pushed /*tag*/, Warn warn, hal::Band band)
+    : description_(description),
+      warn_(std::move(warn)),
+      file_(nullptr, std::fclose),
+      band_(band),
+      downconverter_(description.format, band) {}
+
 Reader::Reader(const Description& description, std::FILE* file, Warn warn, hal::Band band)
     : description_(description),
       warn_(std::move(warn)),
@@ -81,12 +88,12 @@ void Reader::skip_to(std::int64_t frame) {
   }
 }
 
-void Reader::check_format() {
+void Reader::check_format(ByteView read) {
   const SampleType& type = description_.format.type;
   const bool are_numbers =
       type.coding != SampleType::Coding::kFloat || dsp::all_smaller(values_, kLargestValue);
   if (are_numbers && format_checked_) return;
-  const ByteView bytes = without_padding(bytes_);
+  const ByteView bytes = without_padding(read);
   format_checked_ = bytes.size() >= kLeastDiagnosedBytes;
   if (const double share = clipped_share(type, bytes); format_checked_ && share > 0) {
     warn_(named(
@@ -107,27 +114,31 @@ void Reader::check_format() {
   }
 }
 
-void Reader::take_samples(std::size_t count) {
-  const SampleType& type = description_.format.type;
-  const std::uint64_t left = description_.most_bytes - std::min(bytes_read_, description_.most_bytes);
-  read_bytes(std::min<std::uint64_t>((count * type.bits_per_sample() + 7) / 8, left));
-  bytes_read_ += bytes_.size();
-  if (bytes_.size() * 8 % type.bits_per_sample() != 0) {
-    warn_(named(fmt::format("cut off inside a sample, after {} bytes, or not of format {}", bytes_read_,
-                            type_name(type))));
-  }
-  if (!downconverter_.is_direct()) decode(type, bytes_, values_);
-  check_format();
+std::size_t Reader::wanted_bytes() const {
+  const std::size_t count = downconverter_.is_direct() ? samples_per_frame() : downconverter_.wanted();
+  return (count * description_.format.type.bits_per_sample() + 7) / 8;
 }
 
 bool Reader::read_frame(FrameView frame) {
+  const std::uint64_t left = description_.most_bytes - std::min(bytes_read_, description_.most_bytes);
+  read_bytes(std::min<std::uint64_t>(wanted_bytes(), left));
+  return convert(bytes_, frame);
+}
+
+bool Reader::convert(ByteView bytes, FrameView frame) {
+  const SampleType& type = description_.format.type;
+  bytes_read_ += bytes.size();
+  if (bytes.size() * 8 % type.bits_per_sample() != 0) {
+    warn_(named(fmt::format("cut off inside a sample, after {} bytes, or not of format {}", bytes_read_,
+                            type_name(type))));
+  }
+  if (!downconverter_.is_direct()) decode(type, bytes, values_);
+  check_format(bytes);
   bool alive = false;
   if (downconverter_.is_direct()) {
-    take_samples(frame.size());
-    if (bytes_.size() < frame.size_bytes()) return false;
-    alive = downconverter_.convert(bytes_, frame);
+    if (bytes.size() < frame.size_bytes()) return false;
+    alive = downconverter_.convert(bytes, frame);
   } else {
-    take_samples(downconverter_.wanted());
     downconverter_.push(values_);
     if (downconverter_.needed() > 0) return false;
     alive = downconverter_.pull(frame);

@@ -16,6 +16,10 @@ class Reader {
   // Reads `bytes`, which must outlive the reader. `description.data` only names them in messages.
   Reader(const Description& description, ByteView bytes, Warn warn, hal::Band band = hal::Band::kNarrow);
 
+  // Reads nothing by itself. Each frame's bytes are given to convert().
+  struct Pushed {};
+  Reader(const Description& description, Pushed, Warn warn, hal::Band band);
+
   const Format& format() const { return description_.format; }
   hal::Band band() const { return band_; }
   int samples_per_frame() const { return downconverter_.samples_per_frame(); }
@@ -23,6 +27,9 @@ class Reader {
   // Waits for the next millisecond. False at the end. A silent millisecond comes out as zeros.
   // Throws InputError if reading fails, or if the samples are not numbers.
   bool read_frame(FrameView frame);
+  // The bytes that the next millisecond takes, and the same as read_frame() for those bytes.
+  std::size_t wanted_bytes() const;
+  bool convert(ByteView bytes, FrameView frame);
   // Goes on from this millisecond, which must not have been read. It drops the carrier's phase.
   void skip_to(std::int64_t frame);
 
@@ -36,8 +43,7 @@ class Reader {
   std::string named(std::string_view cause) const;
   void skip_bytes(std::uint64_t count);
   void read_bytes(std::size_t count);
-  void take_samples(std::size_t count);
-  void check_format();
+  void check_format(ByteView read);
 
   Description description_;
   Warn warn_;

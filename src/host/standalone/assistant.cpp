@@ -121,8 +121,8 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
 }
 
 void Assistant::run(const Oscillator& oscillator, const SensorFeed& sensors, const std::stop_token& stop) {
-  while (!stop.stop_requested() && !oscillator.now()) nap(20 * kNsPerMs);
-  if (settings_.live()) nap(kBacklogDrainsNs);
+  while (!stop.stop_requested() && !oscillator.now()) nap(20 * kNsPerMs, stop);
+  if (settings_.live()) nap(kBacklogDrainsNs, stop);
   LocalNs file_checked = 0;
   while (!stop.stop_requested()) {
     const LocalNs now = oscillator.now().value_or(0);
@@ -138,7 +138,7 @@ void Assistant::run(const Oscillator& oscillator, const SensorFeed& sensors, con
     } catch (const InputError& error) {
       warn_(error.what());
     }
-    nap(kNsPerSecond);
+    nap(kNsPerSecond, stop);
   }
 }
 

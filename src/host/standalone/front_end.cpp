@@ -30,15 +30,26 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
       sensors_(settings_, warn_, feeder_) {
   const std::int64_t origin_ns = os::monotonic_ns() - played_ns(settings_);
   if (!settings_.live()) oscillator_.set_origin(origin_ns);
-  sample_worker_ = std::make_unique<Worker>([this, origin_ns](const std::stop_token& stop) {
-    SampleFeed feed{settings_, warn_, feeder_, oscillator_, slipped_ms_};
-    if (settings_.guest) return feed.keep_time(origin_ns, stop);
-    settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
-  });
+  SampleFeed feed{settings_, warn_, feeder_, oscillator_, slipped_ms_};
+  if (settings_.is_pushed && !settings_.guest) {
+    pushed_.emplace(feed);
+  } else {
+    sample_worker_ = std::make_unique<Worker>(
+        [this, origin_ns, feed](const std::stop_token& stop) mutable {
+          if (settings_.guest) return feed.keep_time(origin_ns, stop);
+          settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
+        },
+        !settings_.guest);
+  }
   assistance_worker_ = std::make_unique<Worker>(
       [this](const std::stop_token& stop) { assistant_.run(oscillator_, sensors_, stop); });
   sensor_worker_ =
       std::make_unique<Worker>([this](const std::stop_token& stop) { sensors_.run(oscillator_, stop); });
+}
+
+void FrontEnd::push(ByteView samples) {
+  if (!pushed_) throw InputError("a guest takes no samples");
+  pushed_->push(samples);
 }
 
 std::optional<Epoch> FrontEnd::seconds_left() const {
@@ -55,7 +66,7 @@ std::optional<Epoch> FrontEnd::seconds_left() const {
 bool FrontEnd::finished() const {
   assistance_worker_->finished();
   sensor_worker_->finished();
-  return sample_worker_->finished();
+  return sample_worker_ && sample_worker_->finished();
 }
 
 }  // namespace canopy::standalone

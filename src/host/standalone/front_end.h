@@ -27,6 +27,10 @@ class FrontEnd {
   void reload() { assistant_.request_reload(); }
   // As in Assistant.
   void note_signal_time(Epoch epoch) { assistant_.note_signal_time(epoch); }
+  // With Settings::is_pushed. One thread at a time may push samples, and any may push lines. Throws
+  // InputError.
+  void push(ByteView samples);
+  void push(SensorLine line) { sensors_.push(std::move(line)); }
   // Passes the requests for ranging on to the driver, without waiting.
   void send_requests() { sensors_.wake(); }
   // Live samples that were lost in pieces too small to be placed as gaps.
@@ -44,7 +48,8 @@ class FrontEnd {
   Epoch first_epoch_;
   SensorFeed sensors_;
   std::atomic<std::uint64_t> slipped_ms_ = 0;
-  std::unique_ptr<Worker> sample_worker_;
+  std::optional<PushedSamples> pushed_;
+  std::unique_ptr<Worker> sample_worker_;  // unless they are pushed
   std::unique_ptr<Worker> assistance_worker_;
   std::unique_ptr<Worker> sensor_worker_;
 };

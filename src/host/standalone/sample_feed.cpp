@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "recording/reader.h"
 #include "standalone/worker.h"
 
 namespace canopy::standalone {
@@ -36,7 +35,7 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
   bool any = false;
   while (!stop.stop_requested()) {
     if (reader.next_frame() >= present() + frontend::kMaxFramesAhead) {
-      nap(kNapFrames * kNsPerMs);
+      nap(kNapFrames * kNsPerMs, stop);
       continue;
     }
     if (reader.next_frame() < present() - kMostFramesBehind) reader.skip_to(present());
@@ -50,11 +49,12 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
                                                            ? " holds no samples from now on: see --start-at"
                                                            : " holds no samples"));
   }
-  while (!stop.stop_requested() && present() < reader.next_frame() + kLastDeadlineFrames) nap(20 * kNsPerMs);
+  while (!stop.stop_requested() && present() < reader.next_frame() + kLastDeadlineFrames)
+    nap(20 * kNsPerMs, stop);
 }
 
 void SampleFeed::keep_time(std::int64_t origin_ns, const std::stop_token& stop) {
-  for (const std::int64_t slewed_ns = os::slewed_ns(); !stop.stop_requested(); nap(20 * kNsPerMs))
+  for (const std::int64_t slewed_ns = os::slewed_ns(); !stop.stop_requested(); nap(20 * kNsPerMs, stop))
     oscillator.set_origin(origin_ns + os::slewed_ns() - slewed_ns);
 }
 
@@ -79,6 +79,28 @@ void SampleFeed::follow(const std::stop_token& stop) {
     take(unless_silent(reader, frame), os::monotonic_ns(), os::slewed_ns());
   throw InputError(fmt::format("the live samples from {} ended after {} ms. A recording needs --time",
                                settings.samples.data.string(), reader.next_frame()));
+}
+
+PushedSamples::PushedSamples(SampleFeed feed)
+    : feed_(std::move(feed)),
+      reader_(feed_.settings.samples, recording::Reader::Pushed{}, feed_.warn,
+              feed_.settings.samples.format.band()),
+      frame_(reader_.samples_per_frame()) {}
+
+void PushedSamples::push(ByteView bytes) {
+  const std::int64_t arrived_ns = os::monotonic_ns();
+  const std::int64_t slewed_ns = os::slewed_ns();
+  for (std::size_t lacking = 0; (lacking = reader_.wanted_bytes() - begun_.size()) <= bytes.size();) {
+    ByteView whole = bytes.first(lacking);
+    bytes = bytes.subspan(lacking);
+    Bytes joined = std::exchange(begun_, {});
+    if (!joined.empty()) {
+      joined.insert(joined.end(), whole.begin(), whole.end());
+      whole = joined;
+    }
+    if (reader_.convert(whole, frame_)) feed_.take(unless_silent(reader_, frame_), arrived_ns, slewed_ns);
+  }
+  begun_.insert(begun_.end(), bytes.begin(), bytes.end());
 }
 
 }  // namespace canopy::standalone

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "recording/reader.h"
 #include "standalone/arrival_clock.h"
 #include "standalone/oscillator.h"
 #include "standalone/settings.h"
@@ -27,6 +28,21 @@ struct SampleFeed {
   std::atomic<std::uint64_t>& slipped_ms;  // as ArrivalClock counts them
   ArrivalClock arrivals{};
   std::int64_t next_frame = 0;
+};
+
+// Live samples that come in pieces of any size, on the caller's thread.
+class PushedSamples {
+ public:
+  explicit PushedSamples(SampleFeed feed);
+
+  // Throws InputError if they are no numbers, or come faster than real time.
+  void push(ByteView bytes);
+
+ private:
+  SampleFeed feed_;
+  recording::Reader reader_;
+  std::vector<hal::Sample> frame_;
+  Bytes begun_;  // of a frame that the last piece ended in
 };
 
 }  // namespace canopy::standalone

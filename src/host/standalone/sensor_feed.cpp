@@ -31,9 +31,9 @@ SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Fee
       warn_(warn),
       feeder_(feeder),
       lines_(settings.sensors, kMaxSensorLineBytes, settings.live()),
-      gate_(boot                       ? std::move(*boot)
-            : settings.sensors.empty() ? Boot{}
-                                       : Boot::present()),
+      gate_(boot                                              ? std::move(*boot)
+            : settings.sensors.empty() && !settings.is_pushed ? Boot{}
+                                                              : Boot::present()),
       requests_(open_stream(settings.ranging_requests, O_WRONLY | O_CREAT | O_APPEND)) {
   // Without --peers, any crowd may be near, whether or not sensors will bring a list of it.
   feeder_.set_neighbours(settings.peers, !settings.peers.empty() || settings.is_only_peer);
@@ -64,12 +64,13 @@ void SensorFeed::find_earlier_list() {
 }
 
 void SensorFeed::run(const Oscillator& oscillator, const std::stop_token& stop) {
-  while (!stop.stop_requested() && (!settings_.sensors.empty() || requests_)) {
+  const std::stop_callback on_stop(stop, [this] { wake(); });
+  while (!stop.stop_requested() && (!settings_.sensors.empty() || requests_ || settings_.is_pushed)) {
     if (const std::optional<LocalNs> now = oscillator.now()) {
       pump(*now);
-      await_turn(kPumpNs);
+      await_turn(settings_.is_pushed ? kNsPerSecond : kPumpNs);
     } else {
-      nap(kPumpNs);
+      nap(kPumpNs, stop);
     }
   }
 }
@@ -94,6 +95,7 @@ bool SensorFeed::await_turn(std::int64_t most_ns) {
 void SensorFeed::pump(LocalNs now) {
   gate_.set_time(now);
   write_requests(now);
+  take_pushed();
   lines_.look_again();
   for (int count = 0; count < kMaxLinesInATurn; ++count) {
     hand_over_due(now);
@@ -103,6 +105,26 @@ void SensorFeed::pump(LocalNs now) {
     take(*line);
   }
   date_position();
+}
+
+void SensorFeed::push(SensorLine line) {
+  {
+    const std::scoped_lock lock(pushed_mutex_);
+    // Readings pile up until the first sample, and are of no use then. A list or a position is.
+    if (pushed_.size() >= kMaxLinesInATurn)
+      std::erase_if(pushed_, [](const SensorLine& old) { return !old.is_list() && !old.is_position(); });
+    if (pushed_.size() >= kMaxLinesInATurn) pushed_.clear();
+    pushed_.push_back(std::move(line));
+  }
+  wake();
+}
+
+void SensorFeed::take_pushed() {
+  std::unique_lock lock(pushed_mutex_);
+  std::vector<SensorLine> lines = std::exchange(pushed_, {});
+  lock.unlock();
+  const bool were_early = pushed_count_ == 0;
+  for (SensorLine& line : lines) take_live(std::move(line), {{}, ++pushed_count_, were_early});
 }
 
 // A live line is dated anew in each turn, because it also ages while a suspend stops the oscillator.
@@ -129,6 +151,10 @@ void SensorFeed::write_requests(LocalNs now) {
     if (!old.empty() && ::read(requests_.get(), old.data(), old.size()) < 0) return;
   }
   for (const frontend::RangingRequest& request : feeder_.take_ranging_requests()) {
+    if (settings_.take_request) {
+      settings_.take_request(request);
+      continue;
+    }
     const std::string line = request_json(request);
     // A request that finds the pipe full is lost, as it could be on the air.
     if (requests_ && ::write(requests_.get(), line.data(), line.size()) < 0) break;
@@ -190,7 +216,8 @@ void SensorFeed::drop(std::uint64_t line_number, std::string_view why) {
 // Ever more rarely, so that a wrong file does not flood the journal.
 void SensorFeed::complain(std::uint64_t line_number, std::string_view text) {
   if (!std::has_single_bit(++complaints_)) return;
-  warn_(fmt::format("{}:{}: {} ({} such lines so far)", settings_.sensors.string(), line_number, text,
+  warn_(fmt::format("{}:{}: {} ({} such lines so far)",
+                    settings_.is_pushed ? "pushed reading" : settings_.sensors.string(), line_number, text,
                     complaints_));
 }
 

@@ -28,6 +28,8 @@ class SensorFeed {
   bool await_turn(std::int64_t most_ns);
   // For any thread.
   void wake() const { bell_.ring(); }
+  // A live line in place of one from the file. For any thread.
+  void push(SensorLine line);
   // The lines so far that were malformed, or could not be shown to be of this run. For any thread.
   std::uint64_t dropped_lines() const { return dropped_; }
   // The latest that has been handed over. For any thread.
@@ -35,6 +37,7 @@ class SensorFeed {
 
  private:
   void find_earlier_list();
+  void take_pushed();
   void take(const LineSource::Line& text);
   void take_live(SensorLine line, const LineSource::Line& text);
   void take_recorded(SensorLine line, std::uint64_t number);
@@ -63,6 +66,10 @@ class SensorFeed {
   std::optional<SensorLine> position_line_;
   mutable std::mutex position_mutex_;
   std::optional<RoughPosition> position_;  // of that line, dated on the oscillator
+
+  std::mutex pushed_mutex_;
+  std::vector<SensorLine> pushed_;
+  std::uint64_t pushed_count_ = 0;
 
   os::Bell bell_;
   bool had_line_ = false;  // at the end of the last wait

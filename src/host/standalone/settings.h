@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "frontend/neighbour.h"
+#include "frontend/feeder.h"
 #include "hal/hardware.h"
 #include "recording/description.h"
 
@@ -33,6 +33,9 @@ struct Settings {
   bool is_only_peer = false;  // --peers names this device and no other
   std::filesystem::path sensors;
   std::filesystem::path ranging_requests;
+  // The program that holds the device pushes live samples and readings, and takes the requests for ranging.
+  bool is_pushed = false;
+  std::function<void(const frontend::RangingRequest&)> take_request;
 
   bool live() const { return !samples.start; }
 };

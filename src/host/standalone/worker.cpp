@@ -1,8 +1,7 @@
 #include "standalone/worker.h"
 
+#include <condition_variable>
 #include <csignal>
-
-#include "base/types.h"
 
 namespace canopy::standalone {
 namespace {
@@ -10,10 +9,12 @@ namespace {
 constexpr int kInterrupt = SIGURG;
 }  // namespace
 
-Worker::Worker(std::function<void(const std::stop_token&)> body) {
-  struct sigaction interrupt {};
-  interrupt.sa_handler = [](int) {};
-  ::sigaction(kInterrupt, &interrupt, nullptr);
+Worker::Worker(std::function<void(const std::stop_token&)> body, bool may_block) : may_block_(may_block) {
+  if (may_block) {
+    struct sigaction interrupt {};
+    interrupt.sa_handler = [](int) {};
+    ::sigaction(kInterrupt, &interrupt, nullptr);
+  }
   std::packaged_task<void(const std::stop_token&)> task(std::move(body));
   result_ = task.get_future();
   thread_ = std::jthread(std::move(task));
@@ -22,6 +23,7 @@ Worker::Worker(std::function<void(const std::stop_token&)> body) {
 // The signal is repeated, since one may come just before the call that it was meant to interrupt.
 Worker::~Worker() {
   thread_.request_stop();
+  if (!may_block_) return;
   do {
     ::pthread_kill(thread_.native_handle(), kInterrupt);
   } while (result_.wait_for(std::chrono::milliseconds(5)) != std::future_status::ready);
@@ -33,9 +35,11 @@ bool Worker::finished() const {
   return true;
 }
 
-void nap(std::int64_t duration_ns) {
-  const timespec duration{duration_ns / kNsPerSecond, duration_ns % kNsPerSecond};
-  ::nanosleep(&duration, nullptr);
+void nap(std::int64_t duration_ns, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, std::chrono::nanoseconds(duration_ns),
+                                         [] { return false; });
 }
 
 }  // namespace canopy::standalone

@@ -12,21 +12,26 @@ namespace {
 
 // As in the client library.
 constexpr Epoch kMostGapEpochs = 3600;
+// Behind a wider limit on the rough time, the first word would come too late to be of use.
+constexpr double kMostStartingDoubtS = 0.25;
 constexpr std::string_view kNotAdmitted =
     "only root, the daemon's user and the group that its --readers names may read the position. The group's "
     "members are read when the daemon starts";
 
 }  // namespace
 
-Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea)
+Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea,
+                     Reader reader)
     : clock_(clock),
       // With --samples, the clock is the count of them.
       clock_went_back_(options.standalone ? hal::Reason::kSamplesLost : hal::Reason::kClockJump),
-      json_port_(os::Endpoint(options.listen),
-                 {.admission = options.readers, .refusal = client::refusal_line(kNotAdmitted)}),
+      reader_(std::move(reader)),
       nmea_(nmea),
       audit_(options.audit) {
-  poller.watch(json_port_.fd(), [this] { json_port_.accept(); });
+  if (options.standalone && options.standalone->is_pushed) return;
+  json_port_.emplace(os::Endpoint(options.listen),
+                     Door{.admission = options.readers, .refusal = client::refusal_line(kNotAdmitted)});
+  poller.watch(json_port_->fd(), [this] { json_port_->accept(); });
 }
 
 std::string Publisher::json_line(hal::Output output, std::optional<Deadline> deadline) const {
@@ -101,7 +106,10 @@ void Publisher::publish(const hal::Output& output, const Deadline& deadline) {
   } else {
     flush();
     const hal::Output late = hal::missed_instead(output, hal::Reason::kLate);
-    if (json_port_.send_by(deadline.boottime_ns, line, json_line(late, deadline))) {
+    const std::string late_line = json_line(late, deadline);
+    const bool is_timely = !json_port_ || json_port_->send_by(deadline.boottime_ns, line, late_line);
+    if (reader_) reader_(is_timely ? line : late_line);
+    if (is_timely) {
       ++(output.status == hal::Status::kFix ? fixes_ : no_fixes_);
     } else {
       ++missed_;
@@ -113,9 +121,27 @@ void Publisher::publish(const hal::Output& output, const Deadline& deadline) {
   last_due_ns_ = deadline.boottime_ns;
 }
 
+// An earlier run may have answered an epoch that ended before this one began, and this run may yet answer one
+// whose deadline has not passed. The line names neither, if the rough time is within its limit.
+void Publisher::say_starting(DeviceId device, const std::optional<hal::Assistance>& assistance) {
+  constexpr double kDeadlineS = 1.25;
+  if (last_ || !assistance) return;
+  const gnss::GpsTime present = assistance->time + static_cast<double>(clock_.now() - assistance->at) * 1e-9;
+  const double limit_s = std::min(assistance->time_limit_s, kMostStartingDoubtS);
+  const Epoch past = (present - limit_s - kDeadlineS).seconds;
+  if (!starting_said_) starting_said_ = (present + limit_s).seconds - 1;
+  // The rough time may step back.
+  if (past <= *starting_said_ && past > *starting_said_ - 5) return;
+  starting_said_ = past;
+  if (past >= 0) missed_lines_ += client::starting_line(device, past);
+}
+
 void Publisher::flush() {
-  if (!missed_lines_.empty()) json_port_.send(std::exchange(missed_lines_, {}));
-  json_port_.flush();
+  if (const std::string lines = std::exchange(missed_lines_, {}); !lines.empty()) {
+    if (json_port_) json_port_->send(lines);
+    if (reader_) reader_(lines);
+  }
+  if (json_port_) json_port_->flush();
 }
 
 std::optional<Epoch> Publisher::present_epoch() const {
@@ -132,7 +158,7 @@ void Publisher::describe(Status& status) const {
   status.health.fixes = fixes_;
   status.health.no_fixes = no_fixes_;
   status.health.missed = missed_;
-  const ClientCounts json = json_port_.counts();
+  const ClientCounts json = json_port_ ? json_port_->counts() : ClientCounts{};
   const ClientCounts nmea = nmea_ != nullptr ? nmea_->counts() : ClientCounts{};
   status.clients = json.connected + nmea.connected;
   status.clients_dropped = json.dropped + nmea.dropped;

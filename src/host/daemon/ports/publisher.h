@@ -14,13 +14,20 @@ namespace canopy::daemon {
 
 class Publisher final : public hal::OutputSink {
  public:
+  // Gets whole lines inside this process, and must check their deadlines itself.
+  using Reader = std::function<void(std::string_view)>;
+
   // `nmea` may be null. Throws InputError.
-  Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea);
+  Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea,
+            Reader reader = {});
 
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override;
   // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
   void flush();
+
+  // Call after each step. Until the first output, it says once a second that the device is starting.
+  void say_starting(DeviceId device, const std::optional<hal::Assistance>& assistance);
 
   // For its leap seconds. It may be null.
   void set_navigation(std::shared_ptr<const gnss::NavigationData> navigation) {
@@ -48,8 +55,10 @@ class Publisher final : public hal::OutputSink {
   frontend::Receiver& clock_;
   SynchronisedClock wall_clock_;
   hal::Reason clock_went_back_;
-  Broadcaster json_port_;
+  std::optional<Broadcaster> json_port_;  // a device inside another program has none
+  Reader reader_;
   std::string missed_lines_;
+  std::optional<Epoch> starting_said_;  // the latest epoch of such a line
   NmeaPort* nmea_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::optional<LastOutput> last_;
