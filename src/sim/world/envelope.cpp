@@ -18,9 +18,11 @@ struct Rules {
 };
 
 bool settings_covered(const Venue& venue, const RangingSettings& ranging, const EnvelopeLimits& limits) {
+  const bool ranges_well =
+      ranging.errors == RangingErrorKind::kWifi ||
+      (ranging.sigma_m <= limits.ranging_sigma_m && ranging.blocked_excess_m <= limits.blocked_excess_m);
   return venue.rician_k_db >= limits.least_rician_k_db && venue.echo_delay_m <= limits.echo_delay_m &&
-         venue.shared_excess_m <= limits.shared_excess_m && ranging.sigma_m <= limits.ranging_sigma_m &&
-         ranging.blocked_excess_m <= limits.blocked_excess_m;
+         venue.shared_excess_m <= limits.shared_excess_m && ranges_well;
 }
 
 // Version 0.1 counted them over the device's own signal and all its neighbours'.

@@ -56,7 +56,10 @@ struct ClockSettings {
   Interval carrier_offset_hz{0, 0};  // of the tuner, apart from the sample clock
 };
 
+enum class RangingErrorKind { kModel, kWifi };
+
 struct RangingSettings {
+  RangingErrorKind errors = RangingErrorKind::kModel;  // Wi-Fi's replace the next three
   double sigma_m = 1;
   double blocked = 0.3;
   double blocked_excess_m = 4;

@@ -4,6 +4,7 @@
 
 #include "gnss/rinex.h"
 #include "world/constellation.h"
+#include "world/hardware/wifi_ranging.h"
 
 namespace canopy::world {
 namespace {
@@ -153,11 +154,15 @@ bool World::reaches(DeviceId from, DeviceId to, double time_s) const {
 }
 
 bool World::can_range(DeviceId a, DeviceId b, double time_s) const {
-  if (const Anchor* anchor = anchors_.find(b)) return world::can_range(*this, device(a), *anchor, time_s);
+  const auto is_open = [&] {
+    return scenario_.ranging.errors == RangingErrorKind::kModel || WifiPath(*this, a, b, time_s).is_open();
+  };
+  if (const Anchor* anchor = anchors_.find(b))
+    return world::can_range(*this, device(a), *anchor, time_s) && is_open();
   if (!reaches(a, b, time_s) || !reaches(b, a, time_s)) return false;
   const std::optional<double>& reach_m = scenario_.ranging.range_m;
   return (!reach_m || (device(a).ecef(time_s) - device(b).ecef(time_s)).norm() <= *reach_m) &&
-         !device(b).process_conditions(time_s).dead;
+         !device(b).process_conditions(time_s).dead && is_open();
 }
 
 }  // namespace canopy::world

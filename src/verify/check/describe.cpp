@@ -246,8 +246,12 @@ std::string claims(const json& all) {
             ? ""
             : fmt::format("; {} rare misses, where its risk allows {}", text(counts["rare_misses"]),
                           decimal(counts["rare_allowed"], 3));
-    out += row(text(kind), fmt::format("{:>10}{:>8}{:>8}{}{}", text(counts["checked"]), text(counts["false"]),
-                                       decimal(worst["value"], 2), where(worst), rare));
+    const json excused = counts.value("false_with_wifi_ranging", json(0));
+    const std::string apart =
+        excused == 0 ? "" : fmt::format("; {} false with Wi-Fi ranging errors", text(excused));
+    out +=
+        row(text(kind), fmt::format("{:>10}{:>8}{:>8}{}{}{}", text(counts["checked"]), text(counts["false"]),
+                                    decimal(worst["value"], 2), where(worst), rare, apart));
   }
   return out + "\n";
 }

@@ -130,6 +130,7 @@ json claims(const Tally& tally) {
   for (const auto& [kind, counts] : tally.claims) {
     object[kind] = {{"checked", counts.checked},
                     {"false", counts.wrong},
+                    {"false_with_wifi_ranging", counts.excused},
                     {"rare_misses", counts.rare},
                     {"rare_allowed", counts.allowed},
                     {"worst_ratio", worst(counts.worst)}};

@@ -64,7 +64,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Start, at_ms, venue, cause)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiderBreakdown, by_venue, by_group, by_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worst, value, device, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breaches, count, examples)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClaimTally, checked, wrong, rare, allowed, worst, is_region)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClaimTally, checked, wrong, excused, rare, allowed, worst,
+                                                is_region)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConfidenceTenth, within_15_m, confidence_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutOffs, count, before_sum, after_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(

@@ -75,6 +75,7 @@ void RiderTally::merge(const RiderTally& other) {
 void ClaimTally::merge(const ClaimTally& other) {
   checked += other.checked;
   wrong += other.wrong;
+  excused += other.excused;
   rare += other.rare;
   allowed += other.allowed;
   worst.merge(other.worst);

@@ -72,6 +72,7 @@ struct Breaches {
 struct ClaimTally {
   std::uint64_t checked = 0;  // those whose premise was true
   std::uint64_t wrong = 0;    // each is also a breach
+  std::uint64_t excused = 0;  // false, but in a world with real ranging errors, which the envelope lacks
   std::uint64_t rare = 0;     // misses of claims that were stated with a risk of their own
   double allowed = 0;         // the sum of those risks
   Worst worst;                // the true value over the claimed one

@@ -22,7 +22,7 @@ double score(const check::Tally& tally) {
     beyond_noise = std::max(beyond_noise, (metres(cell.second) - kNoiseM) / metres(cell.first));
   double worst = tally.error_over_bound.value;
   for (const auto& [kind, claims] : tally.claims) {
-    if (claims.is_region) worst = std::max(worst, claims.worst.value);
+    if (claims.is_region && claims.excused == 0) worst = std::max(worst, claims.worst.value);
   }
   return worst + beyond_noise;
 }

@@ -65,6 +65,7 @@ void draw_radios(Genome& genome, Scenario& scenario) {
   scenario.ranging.sigma_m = genome.up_to("ranging sigma", 0.2, limits.ranging_sigma_m);
   scenario.ranging.blocked_excess_m = genome.up_to("blocked excess", 0, limits.blocked_excess_m);
   scenario.ranging.blocked = genome.uniform("blocked", 0, 1);
+  if (genome.chance("has wifi ranging", 0.1)) scenario.ranging.errors = world::RangingErrorKind::kWifi;
   if (genome.chance("has cheap clocks", 0.1)) scenario.clock = {{-20, 20}, {-10, 10}};
   if (genome.chance("has cheap tuners", 0.1)) scenario.clock.carrier_offset_hz = {-500, 500};
 }

@@ -158,6 +158,7 @@ void go_to_corner(const world::EnvelopeLimits& limits, Scenario& scenario) {
 }
 
 constexpr double kGuestsShare = 0.12;
+constexpr double kWifiShare = 0.1;
 
 std::string signal_class(const Venue& venue) {
   constexpr std::array kEdgesDbhz{-20, 10, 15, 20, 30, 70};
@@ -179,6 +180,8 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   if (venue.walking == 0) kinds.emplace_back("with nobody walking");
   if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
   if (!scenario.ranging.timestamps) kinds.emplace_back("with distances alone");
+  if (scenario.ranging.errors == world::RangingErrorKind::kWifi)
+    kinds.emplace_back("with Wi-Fi ranging errors");
   if (venue.guests > 0) kinds.emplace_back("with guests");
   if (venue.anchors > 0) kinds.emplace_back("with anchors");
   if (scenario.link.multicast) kinds.emplace_back("with multicast");
@@ -248,6 +251,8 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   scenario.device.accelerometer = world::Key(seed).with("accelerometer").chance(kAccelerometerShare);
   if (Dice hop_dice(world::Key(seed).with("hops")); scenario.device.accelerometer && focus.empty())
     draw_short_hops(hop_dice, scenario);
+  if (world::Key(seed).with("wifi ranging").chance(kWifiShare))
+    scenario.ranging.errors = world::RangingErrorKind::kWifi;
   return scenario;
 }
 

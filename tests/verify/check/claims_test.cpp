@@ -215,6 +215,19 @@ TEST(Claims, TheTimeIsHeldAgainstTheOscillator) {
   EXPECT_EQ(early_by(-3 * kNsPerMs), Outcome::kFalse);
 }
 
+TEST(Claims, AreCountedApartWithWifiRangingButForTheDeadline) {
+  const world::World world = world_with(kLiar + "\n[ranging]\nerrors = 'wifi'");
+  claims::Record record{world.first_epoch() + kDuring, (kDuring + 2) * kNsPerSecond, {}};
+  record.claims.peers = {13, 14};
+  record.claims.limit("made", Quantity::kWrongPeers, 0, {});
+  Tally tally;
+  judge_claims(world, kInHall, record, 0, {}, tally);
+  EXPECT_EQ(tally.claims["made"].excused, 1);
+  EXPECT_EQ(tally.claims["made"].wrong, 0);
+  EXPECT_EQ(tally.claims["deadline"].wrong, 1);
+  EXPECT_EQ(tally.breaches(), 1);
+}
+
 TEST(Claims, TheDeadlineIsHeldAgainstTrueTime) {
   const world::World world = world_with(kLiar);
   const auto false_claims = [&](std::int64_t after_window_ms) {

@@ -4,6 +4,9 @@
 #include <algorithm>
 #include <functional>
 
+#include "world/hardware/wifi_fit.h"
+#include "world/hardware/wifi_ranging.h"
+
 namespace canopy::world {
 namespace {
 
@@ -155,10 +158,14 @@ hal::RangingResult exchange_with(const World& world, const Device& asker, const 
                                  double time_s, Key noise) {
   Random random(noise);
   const double distance_m = (asker.ecef(time_s) - peer.ecef).norm();
-  const double sigma_m = world.scenario().ranging.sigma_m + kRangingSigmaPerM * distance_m;
+  const bool is_wifi = world.scenario().ranging.errors == RangingErrorKind::kWifi;
+  const double sigma_m =
+      is_wifi ? wifi_fit::kNoiseM : world.scenario().ranging.sigma_m + kRangingSigmaPerM * distance_m;
+  const double path_error_m = is_wifi
+                                  ? WifiPath(world, asker.id(), peer.id, time_s).error_m(noise.with("path"))
+                                  : blocked_excess_m(world, asker.id(), peer.id, time_s);
   // Half the sum of the two legs' errors is the range's, and half their difference is the clock offset's.
-  const double range_error_m =
-      sigma_m * random.normal() + blocked_excess_m(world, asker.id(), peer.id, time_s) + peer.bad_ranging_m;
+  const double range_error_m = sigma_m * random.normal() + path_error_m + peer.bad_ranging_m;
   const double clock_error_m = sigma_m * random.normal();
   const double flight_s = distance_m / kLightSpeed;
   const double replied_s = time_s + flight_s + random.next().uniform(kTurnaroundS);

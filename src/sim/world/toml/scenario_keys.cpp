@@ -30,6 +30,7 @@ constexpr std::array<std::string_view, 5> kRelayingNames = {"honest", "withheld"
 constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
                                                            "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 2> kAnchorLayoutNames = {"rim", "floor"};
+constexpr std::array<std::string_view, 2> kRangingErrorsNames = {"model", "wifi"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
 
 template <typename Enum>
@@ -215,6 +216,7 @@ void visit_settings(Table& table, Scenario& scenario) {
     clock.draw("carrier_offset_hz", scenario.clock.carrier_offset_hz, {-5000, 5000}, false);
   });
   table.table("ranging", [&](Table& ranging) {
+    visit_enum(ranging, "errors", scenario.ranging.errors, kRangingErrorsNames);
     ranging.real("sigma_m", scenario.ranging.sigma_m, {0, 1000}, kOptional);
     ranging.real("blocked", scenario.ranging.blocked, kShare, kOptional);
     ranging.real("distance_only", scenario.ranging.distance_only, kShare, kOptional);

@@ -46,6 +46,7 @@ class Judge {
         device_(device),
         epoch_(record.epoch),
         second_(record.epoch - world.first_epoch()),
+        has_real_ranging_(world.scenario().ranging.errors == world::RangingErrorKind::kWifi),
         tally_(tally) {}
 
   void judge(const hal::Region& region) {
@@ -59,9 +60,9 @@ class Judge {
     ClaimTally& kind = count(region.kind, ratio);
     kind.is_region = true;
     if (ratio <= 1) return;
-    refute(region.kind,
-           fmt::format("off by {:.1f} m horizontal, {:.1f} m vertical; claimed {:.1f} m, {:.1f} m",
-                       horizontal_m, vertical_m, region.horizontal_m, region.vertical_m));
+    refute_unless_excused(
+        region.kind, fmt::format("off by {:.1f} m horizontal, {:.1f} m vertical; claimed {:.1f} m, {:.1f} m",
+                                 horizontal_m, vertical_m, region.horizontal_m, region.vertical_m));
   }
 
   void judge(const hal::Limit& limit, bool is_rung) {
@@ -85,8 +86,9 @@ class Judge {
       ++kind.rare;
       return;
     }
-    refute(limit.kind, is_under ? fmt::format("was {:.4g}; claimed at least {:.4g}", value.high, limit.least)
-                                : fmt::format("was {:.4g}; claimed at most {:.4g}", value.low, limit.most));
+    refute_unless_excused(
+        limit.kind, is_under ? fmt::format("was {:.4g}; claimed at least {:.4g}", value.high, limit.least)
+                             : fmt::format("was {:.4g}; claimed at most {:.4g}", value.low, limit.most));
   }
 
   // A region with a true premise is held to the truth by itself. If a fault begins or ends within the window,
@@ -103,7 +105,7 @@ class Judge {
     const std::string kind = "true_hypothesis";
     const bool remains = std::ranges::any_of(regions, is_true);
     count(kind, remains ? 0 : 2);
-    if (!remains) refute(kind, "no region of its own place rests on a true hypothesis");
+    if (!remains) refute_unless_excused(kind, "no region of its own place rests on a true hypothesis");
   }
 
   void judge_deadline(std::int64_t since_start_ns) {
@@ -134,10 +136,20 @@ class Judge {
               fmt::format("at {} s, {}", second_, what));
   }
 
+  // Real ranges can be far too short, which the envelope's cannot, so only the bounds are promised on them.
+  void refute_unless_excused(const std::string& kind, std::string_view what) {
+    if (has_real_ranging_) {
+      ++tally_.claims[name_of(kind)].excused;
+    } else {
+      refute(kind, what);
+    }
+  }
+
   Facts facts_;
   DeviceId device_;
   Epoch epoch_;
   std::int64_t second_;
+  bool has_real_ranging_;
   Tally& tally_;
 };
 
