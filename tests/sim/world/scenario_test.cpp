@@ -24,7 +24,7 @@ TEST(Scenario, DefaultsAreTheDocumentedOnes) {
     "link": {"kbit_s": 300, "range_m": 300, "delay_ms": [50, 300], "loss": 0.02, "duplicate": 0.005,
              "multicast": false, "listed": true, "fixed_list": false},
     "clock": {"offset_ppm": [-2, 2], "ramp_ppb_s": [-2, 2], "carrier_offset_hz": [0, 0]},
-    "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true,
+    "ranging": {"errors": "model", "sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true,
                 "distance_only": 0, "foreign_timestamps": 0},
     "ionosphere": {"extra_m": 0, "east_m_deg": 0, "north_m_deg": 0},
     "device": {"used": 0, "accelerometer": false, "ephemerides": 1},

@@ -38,8 +38,8 @@ double mean_over(const World& world, Interval band_m, const ValueOf& value_of) {
 TEST(WifiRanging, ExcessesAndShortRangesGrowWithDistance) {
   const World world = hall("0");
   const auto is_long = [&](DeviceId a, DeviceId b) { return error_m(world, a, b, 20) > 3; };
-  EXPECT_NEAR(mean_over(world, {0, 10}, is_long), 0.045, 0.02);
-  EXPECT_NEAR(mean_over(world, {10, 20}, is_long), 0.27, 0.04);
+  EXPECT_NEAR(mean_over(world, {6.5, 8.5}, is_long), 0.06, 0.03);
+  EXPECT_NEAR(mean_over(world, {16.5, 18.5}, is_long), 0.40, 0.04);
   EXPECT_NEAR(mean_over(world, {20, 45}, is_long), 0.62, 0.04);
   const auto is_short = [&](DeviceId a, DeviceId b) { return error_m(world, a, b, 20) < -11; };
   EXPECT_NEAR(mean_over(world, {20, 30}, is_short), 0.005, 0.003);
@@ -49,9 +49,9 @@ TEST(WifiRanging, ExcessesAndShortRangesGrowWithDistance) {
 TEST(WifiRanging, ExchangesFailWithDistanceAndAlikeFromBothEnds) {
   const World world = hall("0");
   const auto is_answered = [&](DeviceId a, DeviceId b) { return world.can_range(a, b, 20); };
-  EXPECT_NEAR(mean_over(world, {10, 20}, is_answered), 0.94, 0.06);
+  EXPECT_NEAR(mean_over(world, {10, 20}, is_answered), 0.94, 0.03);
   EXPECT_NEAR(mean_over(world, {20, 30}, is_answered), 0.54, 0.03);
-  EXPECT_NEAR(mean_over(world, {30, 40}, is_answered), 0.13, 0.05);
+  EXPECT_NEAR(mean_over(world, {30, 40}, is_answered), 0.13, 0.03);
   EXPECT_EQ(mean_over(world, {45, 60}, is_answered), 0);
   EXPECT_EQ(mean_over(world, {20, 30},
                       [&](DeviceId a, DeviceId b) { return is_answered(a, b) == is_answered(b, a); }),

@@ -9,9 +9,10 @@ namespace canopy::world {
 namespace {
 
 // The fitted data hold no failed exchanges, and few short ranges. These shares were published with 499,317
-// ranges on one floor (doi:10.5281/zenodo.11558192), by bands of distance.
+// ranges on one floor (doi:10.5281/zenodo.11558192), by bands of distance. Each stands at its band's middle,
+// and those of answers are set so that the bands from 10 to 40 m have the published means of 94, 54 and 13%.
 constexpr double kShareBandM = 10;
-constexpr std::array kAnsweredShares{1.0, 0.94, 0.54, 0.13, 0.0};
+constexpr std::array kAnsweredShares{1.0, 1.0, 0.54, 0.083, 0.0};
 constexpr std::array kShortShares{0.0, 0.0005, 0.005, 0.014};
 // Such a range is short by at least the first, and reads no less than the second.
 constexpr double kLeastShortM = 12;
