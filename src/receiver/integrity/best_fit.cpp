@@ -1,5 +1,7 @@
 #include "integrity/best_fit.h"
 
+#include "integrity/dense.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -19,22 +21,23 @@ BestFit best_fit(std::span<const Pseudorange> ranges, double time_limit_s, const
   // Echoes that scatter the wide peaks also delay them all against the narrow ones.
   StateMatrix normal = prior_information(kSystemOffsetM2.expected * square(std::max(factors.wide, 1.0)));
   normal(kTime, kTime) += 1 / time_variance_ms2(time_limit_s);
-  State right = State::Zero();
-  Eigen::Matrix<double, kStates, 3> ionosphere = Eigen::Matrix<double, kStates, 3>::Zero();
+  // Each range's gradient, its advance and its ionosphere's errors, and its weighted gradient.
+  Eigen::Matrix<double, kStates + 4, Eigen::Dynamic> rows(kStates + 4, ranges.size());
+  Eigen::Matrix<double, kStates, Eigen::Dynamic> weighted(kStates, ranges.size());
+  for (Eigen::Index i = 0; const Pseudorange& range : ranges) {
+    const State row = gradient(range);
+    rows.col(i) << row, range.advance_m, range.ionosphere_errors_m;
+    weighted.col(i++) = row * (1 / factors.variance_m2(range));
+  }
+  auto sums = product(weighted, rows.transpose());
+  normal += sums.leftCols<kStates>();
   if (barometer) {
     normal(kUp, kUp) += 1 / square(barometer->sigma_m);
-    right[kUp] = barometer->up_m / square(barometer->sigma_m);
-  }
-  for (const Pseudorange& range : ranges) {
-    const State row = gradient(range);
-    const State weighted = row / factors.variance_m2(range);
-    normal.noalias() += weighted * row.transpose();
-    right += weighted * range.advance_m;
-    ionosphere.noalias() += weighted * range.ionosphere_errors_m.transpose();
+    sums(kUp, kStates) += barometer->up_m / square(barometer->sigma_m);
   }
   const StateMatrix covariance = inverse(normal);
-  const Eigen::Matrix<double, kStates, 3> shifts = covariance * ionosphere;
-  return {covariance * right, covariance, shifts * shifts.transpose()};
+  const Eigen::Matrix<double, kStates, 4> states = product(covariance, sums.rightCols<4>());
+  return {states.col(0), covariance, product(states.rightCols<3>(), states.rightCols<3>().transpose())};
 }
 
 Scatter Scatter::plus(const Scatter& other, double weight) const {

@@ -1,4 +1,4 @@
-// The largest eigenvalues of a symmetric matrix and their vectors, in a third of the time that all would
+// The largest eigenvalues of a symmetric matrix and their vectors, in a tenth of the time that all would
 // take.
 #pragma once
 

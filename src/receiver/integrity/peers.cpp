@@ -5,6 +5,7 @@
 
 #include "base/statistics.h"
 #include "gnss/signal.h"
+#include "integrity/dense.h"
 #include "integrity/subsets.h"
 
 namespace canopy::integrity {
@@ -47,8 +48,7 @@ Pulls pulls_of(std::span<const Pseudorange> ranges, const Influence& influence, 
     own_m2[s] = range.own_m2.overbound - range.echo_margin_m2;
   }
   const Eigen::Matrix3Xd gains = gains_of(ranges, time_limit_s);
-  return {gains.lazyProduct(influence.pull_m.matrix()),
-          influence.power.matrix().transpose() * weights / weights.sum(),
+  return {product(gains, influence.pull_m), influence.power.matrix().transpose() * weights / weights.sum(),
           (gains.cwiseAbs2() * own_m2).cwiseSqrt()};
 }
 
@@ -58,7 +58,9 @@ Eigen::VectorXd sole_shares(const Influence& influence, const Suspects& suspects
   for (Eigen::Index i = 0; i < power.cols(); ++i) {
     if (suspects.self && influence.devices[static_cast<std::size_t>(i)].is_self) power.col(i) = 0;
   }
-  return (power.colwise() / power.rowwise().sum().max(1e-12)).square().colwise().sum();
+  const Eigen::ArrayXd scales =
+      product(power, Eigen::VectorXd::Ones(power.cols()).eval()).array().max(1e-12).inverse();
+  return (power.colwise() * scales).square().colwise().sum();
 }
 
 // A harm of 1 for the members of each set of `count` peers, if there are few enough sets to try them all.
@@ -126,13 +128,14 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 
 Views views_by(std::span<const Pseudorange> ranges, const Influence& influence, const Eigen::VectorXd& kept,
                int wrong_in_a_room) {
-  const Eigen::ArrayXd power = influence.power.matrix() * kept;
-  const Eigen::ArrayXd pull_m = influence.pull_m.matrix() * kept;
-  const Eigen::ArrayXd noise = influence.noise.matrix() * kept;
-  const Eigen::ArrayXd variance = influence.variance.matrix() * kept;
+  const Eigen::ArrayXd power = product(influence.power, kept);
+  const Eigen::ArrayXd pull_m = product(influence.pull_m, kept);
+  const Eigen::ArrayXd noise = product(influence.noise, kept);
+  const Eigen::ArrayXd variance = product(influence.variance, kept);
   std::vector<Pseudorange> rest;
   rest.reserve(ranges.size());
   std::vector<Eigen::Index> rows;
+  rows.reserve(ranges.size());
   double presence = 0;
   for (Eigen::Index s = 0; s < power.size(); ++s) {
     if (!(noise[s] > 0)) continue;
@@ -163,18 +166,31 @@ Views views_by(std::span<const Pseudorange> ranges, const Influence& influence, 
 }
 
 PeakShares Influence::shares(const Eigen::VectorXd& kept, const std::vector<Eigen::Index>& rows) const {
-  PeakShares shares;
-  std::vector<Eigen::Index> columns;
-  for (Eigen::Index i = 0; i < kept.size(); ++i) {
-    if (kept[i] == 0) continue;
-    columns.push_back(i);
-    shares.is_tied.push_back(devices[static_cast<std::size_t>(i)].is_tied);
+  const auto count = std::ssize(rows);
+  const auto columns = (kept.array() != 0).count();
+  PeakShares shares{
+      Eigen::ArrayXXd(count, columns), Eigen::ArrayXXd(count, columns), Eigen::ArrayXXd(count, columns), {}};
+  shares.is_tied.reserve(static_cast<std::size_t>(columns));
+  const Eigen::ArrayXd by_power = product(power, kept)(rows).cwiseInverse();
+  const Eigen::ArrayXd by_noise = (by_power / deflection(rows)).square();
+  const Eigen::ArrayXd steps_m = product(pull_m, kept)(rows).array() * by_power;
+  const auto fill = [&](const auto& chosen) {
+    for (Eigen::Index i = 0, column = 0; i < kept.size(); ++i) {
+      if (kept[i] == 0) continue;
+      shares.is_tied.push_back(devices[static_cast<std::size_t>(i)].is_tied);
+      shares.power.col(column) = chosen(power, i) * by_power;
+      shares.variance.col(column) = chosen(noise, i) * by_noise;
+      shares.pull_m.col(column) = chosen(pull_m, i) * by_power - shares.power.col(column) * steps_m;
+      ++column;
+    }
+  };
+  // Whole columns are copied by vectors. The view keeps Eigen from copying the list of rows for each column.
+  if (count == power.rows()) {
+    fill([](const Eigen::ArrayXXd& all, Eigen::Index i) { return all.col(i); });
+  } else {
+    const Eigen::Map<const Eigen::Array<Eigen::Index, Eigen::Dynamic, 1>> view(rows.data(), count);
+    fill([&](const Eigen::ArrayXXd& all, Eigen::Index i) { return all(view, i); });
   }
-  const Eigen::ArrayXd total = power(rows, columns).rowwise().sum();
-  shares.power = power(rows, columns).colwise() / total;
-  shares.variance = noise(rows, columns).colwise() / (deflection(rows) * total).square().eval();
-  shares.pull_m = pull_m(rows, columns).colwise() / total;
-  shares.pull_m -= shares.power.colwise() * shares.pull_m.rowwise().sum().eval();
   return shares;
 }
 
@@ -190,7 +206,7 @@ PeakShares Influence::shares_in_sum() const {
 Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s,
                      const VarianceFactors& factors) {
   const Eigen::Matrix2Xd gains = gains_of(ranges, time_limit_s).topRows<2>();
-  const Eigen::Matrix2Xd pulls_m = gains.lazyProduct(influence.pull_m.matrix());
+  const Eigen::Matrix2Xd pulls_m = product(gains, influence.pull_m);
   const Mat2 shown_m2 = pulls_m.lazyProduct(pulls_m.transpose());
   double explained_m2 = 0;
   for (Eigen::Index s = 0; const Pseudorange& range : ranges)

@@ -23,7 +23,7 @@ struct Influence {
   Eigen::ArrayXXd noise;      // its share of the image's noise variance
   Eigen::ArrayXXd variance;   // its share of the peak's variance
 
-  // Among the devices with a weight of 1, in the peaks of these rows.
+  // Among the devices with a weight of 1, in the peaks of these rows, which rise.
   PeakShares shares(const Eigen::VectorXd& kept, const std::vector<Eigen::Index>& rows) const;
   PeakShares shares_in_sum() const;
 };

@@ -87,21 +87,4 @@ StateMatrix prior_information(double system_offset_m2 = kSystemOffsetM2.overboun
 // Of a time that is within `limit_s`.
 double time_variance_ms2(double limit_s);
 
-// Of a small positive definite matrix, by Cholesky's method. Eigen's solver for many right sides is made for
-// large ones, and takes several times as long.
-template <int Size>
-Eigen::Matrix<double, Size, Size> inverse(const Eigen::Matrix<double, Size, Size>& normal) {
-  // The column operations that take the matrix to its factor L take the identity to the transpose of L's
-  // inverse.
-  Eigen::Matrix<double, 2 * Size, Size> both;
-  both << normal, Eigen::Matrix<double, Size, Size>::Identity();
-  for (int column = 0; column < Size; ++column) {
-    both.col(column) *= 1 / std::sqrt(both(column, column));
-    for (int later = column + 1; later < Size; ++later)
-      both.col(later) -= both(later, column) * both.col(column);
-  }
-  const auto root = both.template bottomRows<Size>();
-  return root.lazyProduct(root.transpose());
-}
-
 }  // namespace canopy::integrity

@@ -49,6 +49,10 @@ void for_each_first_view(const Downdates& fit, std::span<const int> further, int
   }
 }
 
+int wrong_in_all_views(const SeparationInput& question) {
+  return question.wrong_satellites * static_cast<int>(1 + question.further_views.size());
+}
+
 Subset best_subset(const Downdates& fit, const SeparationInput& question) {
   Subset best = fit.all();
   bool is_first = true;
@@ -173,51 +177,71 @@ void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const 
   Regions(question, venue, subset.freedom, risk, threat).cover(subset, separation);
 }
 
-// The fit that estimates a storm of this size, and weighs the ranges
-// against it as if they had this share of their variances.
-Downdates storm_fit(std::span<const Pseudorange> ranges, double share, double time_limit_s, StormSize size) {
-  std::vector<Pseudorange> stormy(ranges.begin(), ranges.end());
-  for (Pseudorange& range : stormy) {
-    range.ionosphere_errors_m = gnss::storm_errors_m(range.direction) / std::sqrt(share);
-    range.ionosphere_errors_m.array() *= Eigen::Array3d(size.level, size.slopes, size.slopes);
+// A fit that does without a storm, and what one deviation of the usual storm's three terms adds to its
+// ranges.
+struct CalmFit {
+  const Downdates& fit;
+  const Eigen::MatrixX3d& storm_errors_m;
+
+  // The fit that estimates a storm of this size, and weighs the ranges against it as if they had this share
+  // of their variances.
+  Downdates with_storm(double share, StormSize size) const {
+    Downdates stormy = fit;
+    stormy.replace_ionosphere(storm_errors_m *
+                              (Vec3(size.level, size.slopes, size.slopes) / std::sqrt(share)).asDiagonal());
+    stormy.free_ionosphere();
+    return stormy;
   }
-  const NormalEquations equations(stormy, time_limit_s);
-  Downdates fit(stormy, equations);
-  fit.free_ionosphere();
-  return fit;
+};
+
+Downdates fit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
+  return {ranges, NormalEquations(ranges, time_limit_s)};
 }
 
-// `calm` is the fit that does without a storm.
-void cover_storm(std::span<const Pseudorange> ranges, StormSize size, const Subset& calm,
-                 const SeparationInput& question, const Venue& venue, Separation& separation) {
+Eigen::MatrixX3d storm_errors_of(std::span<const Pseudorange> ranges) {
+  Eigen::MatrixX3d errors_m(ranges.size(), 3);
+  for (Eigen::Index i = 0; const Pseudorange& range : ranges)
+    errors_m.row(i++) = gnss::storm_errors_m(range.direction);
+  return errors_m;
+}
+
+// `calm` is the fit that does without a storm and without its bend.
+void cover_storm(const CalmFit& base, StormSize size, const Subset& calm, const SeparationInput& question,
+                 const Venue& venue, Separation& separation) {
   constexpr Threat kStorm = Threat::kIonosphere;
   // Any share keeps the risk. A large one leaves much of the storm, and a small one magnifies the ranges'
   // errors. So it is a typical venue's, or what the region of a harsher one rests on.
   double share = venue.expected_share;
-  Downdates fit = storm_fit(ranges, share, question.time_limit_s, size);
+  Downdates fit = base.with_storm(share, size);
   const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, fit.all(), calm, venue);
   if (risk >= 1) return;
-  const Subset best = best_subset(fit, question);
+  const int freedom = fit.all().freedom - wrong_in_all_views(question);
   // The misfit holds the storm's own three terms, so no more residuals than that cannot show a harsh venue.
-  if (best.freedom > 3 && best.chi2 > share * best.freedom) {
-    const VenueQuantiles quantiles(venue, question.earlier, best.freedom, risk);
-    share = quantiles.at(best.chi2).plane / quantiles.known().plane;
-    fit = storm_fit(ranges, share, question.time_limit_s, size);
+  // No subset fits worse than all ranges do, so the best one is sought only if those show one.
+  if (freedom > 3 && fit.all().chi2 > share * freedom) {
+    if (const double chi2 = best_subset(fit, question).chi2; chi2 > share * freedom) {
+      const VenueQuantiles quantiles(venue, question.earlier, freedom, risk);
+      share = quantiles.at(chi2).plane / quantiles.known().plane;
+      fit = base.with_storm(share, size);
+    }
   }
-  Regions(question, venue, best.freedom, risk, kStorm, share).cover_each(fit, separation);
+  Regions(question, venue, freedom, risk, kStorm, share).cover_each(fit, separation);
 }
 
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
 // But wrong satellites are no rarer in a storm, and can make the steepest one look like a calm sky at another
 // place. So that one is always covered, and the evidence for a storm only adds to its bend.
-void cover_storms(std::span<const Pseudorange> ranges, const Subset& calm, const SeparationInput& question,
+void cover_storms(std::span<const Pseudorange> ranges, const Downdates& fit, const SeparationInput& question,
                   const Venue& venue, Separation& separation) {
-  cover_storm(ranges, {}, calm, question, venue, separation);
-  cover_storm(ranges, {kMostSteepness}, calm, question, venue, separation);
+  const Eigen::MatrixX3d errors_m = storm_errors_of(ranges);
+  const Subset& calm = fit.all();
+  cover_storm({fit, errors_m}, {}, calm, question, venue, separation);
+  cover_storm({fit, errors_m}, {kMostSteepness}, calm, question, venue, separation);
   const StormSize widest = widest_storm(question.earlier.storm, question.wrong_satellites);
   std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
   add_bend(off_plane, widest.bend_m_deg, venue.expected_share);
-  cover_storm(off_plane, widest, calm, question, venue, separation);
+  cover_storm({fit_of(off_plane, question.time_limit_s), errors_m}, widest, calm, question, venue,
+              separation);
 }
 
 bool is_all_clear(const Earlier& earlier) {
@@ -277,24 +301,27 @@ double storm_evidence(std::span<const Pseudorange> measured, double time_limit_s
   for (Pseudorange& range : ranges) range.ambiguity_m2 = 0;
   const int wrong = wrong_among(ranges);
   if (std::ssize(ranges) <= kTime + wrong) return 0;
-  const Subset calm = Downdates(ranges, NormalEquations(ranges, time_limit_s)).best_without(wrong);
+  const Downdates fit = fit_of(ranges, time_limit_s);
+  const Subset calm = fit.best_without(wrong);
   const double share = venue_of(ranges, misfit_of(calm)).expected_share;
   const auto evidence = [&](const Subset& sloping, const Subset& level) {
     const double scale =
         (sloping.chi2 + kTypicalFreedom * share) / (std::max(sloping.freedom, 0) + kTypicalFreedom);
     return (level.chi2 - sloping.chi2) / scale / 2 - 2;
   };
-  const Downdates sloping = storm_fit(ranges, share, time_limit_s, {});
-  const Downdates level = storm_fit(ranges, share, time_limit_s, {.slopes = 0});
+  const Eigen::MatrixX3d errors_m = storm_errors_of(ranges);
+  const Downdates sloping = CalmFit{fit, errors_m}.with_storm(share, {});
+  const Downdates level = CalmFit{fit, errors_m}.with_storm(share, {.slopes = 0});
   // A wrong satellite can hide a slope, and so can leaving out the lowest sound ones.
   return std::max(evidence(sloping.all(), level.all()),
                   evidence(sloping.best_without(wrong), level.best_without(wrong)));
 }
 
 double storm_shift_m(std::span<const Pseudorange> ranges, double time_limit_s) {
-  const Subset calm = NormalEquations(ranges, time_limit_s).solve().subset;
+  const Downdates fit = fit_of(ranges, time_limit_s);
+  const Subset& calm = fit.all();
   const double share = venue_of(ranges, {}).expected_share;
-  const Subset stormy = storm_fit(ranges, share, time_limit_s, {kMostSteepness}).all();
+  const Subset stormy = CalmFit{fit, storm_errors_of(ranges)}.with_storm(share, {kMostSteepness}).all();
   // A storm that shows is steep enough to bend, and a plane then finds only about two thirds of its shift.
   constexpr double kBendFactor = 1.5;
   // The fit also leaves a part of the plane, of which only the variance is known.
@@ -319,7 +346,7 @@ void Separator::add(const Views& views) {
   const std::vector<Pseudorange>& ranges = views.ranges;
   question_.further_views = views.further;
   question_.allowance = allowance_.times(views.lever_gain);
-  const int wrong = question_.wrong_satellites * static_cast<int>(1 + views.further.size());
+  const int wrong = wrong_in_all_views(question_);
   if (std::ssize(ranges) < kTime + wrong) {
     widest_.levels = widest_.about_centre = ProtectionLevels::unbounded(Threat::kSatellites);
     widest_.if_calm = widest_.levels.horizontal;
@@ -370,7 +397,7 @@ void Separator::cover(std::span<const Pseudorange> ranges, const MeasuredIonosph
   }
 
   separation.if_calm = separation.levels.horizontal;
-  if (measured == nullptr) cover_storms(ranges, fit.all(), question, venue, separation);
+  if (measured == nullptr) cover_storms(ranges, fit, question, venue, separation);
 }
 
 Separation Separator::result() const {

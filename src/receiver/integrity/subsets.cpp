@@ -1,41 +1,54 @@
 #include "integrity/subsets.h"
 
 namespace canopy::integrity {
-namespace {
-
-Eigen::RowVector4d measured(const Pseudorange& range) {
-  const Vec3& errors_m = range.ionosphere_errors_m;
-  return {range.advance_m, errors_m[0], errors_m[1], errors_m[2]};
-}
-
-}  // namespace
 
 NormalEquations::NormalEquations(std::span<const Pseudorange> ranges, double time_limit_s)
-    : time_ms2_(time_variance_ms2(time_limit_s)) {
-  for (const Pseudorange& range : ranges) {
-    Sums& sums = systems_[gnss::index_of(range.system)];
-    const double weight = 1 / range.fit_m2();
-    const State row = gradient(range);
-    const State weighted = weight * row;
-    sums.normal.noalias() += weighted * row.transpose();
-    sums.right.noalias() += weighted * measured(range);
-    sums.squares.noalias() += weight * measured(range).transpose() * measured(range);
-    ++sums.count;
+    : rows_(decltype(rows_)::Zero(dense::padded(std::ssize(ranges) + 1), kColumns)),
+      variances_m2_(ranges.size() + 1) {
+  const auto count = std::ssize(ranges);
+  Eigen::Matrix<double, kColumns, Eigen::Dynamic> weighted(kColumns, count);
+  for (Eigen::Index i = 0; const Pseudorange& range : ranges) {
+    auto column = weighted.col(i);
+    column.head<kStates>() = gradient(range);
+    column[kStates] = range.advance_m;
+    column.tail<3>() = range.ionosphere_errors_m;
+    rows_.row(i) = column;
+    variances_m2_[i] = range.fit_m2();
+    column *= 1 / variances_m2_[i++];
+  }
+  rows_(count, kTime) = 1;
+  variances_m2_[count] = time_variance_ms2(time_limit_s);
+  // A system's ranges mostly lie together, and each such run is one product.
+  for (Eigen::Index first = 0, end = 0; first < count; first = end) {
+    const gnss::System system = ranges[first].system;
+    while (end < count && ranges[end].system == system) ++end;
+    Sums& sums = systems_[gnss::index_of(system)];
+    const auto left = weighted.middleCols(first, end - first);
+    const auto right = rows_.middleRows(first, end - first);
+    if (sums.count == 0) {
+      multiply(sums.products, left, right);
+    } else {
+      sums.products += product(left, right);
+    }
+    sums.count += static_cast<int>(end - first);
   }
 }
 
 NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> without) const {
-  Sums total{.normal = prior_information()};
-  total.normal(kTime, kTime) += 1 / time_ms2_;
+  Sums total{decltype(Sums::products)::Zero()};
   for (const gnss::System system : gnss::kSystems) {
-    if (system == without) continue;
     const Sums& sums = systems_[gnss::index_of(system)];
-    total = {total.normal + sums.normal, total.right + sums.right, total.squares + sums.squares,
-             total.count + sums.count};
+    if (system == without || sums.count == 0) continue;
+    total.products += sums.products;
+    total.count += sums.count;
   }
-  const StateMatrix covariance = inverse(total.normal);
-  const Eigen::Matrix<double, kStates, 4> states = covariance * total.right;
-  const Eigen::Matrix4d products = total.squares - states.transpose() * total.right;
+  StateMatrix normal = prior_information() + total.products.topLeftCorner<kStates, kStates>();
+  normal(kTime, kTime) += 1 / variances_m2_[variances_m2_.size() - 1];
+  const StateMatrix covariance = inverse(normal);
+  const Eigen::Matrix<double, kStates, 4> states =
+      product(covariance, total.products.topRightCorner<kStates, 4>());
+  const Eigen::Matrix4d products = total.products.bottomRightCorner<4, 4>() -
+                                   product(total.products.bottomLeftCorner<4, kStates>(), states);
   // A pattern of the clocks that the ranges must fit takes a residual from them.
   const auto fitted = static_cast<int>(
       (covariance.diagonal().tail<kClockPatterns>().array() < kSystemOffsetM2.overbound / 4).count());
@@ -69,21 +82,17 @@ Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations&
     : solved_(equations.solve()) {
   const auto count = std::ssize(ranges) + 1;
   all_ = solved_.subset;
-  make_room(count);
-  Eigen::Matrix<double, Eigen::Dynamic, kStates> rows(count, kStates);
-  for (Eigen::Index i = 0; const Pseudorange& range : ranges) {
-    rows.row(i) = gradient(range);
-    terms_.row(i++).tail<5>() << measured(range), range.fit_m2();
-  }
-  rows.row(time()) = State::Unit(kTime);
-  terms_(time(), kTerms) = equations.time_ms2();
-  terms_.middleCols<4>(3).topRows(count) -= rows.lazyProduct(solved_.states);
-  for (Eigen::Index i = 0; i < count; ++i) {
-    const State gain = solved_.covariance * rows.row(i).transpose();
-    terms_.row(i).head<3>() = gain.head<3>();
-    misfit_covariance_.col(i).head(i + 1) = -rows.topRows(i + 1).lazyProduct(gain);
-    terms_(i, kTerms) = misfit_covariance_(i, i) += terms_(i, kTerms);
-  }
+  weights_ = equations.variances_m2_.head(count - 1).cwiseInverse();
+  const auto rows = equations.rows_.leftCols<kStates>();
+  const auto less_gains = product(rows, StateMatrix(-solved_.covariance));
+  misfit_covariance_ = product(less_gains, rows.topRows(count).transpose());
+  misfit_covariance_.diagonal() += equations.variances_m2_;
+  terms_.resize(rows.rows(), Eigen::NoChange);
+  terms_.leftCols<3>() = -less_gains.leftCols<3>();
+  multiply(terms_.middleCols<4>(3), rows, solved_.states);
+  terms_.middleCols<4>(3) = equations.rows_.rightCols<4>() - terms_.middleCols<4>(3);
+  terms_.col(kTerms).setZero();
+  terms_.col(kTerms).head(count) = misfit_covariance_.diagonal();
 }
 
 Downdates::Downdates(const Downdates& whole, Eigen::Index out, Eigen::Index count)
@@ -99,20 +108,31 @@ Downdates::Downdates(const Downdates& whole, Eigen::Index out, Eigen::Index coun
 }
 
 void Downdates::make_room(Eigen::Index count) {
-  const auto padded = (count + kPadding - 1) / kPadding * kPadding;
+  const auto padded = dense::padded(count);
   terms_.setZero(padded, Eigen::NoChange);
   misfit_covariance_.setZero(padded, count);
 }
 
+// The residuals of any errors are their weighted values times the residuals' covariance, so the fit need not
+// be solved again.
+void Downdates::replace_ionosphere(const Eigen::MatrixX3d& errors_m) {
+  const Eigen::MatrixX3d weighted = weights_.asDiagonal() * errors_m;
+  multiply(terms_.middleCols<3>(4), misfit_covariance_.leftCols(time()), weighted);
+  const Eigen::Matrix<double, kTerms, 3> sums =
+      terms_.topLeftCorner(time(), kTerms).transpose().lazyProduct(weighted);
+  all_.ionosphere_m = solved_.subset.ionosphere_m = sums.topRows<3>();
+  solved_.products.rightCols<3>() = sums.bottomRows<4>();
+  solved_.products.bottomLeftCorner<3, 1>() = sums.row(3);
+}
+
 void Downdates::free_ionosphere() {
   const auto errors_m = terms_.middleCols<3>(4);
-  const Eigen::MatrixX3d left_m = errors_m.lazyProduct(solved_.ionosphere_covariance());
-  for (Eigen::Index i = 0; i <= time(); ++i) {
-    misfit_covariance_.col(i).head(i + 1) -= left_m.topRows(i + 1).lazyProduct(Vec3(errors_m.row(i)));
-    terms_(i, kTerms) = misfit_covariance_(i, i);
-  }
-  terms_.leftCols<3>() -= left_m.lazyProduct(all_.ionosphere_m.transpose());
-  terms_.middleCols<4>(3) -= left_m.lazyProduct(solved_.products.bottomRows<3>());
+  const Eigen::MatrixX3d left_m = product(errors_m, solved_.ionosphere_covariance());
+  misfit_covariance_ -= product(left_m, errors_m.topRows(time() + 1).transpose());
+  terms_.col(kTerms).head(time() + 1) = misfit_covariance_.diagonal();
+  Eigen::Matrix<double, 3, kTerms> by_errors;
+  by_errors << all_.ionosphere_m.transpose(), solved_.products.bottomRows<3>();
+  terms_.leftCols<kTerms>() -= product(left_m, by_errors);
   all_ = solved_.with_free_ionosphere();
   // A downdate holds for the two parts' sum.
   const Mat3 left_m2 = all_.ionosphere_m * all_.ionosphere_m.transpose();

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "integrity/dense.h"
 #include "integrity/range.h"
 
 namespace canopy::integrity {
@@ -34,17 +35,19 @@ class NormalEquations {
   };
   Solved solve(std::optional<gnss::System> without = std::nullopt) const;
   int count(gnss::System system) const { return systems_[gnss::index_of(system)].count; }
-  double time_ms2() const { return time_ms2_; }
 
  private:
+  friend class Downdates;
+  // A range's gradient, its advance and its ionosphere's errors.
+  static constexpr int kColumns = kStates + 4;
   struct Sums {
-    StateMatrix normal = StateMatrix::Zero();
-    Eigen::Matrix<double, kStates, 4> right = Eigen::Matrix<double, kStates, 4>::Zero();
-    Eigen::Matrix4d squares = Eigen::Matrix4d::Zero();
+    Eigen::Matrix<double, kColumns, kColumns> products;  // unset while the count is zero
     int count = 0;
   };
+  // Those columns for each range and then for the time, and rows of zeros as in Downdates.
+  Eigen::Matrix<double, Eigen::Dynamic, kColumns> rows_;
+  Eigen::VectorXd variances_m2_;  // of the ranges and the time
   std::array<Sums, gnss::kSystems.size()> systems_;
-  double time_ms2_;
 };
 
 // Takes any one or two measurements out of the fit by a downdate. The knowledge of the time is one more
@@ -57,17 +60,20 @@ class Downdates {
   static constexpr int kTerms = 7;
   using Terms = Eigen::Matrix<double, Eigen::Dynamic, kTerms + 1>;
   // The matrices have rows of zeros up to a multiple of this.
-  static constexpr int kPadding = 8;
+  static constexpr int kPadding = dense::kPadding;
 
   Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations);
 
+  // From now on the ionosphere has these errors, in a row for each range. Not after free_ionosphere() or
+  // fit_without().
+  void replace_ionosphere(const Eigen::MatrixX3d& errors_m);
   // From now on each fit estimates the ionosphere's errors too.
   void free_ionosphere();
 
   const Subset& all() const { return all_; }
   Eigen::Index time() const { return misfit_covariance_.cols() - 1; }
   const Terms& terms() const { return terms_; }
-  // Its upper triangle.
+  // After fit_without(), only its upper triangle.
   const Eigen::MatrixXd& misfit_covariance() const { return misfit_covariance_; }
 
   Subset without(Eigen::Index i) const { return less(all_, gains(i), misfits(i), misfit_covariance_(i, i)); }
@@ -121,6 +127,7 @@ class Downdates {
 
   Subset all_;
   NormalEquations::Solved solved_;
+  Eigen::VectorXd weights_;  // of the ranges
   Terms terms_;
   Eigen::MatrixXd misfit_covariance_;
 };

@@ -16,7 +16,15 @@ constexpr double kSpacingShare = 0.2;
 // No slice reaches so far, so all places beyond look alike.
 constexpr double kLostM = 400;
 
-Vec2 heading(int k) { return {std::cos(2 * kPi * k / kHeadings), std::sin(2 * kPi * k / kHeadings)}; }
+const Vec2& heading(int k) {
+  static const auto all = [] {
+    std::array<Vec2, kHeadings> units;
+    for (int i = 0; i < kHeadings; ++i)
+      units[i] = {std::cos(2 * kPi * i / kHeadings), std::sin(2 * kPi * i / kHeadings)};
+    return units;
+  }();
+  return all[k];
+}
 
 double ring_of(double distance_m) {
   return std::log1p(kSpacingShare * std::min(distance_m, kLostM) / kSpacingM) / kSpacingShare;
@@ -68,10 +76,11 @@ void Departures::add(const Epoch& epoch, const OwnOffset& stay) {
   stop_rides(stay_m, epoch.unseen_m);
   begin_rides(stay_m);
   work::count_us(0.3, ways_.size());
-  const OwnPower::Fit stayed = epoch.own.fit(stay, stay_m, -epoch.window_m_s);
+  OwnPower::Fitter fit(epoch.own, stay);
+  const OwnPower::Fit stayed = fit(stay_m, -epoch.window_m_s);
   for (Way& way : ways_) {
     way.place_m += (kMiddleS + kMiddleToFixS) * way.velocity_m_s - epoch.step_m;
-    const OwnPower::Fit gone = epoch.own.fit(stay, way.place_m, way.velocity_m_s - epoch.window_m_s);
+    const OwnPower::Fit gone = fit(way.place_m, way.velocity_m_s - epoch.window_m_s);
     // A way that has passed the true place earns no credit by that.
     way.log_odds = std::min(way.log_odds + epoch.own.log_odds(gone, stayed), 0.0);
   }

@@ -1,5 +1,7 @@
 #include "positioning/fellow_rider.h"
 
+#include "positioning/elementwise.h"
+
 namespace canopy::device {
 namespace {
 
@@ -18,14 +20,21 @@ struct Carrier {
 // The log-likelihood at the best power and the best shift of all carriers alike, since the levels sink with
 // a lost signal and a tuner may be off.
 double fit_at(std::span<const Carrier> carriers, const Vec2& velocity_m_s) {
+  using Angles = Eigen::Array<double, Eigen::Dynamic, 1, 0, kMaxSatellites>;
+  Angles angles(carriers.size());
+  for (Eigen::Index i = 0; const Carrier& carrier : carriers)
+    angles[i++] = 2 * kPi * kHalfBlockS * carrier.hz_per_m_s.dot(velocity_m_s);
+  Angles sines = angles;
+  Angles cosines = angles;
+  take_sines(sines);
+  take_cosines(cosines);
   std::complex<double> sum;
   double information = 1e-12;
-  for (const Carrier& carrier : carriers) {
-    const double angle = 2 * kPi * kHalfBlockS * carrier.hz_per_m_s.dot(velocity_m_s);
-    const std::complex<double> unturn = std::polar(1.0, -angle);
-    const double kept = std::abs(angle) > 1e-3 ? 2 * (1 - unturn.real()) / square(angle) : 1;
-    sum += kept * unturn * carrier.turn;
+  for (Eigen::Index i = 0; const Carrier& carrier : carriers) {
+    const double kept = std::abs(angles[i]) > 1e-3 ? 2 * (1 - cosines[i]) / square(angles[i]) : 1;
+    sum += kept * std::complex(cosines[i], -sines[i]) * carrier.turn;
     information += square(kept) * carrier.information;
+    ++i;
   }
   return std::norm(sum) / information / 2;
 }

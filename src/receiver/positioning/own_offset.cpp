@@ -4,7 +4,9 @@
 
 #include "base/statistics.h"
 #include "base/work.h"
+#include "integrity/dense.h"
 #include "positioning/clock_kernels.h"
+#include "positioning/elementwise.h"
 
 namespace canopy::device {
 namespace {
@@ -16,11 +18,10 @@ constexpr std::array<double, 13> kRingsM{0, 10, 20, 30, 40, 52, 66, 84, 110, 145
 constexpr int kHeadings = 24;
 // Without timestamps the own clock is not the pool's, and a repeater delays the pool's.
 constexpr int kClocks = kProfileClocks;
-using Clocks = Eigen::Array<float, kClocks, 1>;
 // Beyond so many steps, a profile is empty at every clock.
 constexpr int kEmptySteps = OwnPower::kReachSteps + kClocks / 2 + 1;
 constexpr int kPaddedSteps = kEmptySteps + kClocks / 2;
-static_assert(integrity::kSeveralSystems.wrong_satellites <= 2, "shortfall_by_clock() leaves out no more");
+static_assert(integrity::kSeveralSystems.wrong_satellites <= 2, "least_shortfall() leaves out no more");
 
 // The true place's log-likelihood is this far under the highest in four epochs of a thousand.
 constexpr double kImplausible = 5.5;
@@ -65,20 +66,21 @@ struct Cell {
 struct Row {
   const Profile* profile = nullptr;
   Vec3 direction = Vec3::Zero();  // less the rise that all satellites share, which the clock takes up
-  Eigen::Array<float, 2 * kPaddedSteps + 1, 1> sums = decltype(sums)::Zero();
+  const float* sums = nullptr;    // its column of the map
 
-  const float* by_clock(const Vec3& place_m) const {
-    const long steps = std::lrint(direction.dot(place_m) / OwnPower::kStepM);
-    return sums.data() + kPaddedSteps - kClocks / 2 + std::clamp<long>(steps, -kEmptySteps, kEmptySteps);
+  float at(const Cell& cell) const {
+    const long steps = std::lrint(direction.dot(cell.place_m) / OwnPower::kStepM);
+    return sums[kEmptySteps + std::clamp<long>(steps, -kEmptySteps, kEmptySteps) + cell.clock];
   }
-  float at(const Cell& cell) const { return by_clock(cell.place_m)[cell.clock]; }
 };
 using Rows = std::vector<const Row*>;
 
 // The sum over satellites at any place and clock.
 class Map {
  public:
-  explicit Map(std::span<const Profile> profiles) {
+  explicit Map(std::span<const Profile> profiles)
+      : sums_(Eigen::ArrayXXf::Zero(2 * kPaddedSteps, std::ssize(profiles))),
+        steps_per_m_(profiles.size(), 3) {
     double per_hz = 0;
     for (const Profile& each : profiles) {
       per_hz += each.per_hz;
@@ -90,12 +92,17 @@ class Map {
     rows_.reserve(profiles.size());
     for (const Profile& each : profiles) {
       spread += each.per_hz / per_hz * (each.direction - mean_) * (each.direction - mean_).transpose();
-      Row& row = rows_.emplace_back(Row{&each, each.direction - mean_.z() * Vec3::UnitZ()});
-      row.sums.segment(kPaddedSteps - OwnPower::kReachSteps, each.sums.size()) = each.sums;
+      const auto i = std::ssize(rows_);
+      rows_.push_back({&each, each.direction - mean_.z() * Vec3::UnitZ(), &sums_(0, i)});
+      sums_.col(i).segment(kPaddedSteps - OwnPower::kReachSteps, each.sums.size()) = each.sums;
+      steps_per_m_.row(i) = rows_.back().direction / OwnPower::kStepM;
     }
     slope_ = -spread.topRightCorner<2, 1>() / spread(2, 2);
     upward_ << -spread.topLeftCorner<2, 2>().inverse() * spread.topRightCorner<2, 1>(), 1;
   }
+
+  Map(const Map&) = delete;
+  Map& operator=(const Map&) = delete;
 
   Rows rows() const {
     Rows all(rows_.size());
@@ -120,38 +127,26 @@ class Map {
   Vec3 raised(const Vec3& from_m, double up_m) const { return from_m + up_m * upward_; }
 
   Cell best_of(std::span<const Vec3> places_m) const {
-    Cell best;
-    for (const Vec3& place_m : places_m) {
-      const Clocks sums(sum_by_clock(rows_at(place_m)).data());
-      if (sums.maxCoeff() <= best.sum) continue;
-      best.place_m = place_m;
-      best.sum = sums.maxCoeff(&best.clock);
-    }
-    return best;
+    const HighestSum best = highest_sum(sums_, steps_at(places_m));
+    return {places_m[static_cast<std::size_t>(best.place)], best.sum, best.clock};
   }
 
   // The least by which any of these places falls short of a cell, if so many satellites are wrong.
   double shortfall(std::span<const Vec3> places_m, const Cell& cell, int wrong) const {
     std::vector<float> at_cell(rows_.size());
     std::ranges::transform(rows_, at_cell.begin(), [&](const Row& row) { return row.at(cell); });
-    double least = integrity::kUnbounded;
-    for (const Vec3& place_m : places_m) {
-      const Clocks sums(shortfall_by_clock(rows_at(place_m), at_cell, wrong).data());
-      least = std::min<double>(least, sums.minCoeff());
-    }
-    return least;
+    return least_shortfall(sums_, steps_at(places_m), at_cell, wrong);
   }
 
  private:
-  // The view lasts until the next call.
-  std::span<const float* const> rows_at(const Vec3& place_m) const {
-    shifted_.resize(rows_.size());
-    std::ranges::transform(rows_, shifted_.begin(), [&](const Row& row) { return row.by_clock(place_m); });
-    return shifted_;
+  Eigen::MatrixXd steps_at(std::span<const Vec3> places_m) const {
+    return integrity::product(steps_per_m_,
+                              Eigen::Matrix3Xd::Map(places_m.front().data(), 3, std::ssize(places_m)));
   }
 
+  Eigen::ArrayXXf sums_;
+  Eigen::MatrixX3d steps_per_m_;
   std::vector<Row> rows_;
-  mutable std::vector<const float*> shifted_;
   Vec3 mean_ = Vec3::Zero();  // of the directions
   Vec2 slope_ = Vec2::Zero();
   Vec3 upward_ = Vec3::UnitZ();
@@ -363,38 +358,60 @@ std::optional<OwnOffset> OwnPower::offset() const {
                    .clock_m = map.clock_m(best)};
 }
 
-OwnPower::Fit OwnPower::fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const {
-  // All satellites fade or swell by this factor from one epoch to the next, and one alone by the other.
-  constexpr double kFading = 2;
+OwnPower::Fitter::Fitter(const OwnPower& power, const OwnOffset& known)
+    : profiles_(power.profiles_), known_(known) {
+  // One satellite alone swells by up to this factor from one epoch to the next.
   constexpr double kMostOverMean = 6;
   constexpr double kNoiseSigmas = 3;
+  for (Fit* list : {&by_sum_hz_, &most_hz_, &weights_}) list->resize(std::ssize(profiles_));
+  for (Eigen::Index i = 0; const Profile& each : profiles_) {
+    by_sum_hz_[i] = 1 / each.per_hz;
+    most_hz_[i] = kMostOverMean * known.level_hz + kNoiseSigmas * std::sqrt(each.variance) / each.per_hz;
+    weights_[i++] = square(each.per_hz) / (each.variance + each.variance_per_hz * known.level_hz);
+  }
+}
+
+void OwnPower::Fitter::move_at(const Vec2& velocity_m_s) {
+  if (velocity_m_s_ == velocity_m_s) return;
+  velocity_m_s_ = velocity_m_s;
+  const Vec2 turn = kPi * gnss::kBitS / gnss::kWavelengthM * velocity_m_s;
+  Fit turns(weights_.size());
+  for (Eigen::Index i = 0; const Profile& each : profiles_)
+    turns[i++] = std::max(std::abs(each.direction.head<2>().dot(turn)), 1e-9);
+  kept_ = turns;
+  take_sines(kept_);
+  kept_ = (kept_ / turns).square();
+}
+
+OwnPower::Fit OwnPower::Fitter::operator()(const Vec2& place_m, const Vec2& velocity_m_s) {
+  // All satellites fade or swell by this factor from one epoch to the next.
+  constexpr double kFading = 2;
   // Of a faint signal's mean level, once its strongest satellites are left out.
   constexpr double kSoundShare = 0.5;
-  const Vec3 there_m(place_m.x(), place_m.y(), known.place_m.z());
-  Fit seen_hz = Fit::Zero(std::ssize(profiles_));
+  move_at(velocity_m_s);
+  const Vec3 there_m(place_m.x(), place_m.y(), known_.place_m.z());
+  Fit seen_hz = Fit::Zero(weights_.size());
   Fit kept = seen_hz;
-  Fit noise_hz2 = Fit::Ones(seen_hz.size());
   for (Eigen::Index i = 0; i < seen_hz.size(); ++i) {
     const Profile& each = profiles_[static_cast<std::size_t>(i)];
-    const double steps = kReachSteps + (each.direction.dot(there_m) + known.clock_m) / kStepM;
+    const double steps = kReachSteps + (each.direction.dot(there_m) + known_.clock_m) / kStepM;
     if (!(steps >= 0 && steps < 2 * kReachSteps)) continue;
     const auto below = static_cast<int>(steps);
     const double power = each.sums[below] + (steps - below) * (each.sums[below + 1] - each.sums[below]);
-    const double turn = kPi * gnss::kBitS * each.direction.head<2>().dot(velocity_m_s) / gnss::kWavelengthM;
-    kept[i] = std::abs(turn) > 1e-3 ? square(std::sin(turn) / turn) : 1;
-    seen_hz[i] = std::min(power / each.per_hz, kMostOverMean * known.level_hz +
-                                                   kNoiseSigmas * std::sqrt(each.variance) / each.per_hz);
-    noise_hz2[i] = (each.variance + each.variance_per_hz * known.level_hz) / square(each.per_hz);
+    kept[i] = kept_[i];
+    seen_hz[i] = std::min(power * by_sum_hz_[i], most_hz_[i]);
   }
-  const double common_hz = (kept * seen_hz / noise_hz2).sum() / ((kept.square() / noise_hz2).sum() + 1e-12);
+  const double common_hz = (kept * seen_hz * weights_).sum() / ((kept.square() * weights_).sum() + 1e-12);
   const Fit mean_hz =
-      kSoundShare * kept * std::clamp(common_hz, known.level_hz / kFading, known.level_hz * kFading);
+      kSoundShare * kept * std::clamp(common_hz, known_.level_hz / kFading, known_.level_hz * kFading);
   // Each satellite's level scatters by as much as its mean. So one in a fade says little, and any that shows
   // where it should not says much.
-  const Fit scatter = mean_hz.square() / noise_hz2;
-  return (mean_hz * (seen_hz - mean_hz / 2) + scatter * seen_hz.max(0).square() / 2) /
-             (noise_hz2 * (1 + scatter)) -
-         (1 + scatter).log() / 2;
+  const Fit scatter = mean_hz.square() * weights_;
+  Fit spread = 1 + scatter;
+  take_logarithms(spread);
+  return (mean_hz * (seen_hz - mean_hz / 2) + scatter * seen_hz.max(0).square() / 2) * weights_ /
+             (1 + scatter) -
+         spread / 2;
 }
 
 double OwnPower::log_odds(const Fit& fit, const Fit& other) const {

@@ -33,10 +33,9 @@ class OwnPower {
   // Whether a signal of this C/N0 has clearly gone from the places within this distance of the pool's.
   bool lacks(double level_hz, double within_m) const;
 
-  // Of one epoch: each satellite's log-likelihood that the signal of `known` is at this place, and moves so
-  // against the window's reference.
+  // Each satellite's log-likelihood.
   using Fit = Eigen::Array<double, Eigen::Dynamic, 1, 0, kMaxSatellites>;
-  Fit fit(const OwnOffset& known, const Vec2& place_m, const Vec2& velocity_m_s) const;
+  class Fitter;
   // For one fit against another, if the satellites that speak most for the other are wrong.
   double log_odds(const Fit& fit, const Fit& other) const;
 
@@ -63,6 +62,25 @@ class OwnPower {
   double epochs_ = 0;     // each by its share in the sums
   double height_m_ = 0;   // the pool's mean over those
   double height_m2_ = 0;  // and its variance
+};
+
+// Fits the signal of `known` to one epoch's power, at other places and velocities.
+class OwnPower::Fitter {
+ public:
+  Fitter(const OwnPower& power, const OwnOffset& known);
+  // The velocity is against the window's reference. A call at the last one's velocity is quicker.
+  Fit operator()(const Vec2& place_m, const Vec2& velocity_m_s);
+
+ private:
+  void move_at(const Vec2& velocity_m_s);
+
+  std::span<const Profile> profiles_;
+  OwnOffset known_;
+  Fit by_sum_hz_;
+  Fit most_hz_;
+  Fit weights_;  // the inverse variances of the levels that are seen
+  std::optional<Vec2> velocity_m_s_;
+  Fit kept_;  // the shares of their power that the blocks keep at that velocity
 };
 
 }  // namespace canopy::device

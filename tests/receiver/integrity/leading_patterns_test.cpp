@@ -1,6 +1,7 @@
 #include "integrity/leading_patterns.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <Eigen/QR>
 #include <random>
@@ -32,7 +33,7 @@ Eigen::Index check(int size, std::vector<double> first, bool is_diagonal, std::m
   return count;
 }
 
-TEST(LeadingPatterns, AreTheLargestAndTheRestAreLeftOutOnlyIfNoneOfThemCounts) {
+void check_all_sizes() {
   std::mt19937_64 random(1);
   for (const bool is_diagonal : {false, true}) {
     for (int size = 8; size <= 36; ++size) {
@@ -43,6 +44,26 @@ TEST(LeadingPatterns, AreTheLargestAndTheRestAreLeftOutOnlyIfNoneOfThemCounts) {
       check(size, {0.9, 0.4, 0.3, 0.3}, is_diagonal, random);
     }
     check(4, {0.9}, is_diagonal, random);
+  }
+}
+
+TEST(LeadingPatterns, AreTheLargestAndTheRestAreLeftOutOnlyIfNoneOfThemCounts) {
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    SCOPED_TRACE(hwy::TargetName(target));
+    check_all_sizes();
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+// A few devices leave most values at zero, where the minors underflow.
+TEST(LeadingPatterns, AreFoundBesideManyEqualValues) {
+  std::mt19937_64 random(2);
+  for (const int size : {8, 29, 48, 49}) {
+    for (std::vector<double> values : {std::vector{0.9}, {0.9, 0.4}, {0.9, 0.4, 0.2}, {0.9, 0.4, 0.2, 0.1}}) {
+      values.resize(size);
+      for (const bool is_diagonal : {false, true}) check(size, values, is_diagonal, random);
+    }
   }
 }
 

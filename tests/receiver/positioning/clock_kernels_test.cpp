@@ -12,27 +12,42 @@ namespace {
 TEST(ClockKernels, GiveThePlainSumsDigitsOnEveryInstructionSet) {
   std::mt19937_64 random(1);
   std::normal_distribution<float> normal;
-  std::vector<float> powers(200);
-  std::vector<float> wanted(27);
-  for (auto* values : {&powers, &wanted}) std::ranges::generate(*values, [&] { return normal(random); });
-  std::vector<const float*> rows(wanted.size());
-  std::ranges::generate(rows, [&] { return &powers[random() % (powers.size() - kProfileClocks)]; });
+  constexpr int kMostSteps = 20;
+  const auto draw = [&] { return normal(random); };
+  const Eigen::ArrayXXf powers = Eigen::ArrayXXf::NullaryExpr(2 * kMostSteps + kProfileClocks, 27, draw);
+  const Eigen::MatrixXd steps = 15 * Eigen::MatrixXf::NullaryExpr(powers.cols(), 5, draw).cast<double>();
+  std::vector<float> wanted(powers.cols());
+  std::ranges::generate(wanted, draw);
 
-  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    hwy::SetSupportedTargetsForTest(target);
+  HighestSum highest;
+  std::array<float, 3> least{INFINITY, INFINITY, INFINITY};
+  for (Eigen::Index place = 0; place < steps.cols(); ++place) {
     for (int clock = 0; clock < kProfileClocks; ++clock) {
       float sum = 0;
       float shortfall = 0;
       std::vector<float> lacking{0, 0};
-      for (std::size_t i = 0; i < rows.size(); ++i) {
-        sum += rows[i][clock];
-        shortfall += lacking.emplace_back(wanted[i] - rows[i][clock]);
+      for (Eigen::Index i = 0; i < powers.cols(); ++i) {
+        const long step = std::clamp<long>(std::lrint(steps(i, place)), -kMostSteps, kMostSteps);
+        const float power = powers(kMostSteps + step + clock, i);
+        sum += power;
+        shortfall += lacking.emplace_back(wanted[i] - power);
       }
-      EXPECT_EQ(sum_by_clock(rows)[clock], sum) << hwy::TargetName(target);
+      if (sum > highest.sum) highest = {place, clock, sum};
       std::ranges::sort(lacking, std::greater{});
       for (int left_out = 0; left_out <= 2; shortfall -= lacking[left_out++])
-        EXPECT_EQ(shortfall_by_clock(rows, wanted, left_out)[clock], shortfall) << hwy::TargetName(target);
+        least[left_out] = std::min(least[left_out], shortfall);
     }
+  }
+
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    SCOPED_TRACE(hwy::TargetName(target));
+    const HighestSum found = highest_sum(powers, steps);
+    EXPECT_EQ(std::tie(found.place, found.clock, found.sum),
+              std::tie(highest.place, highest.clock, highest.sum));
+    for (int left_out = 0; left_out <= 2; ++left_out)
+      EXPECT_EQ(least_shortfall(powers, steps, wanted, left_out), least[left_out]);
+    EXPECT_EQ(highest_sum(powers, NAN * steps).sum, highest_sum(powers, -1e9 * steps.cwiseAbs()).sum);
   }
   hwy::SetSupportedTargetsForTest(0);
 }

@@ -123,8 +123,9 @@ TEST_F(OwnPowerTest, TwoWrongSatellitesExcludeNoRide) {
   const std::vector<int> wrong = most_along(Vec3::UnitX());
   for (int epoch = 0; epoch < 20; ++epoch) {
     const OwnPower own = power_of(Vec3::Zero(), 0, wrong, 30);
-    const OwnPower::Fit riding = own.fit(known, {50, 0}, {100, 0});
-    EXPECT_GT(own.log_odds(riding, own.fit(known, Vec2::Zero(), Vec2::Zero())), -5.5) << epoch;
+    OwnPower::Fitter fit(own, known);
+    const OwnPower::Fit riding = fit({50, 0}, {100, 0});
+    EXPECT_GT(own.log_odds(riding, fit(Vec2::Zero(), Vec2::Zero())), -5.5) << epoch;
   }
 }
 
