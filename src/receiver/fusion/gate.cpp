@@ -27,22 +27,27 @@ struct Score {
 // For each device, the chi-square of the test that its signal is elsewhere in east, north or clock. It needs
 // no knowledge of the power. A pilot that is far off has no slope left and only adds noise, so the wide peaks
 // are also tested by themselves.
-std::vector<double> misfits(Contributions contributions, const Sky& sky, const Joint& joint) {
+std::vector<double> misfits(Contributions contributions, const Sky& sky, const Gated& gated) {
+  const Joint& joint = gated.joint;
   std::vector<Score> wide(contributions.size());
   std::vector<Score> pilots(contributions.size());
   // Wrong devices raise the measured scatter, and must not hide in it.
   const double scatter_m2 = std::min(joint.scatter_m2.expected, square(venue_limits(sky).echo_scatter_m) / 2);
+  const double gps_sharpness = gps_shape().sharpness();
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!joint.images[s].readable) continue;
     const PeakProbe prober(joint.images[s]);
     const Vec3 gradient(sky[s].direction.x(), sky[s].direction.y(), 1);
     const Mat3 outer = gradient * gradient.transpose();
-    for (std::size_t i = 0; i < contributions.size(); ++i) {
+    // The kept are in the order of all.
+    for (std::size_t i = 0, next_kept = 0; i < contributions.size(); ++i) {
+      const bool is_kept = next_kept < gated.kept.size() && gated.kept[next_kept] == contributions[i];
+      next_kept += is_kept ? 1 : 0;
       const ShiftedSlice& slice = contributions[i]->slices[s];
       if (!slice.usable) continue;
-      const Probe probe = prober(*contributions[i], s);
+      const Probe probe = is_kept ? joint.probe(next_kept - 1, s) : prober(*contributions[i], s);
       const double variance = probe.noise_variance + probe.scatter_gain * scatter_m2;
-      const double weight = slice.level * slice.shape->sharpness() / gps_shape().sharpness() / variance;
+      const double weight = slice.level * slice.shape->sharpness() / (gps_sharpness * variance);
       Score& score = (slice.shape->has_side_peaks() ? pilots : wide)[i];
       score.sum += weight * probe.slope * gradient;
       score.covariance += square(weight) * variance * outer;
@@ -79,7 +84,7 @@ Gated gate(Contributions contributions, const Sky& sky) {
   for (int pass = 0; pass < kMostPasses; ++pass) {
     // Wrong devices pull the sum towards them and make sound ones look wrong, so the worst go first and
     // every device is tried again on each pass.
-    const std::vector<double> misfit = misfits(contributions, sky, gated.joint);
+    const std::vector<double> misfit = misfits(contributions, sky, gated);
     double worst_kept = 0;
     for (std::size_t i = 0; i < contributions.size(); ++i) {
       if (std::ranges::find(gated.kept, contributions[i]) != gated.kept.end())

@@ -75,11 +75,12 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
     noise += added;
     beside += added * (slice.gain - 1) * slice.level;
     skew += added * (slice.gain - 1) * weight * sigma2;
-    image.rounding_variance += square(weight * slice.step) / 12;
+    image.rounding_variance += square(weight * slice.step);
     turn_noise += square(weight) * slice.turn_variance;
     squared_shares += square(weight * slice.level);
   }
   if (noise == 0) return image;
+  image.rounding_variance /= 12;
   image.noise_sigma = std::sqrt(noise);
   image.gain = 1 + beside / (noise * image.expected_power);
   image.advance_m = image.shape->find_peak_m(image.taps, image.shape->search_reach_m());
@@ -126,7 +127,8 @@ void drop_faint(std::vector<JointImage>& images, Contributions contributions) {
 // A slice pulls the peak by the power that it holds, so one that has lost its signal has no share in the fix,
 // whatever its level. The level counts only as far as noise hides that power.
 double likely_power(const Probe& probe, const ShiftedSlice& slice) {
-  const double trust = 1 / (1 + (1 + 2 * slice.level) / (slice.looks * square(slice.level)));
+  const double certainty = slice.looks * square(slice.level);
+  const double trust = certainty / (certainty + (1 + 2 * slice.level));
   return std::max(0.0, slice.level + trust * (probe.power - slice.level));
 }
 
@@ -159,13 +161,14 @@ double log_odds_over_noise(std::span<const double> deflections) {
 }
 
 double information(const Shape& shape, double level, double looks, double scatter_m2, double gain) {
-  return 1 / ((1 + gain * level) / (2 * looks * square(level) * shape.sharpness()) + scatter_m2);
+  const double bend = 2 * looks * square(level) * shape.sharpness();
+  return bend / (1 + gain * level + bend * scatter_m2);
 }
 
 PeakProbe::PeakProbe(const JointImage& image)
     : value_(image.shape->value_weights(image.advance_m)),
       slope_(image.shape->slope_weights(image.advance_m)),
-      rounding_gain_(image.shape->slice_slope_weights(image.advance_m).squaredNorm()) {}
+      rounding_gain_(image.shape->slice_slope_weights(image.advance_m).squaredNorm() / 12.0) {}
 
 Probe PeakProbe::operator()(const Contribution& contribution, std::size_t satellite) const {
   const ShiftedSlice& slice = contribution.slices[satellite];
@@ -174,7 +177,7 @@ Probe PeakProbe::operator()(const Contribution& contribution, std::size_t satell
   probe.slope = slope_.dot(slice.taps);
   probe.noise_variance =
       2 * slice.shape->sharpness() * std::max(1 + slice.gain * probe.power, 0.5) / slice.looks +
-      square(slice.step) / 12 * rounding_gain_;
+      square(slice.step) * rounding_gain_;
   // Where echoes cancel the direct path, the power falls but their pull on the peak does not.
   const double power = std::max<double>(probe.power, 0);
   const double unfaded = std::max(power, std::min(contribution.peak_power, 4 * power));
@@ -199,6 +202,7 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
   Joint joint;
   joint.weights.resize(contributions.size());
   joint.shares.resize(contributions.size());
+  joint.probes.resize(satellites * contributions.size());
   std::vector<SlopeVariance> slopes(satellites);
   std::vector<ScatterMeter> meters(satellites);
   double total_share = 0;
@@ -209,17 +213,21 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
     const JointImage& image = joint.images[s];
     if (!image.readable) continue;
     const PeakProbe prober(image);
+    const double by_power = 1 / image.power;
     for (std::size_t i = 0; i < contributions.size(); ++i) {
+      const Contribution& contribution = *contributions[i];
+      if (!contribution.slices[s].usable) continue;
+      const Probe& probe = joint.probes[s * contributions.size() + i] = prober(contribution, s);
       const double weight = joint.weights[i][s];
       if (weight == 0) continue;
-      const Contribution& contribution = *contributions[i];
       const double level = contribution.slices[s].level;
-      const Probe probe = prober(contribution, s);
       slopes[s].noise += square(weight) * probe.noise_variance;
       slopes[s].scatter_gain += square(weight) * probe.scatter_gain;
       slopes[s].alignment += square(weight * contribution.alignment.sigma_m) * probe.scatter_gain;
+      // The division gives a lone slice a leverage of exactly 1, by which the meter knows that it compared
+      // nothing.
       meters[s].add(probe, contribution.slices[s], weight * level / image.expected_power);
-      const double share = weight * likely_power(probe, contribution.slices[s]) / image.power;
+      const double share = weight * likely_power(probe, contribution.slices[s]) * by_power;
       joint.shares[i] += share;
       total_share += share;
     }

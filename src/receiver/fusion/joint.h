@@ -41,12 +41,26 @@ struct JointImage {
   double peak_sigma() const { return noise_sigma * std::sqrt(1 + 2 * (gain - 1) * std::max(power, 0.0)); }
 };
 
+// What one slice says at one place on the code axis.
+struct Probe {
+  double power = 0;
+  double slope = 0;           // for each metre
+  double noise_variance = 0;  // of the slope, if the true peak is at that place
+  double scatter_gain = 0;    // what each square metre of scatter adds to that variance
+};
+
 struct Joint {
   std::vector<JointImage> images;  // in the order of the sky
   std::vector<std::array<float, kMaxSatellites>>
       weights;                 // for each contribution; each satellite's add up to 1
   std::vector<double> shares;  // of each contribution in the position
   Variance scatter_m2;         // how far one device's peak strays from the others', beyond noise
+  std::vector<Probe> probes;
+
+  // Of a contribution's usable slice, at the peak of a readable image.
+  const Probe& probe(std::size_t contribution, std::size_t satellite) const {
+    return probes[satellite * shares.size() + contribution];
+  }
 };
 
 Joint join(Contributions contributions, std::size_t satellites,
@@ -63,14 +77,6 @@ double sigmas_over_noise(std::span<const double> deflections);
 // Minus the log of the chance that noise does as well, which holds for a few peaks too.
 double log_odds_over_noise(std::span<const double> deflections);
 
-// What one slice says at one place on the code axis.
-struct Probe {
-  double power = 0;
-  double slope = 0;           // for each metre
-  double noise_variance = 0;  // of the slope, if the true peak is at that place
-  double scatter_gain = 0;    // what each square metre of scatter adds to that variance
-};
-
 // Probes every device's slice of one satellite at its image's peak.
 class PeakProbe {
  public:
@@ -80,7 +86,7 @@ class PeakProbe {
  private:
   Taps value_;
   Taps slope_;
-  float rounding_gain_;
+  double rounding_gain_;
 };
 
 // The inverse variance of the code delay that a slice of this level gives, with `scatter_m2` besides noise.

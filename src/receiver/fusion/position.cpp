@@ -33,6 +33,8 @@ constexpr double kStraySigmas = 2;
 RangeRows make_rows(const Sky& sky, std::span<const JointImage> images) {
   const integrity::VenueLimits& limits = venue_limits(sky);
   RangeRows rows;
+  rows.ranges.reserve(sky.size());
+  rows.satellites.reserve(sky.size());
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!images[s].readable) continue;
     rows.ranges.push_back(range_of(sky[s], images[s], limits));
@@ -163,7 +165,7 @@ MotionFit fit_motion(const Sky& sky, std::span<const JointImage> images, std::sp
       const Motion gradient = doppler_gradient(sky[s], images[s]);
       const double residual = pass == 0 ? 0 : images[s].doppler_hz - gradient.dot(fit.state);
       const double weight = 1 / (images[s].doppler_hz2 + square(residual) / 6);
-      fit.normal += weight * gradient * gradient.transpose();
+      fit.normal.noalias() += weight * gradient * gradient.transpose();
       fit.right += weight * images[s].doppler_hz * gradient;
     }
     fit.state = fit.normal.llt().solve(fit.right);

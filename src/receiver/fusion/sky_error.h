@@ -27,7 +27,7 @@ struct SkyRange {
 
 // One for each of an epoch's grids. A grid has none if too few of its slices hold power to place it without
 // the satellites that can be reflections.
-std::vector<std::optional<relative_nav::SkyError>> sky_errors(std::span<const std::vector<SkyRange>> grids,
-                                                              const integrity::VenueLimits& limits);
+std::vector<std::optional<relative_nav::SkyError>> sky_errors(
+    std::span<const std::span<const SkyRange>> grids, const integrity::VenueLimits& limits);
 
 }  // namespace canopy::device

@@ -42,6 +42,7 @@ struct Reading {
   double level;
   double weight;
   double record_offset_m;
+  double noise_sigma;
   double residual_m = 0;
 
   // Where in the slice the peak lies, if the grid's sender is this far from its reference.
@@ -59,7 +60,7 @@ struct PowerShare {
 
 struct Fit {
   const NamedGrid* named;
-  std::vector<Reading> readings;
+  std::span<Reading> readings;
   Vec3 state = Vec3::Zero();  // east, north and clock, from the grid's reference
   Mat3 covariance = Mat3::Identity();
   PowerShare at_reference{};
@@ -76,9 +77,9 @@ double power_at(const Reading& reading, const Vec3& state) {
   return advance_m == 0 ? taps[hal::kPromptTap] : reading.shape->slice_value_weights(advance_m).dot(taps);
 }
 
-Fit read(const NamedGrid& named, const Sky& sky) {
-  Fit fit{&named, {}};
-  fit.readings.reserve(named.grid.slices.size());
+// Appends to `readings`, which must have room, since earlier fits point into it.
+Fit read(const NamedGrid& named, const Sky& sky, std::vector<Reading>& readings) {
+  const std::size_t first = readings.size();
   // Both are in the order of their ids.
   for (auto satellite = sky.begin(); const Slice& slice : named.grid.slices) {
     while (satellite != sky.end() && satellite->id < slice.id) ++satellite;
@@ -88,22 +89,47 @@ Fit read(const NamedGrid& named, const Sky& sky) {
     const Shape& shape = shape_of(slice.id.system, named.grid.band);
     const double record_offset_m = named.grid.record_offset_m(slice);
     if (std::abs(record_offset_m) > shape.readable_reach_m()) continue;
-    fit.readings.push_back({&slice,
-                            &shape,
-                            static_cast<std::size_t>(satellite - sky.begin()),
-                            {satellite->direction.x(), satellite->direction.y(), 1},
-                            level,
-                            information(shape, level, slice.looks, kTypicalScatterM2, slice.gain),
-                            record_offset_m});
+    readings.push_back({&slice,
+                        &shape,
+                        static_cast<std::size_t>(satellite - sky.begin()),
+                        {satellite->direction.x(), satellite->direction.y(), 1},
+                        level,
+                        information(shape, level, slice.looks, kTypicalScatterM2, slice.gain),
+                        record_offset_m,
+                        slice.noise_sigma()});
   }
-  return fit;
+  return {&named, std::span(readings).subspan(first)};
 }
 
+// The normal equations of east, north and clock.
+class Normals {
+ public:
+  void add(const Reading& reading, double weight) {
+    const Vec2 way = reading.gradient.head<2>();
+    const Vec2 weighted = weight * way;
+    squares_ += weighted.cwiseProduct(way);
+    cross_ += weighted.x() * way.y();
+    by_clock_ += weighted;
+    weights_ += weight;
+  }
+  Mat3 covariance() const {
+    Mat3 normal;
+    normal << squares_.x(), cross_, by_clock_.x(), cross_, squares_.y(), by_clock_.y(), by_clock_.transpose(),
+        weights_;
+    return (normal + 1e-9 * Mat3::Identity()).inverse();
+  }
+
+ private:
+  Vec2 squares_ = Vec2::Zero();
+  Vec2 by_clock_ = Vec2::Zero();
+  double cross_ = 0;
+  double weights_ = 0;
+};
+
 Mat3 covariance_of(std::span<const Reading> readings) {
-  Mat3 normal = 1e-9 * Mat3::Identity();
-  for (const Reading& reading : readings)
-    normal.noalias() += reading.weight * reading.gradient * reading.gradient.transpose();
-  return normal.inverse();
+  Normals normals;
+  for (const Reading& reading : readings) normals.add(reading, reading.weight);
+  return normals.covariance();
 }
 
 // A slice that has lost its power has no slope, which would pass for a peak in its middle. So each counts as
@@ -119,26 +145,27 @@ PowerShare power_share(std::span<const Reading> readings, const Vec3& state) {
   double variance = 0;
   for (const Reading& reading : readings) {
     const double weight = reading.weight * square(response.dot(reading.gradient));
-    sum += weight * power_at(reading, state) / reading.level;
+    const double by_level = weight / reading.level;
+    sum += by_level * power_at(reading, state);
     weights += weight;
-    variance += square(weight) * ((1 + 2 * (reading.slice->gain - 1) * reading.level) /
-                                      (reading.slice->looks * square(reading.level)) +
-                                  square(kFading));
+    variance +=
+        square(by_level) * (1 + 2 * (reading.slice->gain - 1) * reading.level) / reading.slice->looks +
+        square(weight * kFading);
   }
   return weights > 0 ? PowerShare{sum / weights, std::sqrt(variance) / weights} : PowerShare{};
 }
 
 // Moves the state by the residuals, which are left as they are after the move. Returns the move's length.
 double solve(Fit& fit, std::span<Reading> readings, bool robust) {
-  Mat3 normal = 1e-9 * Mat3::Identity();
+  Normals normals;
   Vec3 right = Vec3::Zero();
   for (const Reading& reading : readings) {
-    const double sigmas2 = robust ? reading.weight * square(reading.residual_m / kOutlierSigmas) : 0;
-    const double weight = reading.weight / (1 + square(sigmas2));
-    normal.noalias() += weight * reading.gradient * reading.gradient.transpose();
+    const double sigmas2 = reading.weight * square(reading.residual_m) * (1 / square(kOutlierSigmas));
+    const double weight = robust ? reading.weight / (1 + square(sigmas2)) : reading.weight;
+    normals.add(reading, weight);
     right += weight * reading.residual_m * reading.gradient;
   }
-  fit.covariance = normal.inverse();
+  fit.covariance = normals.covariance();
   const Vec3 step = fit.covariance * right;
   fit.state += step;
   for (Reading& reading : readings) reading.residual_m -= reading.gradient.dot(step);
@@ -171,12 +198,13 @@ bool locate(Fit& fit, double scale) {
   };
   if (!fit.at_reference.is_there()) {
     climb(fit, wide, scale);
-    if (!has_power(fit.readings)) fit.readings.resize(wide.size());
+    if (!has_power(fit.readings)) fit.readings = wide;
     if (!has_power(fit.readings)) return false;
   }
-  std::erase_if(fit.readings, [](const Reading& reading) {
-    return reading.slice->taps.maxCoeff() + reading.slice->noise_sigma() < kLeastPowerShare * reading.level;
+  const auto lost = std::ranges::remove_if(fit.readings, [](const Reading& reading) {
+    return reading.slice->taps.maxCoeff() + reading.noise_sigma < kLeastPowerShare * reading.level;
   });
+  fit.readings = {fit.readings.begin(), lost.begin()};
   climb(fit, fit.readings, scale);
   return fit.sigma_m() < kMostStepM && fit.state.norm() < kMostStepM + kElsewhereSigmas * fit.sigma_m();
 }
@@ -188,14 +216,16 @@ void remove_shared_errors(std::span<Fit> fits, std::size_t satellites) {
   std::vector<double> weights(satellites, 1 / kTypicalScatterM2);
   for (const Fit& fit : fits) {
     for (const Reading& reading : fit.readings) {
-      const double most_m = 2 * kOutlierSigmas / std::sqrt(reading.weight);
-      sums_m[reading.satellite] += reading.weight * std::clamp(reading.residual_m, -most_m, most_m);
+      const bool is_far = reading.weight * square(reading.residual_m) > square(2 * kOutlierSigmas);
+      sums_m[reading.satellite] +=
+          is_far ? std::copysign(2 * kOutlierSigmas * std::sqrt(reading.weight), reading.residual_m)
+                 : reading.weight * reading.residual_m;
       weights[reading.satellite] += reading.weight;
     }
   }
+  for (std::size_t s = 0; s < satellites; ++s) sums_m[s] /= weights[s];
   for (Fit& fit : fits) {
-    for (Reading& reading : fit.readings)
-      reading.residual_m -= sums_m[reading.satellite] / weights[reading.satellite];
+    for (Reading& reading : fit.readings) reading.residual_m -= sums_m[reading.satellite];
     solve(fit, fit.readings, true);
   }
 }
@@ -237,16 +267,23 @@ bool shows_most_of_sky(const Fit& fit, const Sky& sky) {
   return static_cast<double>(shown) >= kLeastShownShare * static_cast<double>(sought);
 }
 
-std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
+std::vector<std::optional<relative_nav::SkyError>> errors_of(std::span<const Fit> fits, const Sky& sky) {
   std::vector<SkyRange> ranges;
-  ranges.reserve(fit.readings.size());
-  for (const Reading& reading : fit.readings) {
-    const double sigmas = 1 / reading.slice->noise_sigma();
-    ranges.push_back({reading.slice->id, sky[reading.satellite].direction, reading.residual_m,
-                      1 / reading.weight - kTypicalScatterM2, sigmas * reading.level,
-                      sigmas * power_at(reading, fit.state)});
+  std::vector<std::span<const SkyRange>> grids;
+  std::size_t count = 0;
+  for (const Fit& fit : fits) count += fit.readings.size();
+  ranges.reserve(count);
+  grids.reserve(fits.size());
+  for (const Fit& fit : fits) {
+    for (const Reading& reading : fit.readings) {
+      const double sigmas = 1 / reading.noise_sigma;
+      ranges.push_back({reading.slice->id, sky[reading.satellite].direction, reading.residual_m,
+                        1 / reading.weight - kTypicalScatterM2, sigmas * reading.level,
+                        sigmas * power_at(reading, fit.state)});
+    }
+    grids.emplace_back(std::span(ranges).last(fit.readings.size()));
   }
-  return ranges;
+  return sky_errors(grids, venue_limits(sky));
 }
 
 }  // namespace
@@ -254,13 +291,17 @@ std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
 std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
                                                      const Reference& origin, const Sky& sky,
                                                      SkyErrors wanted) {
+  std::size_t slices = 0;
+  for (const NamedGrid* named : grids) slices += named->grid.slices.size();
+  std::vector<Reading> readings;
+  readings.reserve(slices);
   std::vector<Fit> fits;
   fits.reserve(grids.size());
   double scale = 0;
   double weights = 1e-6;
   for (const NamedGrid* named : grids) {
     if (named->grid.lock_state == LockState::kFollowing) continue;
-    Fit& fit = fits.emplace_back(read(*named, sky));
+    Fit& fit = fits.emplace_back(read(*named, sky, readings));
     const PowerShare share = fit.at_reference = power_share(fit.readings, Vec3::Zero());
     if (share.sigma < kLeastPowerShare / 2 && !share.is_there()) continue;
     const double weight = 1 / square(share.sigma);
@@ -272,18 +313,13 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   std::vector<Fit> located;
   located.reserve(fits.size());
   for (Fit& fit : fits) {
-    if (locate(fit, scale)) located.push_back(std::move(fit));
+    if (locate(fit, scale)) located.push_back(fit);
   }
   remove_shared_errors(located, sky.size());
   const double factor = std::sqrt(variance_factor(located));
 
   std::vector<std::optional<relative_nav::SkyError>> errors;
-  if (wanted == SkyErrors::kStated) {
-    std::vector<std::vector<SkyRange>> ranges;
-    ranges.reserve(located.size());
-    for (const Fit& fit : located) ranges.push_back(ranges_of(fit, sky));
-    errors = sky_errors(ranges, venue_limits(sky));
-  }
+  if (wanted == SkyErrors::kStated) errors = errors_of(located, sky);
 
   std::vector<relative_nav::SkyPosition> positions;
   positions.reserve(located.size());

@@ -25,7 +25,12 @@ HWY_INLINE void multiply_tiles(Tag d, const Product<Number> p) {
       const Index upper = std::min(row, p.rows - lanes);
       const Index lower = std::min(row + lanes, p.rows - lanes);
       hn::Vec<Tag> sums[kColumns][2];
-      for (auto& pair : sums) pair[0] = pair[1] = hn::Zero(d);
+      for (int k = 0; k < kColumns; ++k) {
+        sums[k][0] =
+            p.base != nullptr ? hn::LoadU(d, p.base + (column + k) * p.out_stride + upper) : hn::Zero(d);
+        sums[k][1] =
+            p.base != nullptr ? hn::LoadU(d, p.base + (column + k) * p.out_stride + lower) : hn::Zero(d);
+      }
       const Number* left = p.left;
       const Number* right = p.right + column * p.right_stride;
       for (Index term = 0; term < p.terms; ++term, left += p.left_stride, right += p.term_stride) {

@@ -11,6 +11,7 @@ namespace dense {
 template <typename Number>
 struct Product {
   Number* out;
+  const Number* base;  // if not null, it is added. It is laid out as `out`
   const Number* left;
   const Number* right;
   Eigen::Index rows, columns, terms;
@@ -31,12 +32,20 @@ void factor_columns(double* columns, int rows, int size);
 // Sets `out`, which has its size already and shares no memory with the factors. It and `left` are stored by
 // columns, and `right` in any order.
 template <typename Out, typename Left, typename Right>
-void multiply(Out&& out, const Left& left, const Right& right) {
+void multiply(Out&& out, const Left& left, const Right& right, const typename Left::Scalar* base = nullptr) {
   eigen_assert(out.rows() == left.rows() && out.cols() == right.cols() && left.cols() == right.rows());
   eigen_assert(out.rows() <= 1 || (out.rowStride() == 1 && left.rowStride() == 1));
   dense::multiply(dense::Product<typename Left::Scalar>{
-      out.data(), left.data(), right.data(), out.rows(), out.cols(), left.cols(), out.colStride(),
+      out.data(), base, left.data(), right.data(), out.rows(), out.cols(), left.cols(), out.colStride(),
       left.colStride(), right.colStride(), right.rowStride()});
+}
+
+template <typename Matrix, typename Left, typename Right>
+Matrix plus_product(const Matrix& base, const Left& left, const Right& right) {
+  Matrix out;
+  out.resizeLike(base);
+  multiply(out, left, right, base.data());
+  return out;
 }
 
 template <typename Left, typename Right>

@@ -186,11 +186,8 @@ struct CalmFit {
   // The fit that estimates a storm of this size, and weighs the ranges against it as if they had this share
   // of their variances.
   Downdates with_storm(double share, StormSize size) const {
-    Downdates stormy = fit;
-    stormy.replace_ionosphere(storm_errors_m *
-                              (Vec3(size.level, size.slopes, size.slopes) / std::sqrt(share)).asDiagonal());
-    stormy.free_ionosphere();
-    return stormy;
+    const Vec3 sizes = Vec3(size.level, size.slopes, size.slopes) / std::sqrt(share);
+    return fit.with_free_ionosphere(storm_errors_m * sizes.asDiagonal());
   }
 };
 

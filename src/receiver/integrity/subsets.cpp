@@ -52,21 +52,19 @@ NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> witho
   // A pattern of the clocks that the ranges must fit takes a residual from them.
   const auto fitted = static_cast<int>(
       (covariance.diagonal().tail<kClockPatterns>().array() < kSystemOffsetM2.overbound / 4).count());
-  return {covariance,
-          states,
-          {states.col(0).head<3>(), covariance.topLeftCorner<2, 2>(), covariance(kUp, kUp),
-           states.topRightCorner<3, 3>(), std::max(products(0, 0), 0.0), total.count - kTime - fitted},
-          products};
+  const Subset subset{states.col(0).head<3>(),       covariance.topLeftCorner<2, 2>(),
+                      covariance(kUp, kUp),          states.topRightCorner<3, 3>(),
+                      std::max(products(0, 0), 0.0), total.count - kTime - fitted};
+  return {{subset, products}, covariance, states};
 }
 
-Mat3 NormalEquations::Solved::ionosphere_covariance() const {
+Mat3 NormalEquations::Misfits::ionosphere_covariance() const {
   return inverse(Mat3(products.bottomRightCorner<3, 3>() + Mat3::Identity()));
 }
 
 // The part of the errors that the estimate leaves is stated as a shift, which small residuals cannot
 // scale down. The covariance grows by what the ranges' own errors do to the estimate.
-Subset NormalEquations::Solved::with_free_ionosphere() const {
-  const Mat3 left = ionosphere_covariance();
+Subset NormalEquations::Misfits::with_free_ionosphere(const Mat3& left) const {
   const Vec3 evidence = products.bottomLeftCorner<3, 1>();
   const Mat3 shifts_m = subset.ionosphere_m * left;
   const Mat3 more_m2 = shifts_m * (subset.ionosphere_m - shifts_m).transpose();
@@ -78,25 +76,25 @@ Subset NormalEquations::Solved::with_free_ionosphere() const {
           subset.freedom - 3};
 }
 
-Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations)
-    : solved_(equations.solve()) {
+Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) {
+  const NormalEquations::Solved solved = equations.solve();
   const auto count = std::ssize(ranges) + 1;
-  all_ = solved_.subset;
+  all_ = solved.subset;
   weights_ = equations.variances_m2_.head(count - 1).cwiseInverse();
   const auto rows = equations.rows_.leftCols<kStates>();
-  const auto less_gains = product(rows, StateMatrix(-solved_.covariance));
+  const auto less_gains = product(rows, StateMatrix(-solved.covariance));
   misfit_covariance_ = product(less_gains, rows.topRows(count).transpose());
   misfit_covariance_.diagonal() += equations.variances_m2_;
   terms_.resize(rows.rows(), Eigen::NoChange);
   terms_.leftCols<3>() = -less_gains.leftCols<3>();
-  multiply(terms_.middleCols<4>(3), rows, solved_.states);
+  multiply(terms_.middleCols<4>(3), rows, solved.states);
   terms_.middleCols<4>(3) = equations.rows_.rightCols<4>() - terms_.middleCols<4>(3);
   terms_.col(kTerms).setZero();
   terms_.col(kTerms).head(count) = misfit_covariance_.diagonal();
 }
 
 Downdates::Downdates(const Downdates& whole, Eigen::Index out, Eigen::Index count)
-    : all_(whole.without(out)), solved_(whole.solved_) {
+    : all_(whole.without(out)) {
   make_room(count + 1);
   const auto shared = whole.misfit_covariance_.col(out);
   for (Eigen::Index i = 0; i < count; ++i) {
@@ -115,25 +113,26 @@ void Downdates::make_room(Eigen::Index count) {
 
 // The residuals of any errors are their weighted values times the residuals' covariance, so the fit need not
 // be solved again.
-void Downdates::replace_ionosphere(const Eigen::MatrixX3d& errors_m) {
-  const Eigen::MatrixX3d weighted = weights_.asDiagonal() * errors_m;
-  multiply(terms_.middleCols<3>(4), misfit_covariance_.leftCols(time()), weighted);
-  const Eigen::Matrix<double, kTerms, 3> sums =
-      terms_.topLeftCorner(time(), kTerms).transpose().lazyProduct(weighted);
-  all_.ionosphere_m = solved_.subset.ionosphere_m = sums.topRows<3>();
-  solved_.products.rightCols<3>() = sums.bottomRows<4>();
-  solved_.products.bottomLeftCorner<3, 1>() = sums.row(3);
-}
+Downdates::Downdates(const Downdates& calm, const Eigen::MatrixX3d& errors_m) : terms_(calm.terms_) {
+  const Eigen::Index ranges = calm.time();
+  const Eigen::Matrix<double, 3, Eigen::Dynamic> weighted =
+      (calm.weights_.asDiagonal() * errors_m).transpose();
+  auto residuals_m = terms_.middleCols<3>(4);
+  multiply(residuals_m, calm.misfit_covariance_.leftCols(ranges), weighted.transpose());
+  // What the errors do to the position, and their products with the four residuals.
+  const Eigen::Matrix<double, 3, kTerms + 1> by_errors = product(weighted, terms_.topRows(ranges));
+  NormalEquations::Misfits misfits{calm.all_, {}};
+  misfits.subset.ionosphere_m = by_errors.leftCols<3>().transpose();
+  misfits.products.bottomRows<3>() = by_errors.middleCols<4>(3);
+  misfits.products.row(0) << calm.all_.chi2, by_errors.col(3).transpose();
 
-void Downdates::free_ionosphere() {
-  const auto errors_m = terms_.middleCols<3>(4);
-  const Eigen::MatrixX3d left_m = product(errors_m, solved_.ionosphere_covariance());
-  misfit_covariance_ -= product(left_m, errors_m.topRows(time() + 1).transpose());
-  terms_.col(kTerms).head(time() + 1) = misfit_covariance_.diagonal();
-  Eigen::Matrix<double, 3, kTerms> by_errors;
-  by_errors << all_.ionosphere_m.transpose(), solved_.products.bottomRows<3>();
-  terms_.leftCols<kTerms>() -= product(left_m, by_errors);
-  all_ = solved_.with_free_ionosphere();
+  const Mat3 left = misfits.ionosphere_covariance();
+  const Eigen::MatrixX3d less_m = product(residuals_m, Mat3(-left));
+  misfit_covariance_ =
+      plus_product(calm.misfit_covariance_, less_m, residuals_m.topRows(ranges + 1).transpose());
+  terms_ = plus_product(terms_, less_m, by_errors);
+  terms_.col(kTerms).head(ranges + 1) = misfit_covariance_.diagonal();
+  all_ = misfits.with_free_ionosphere(left);
   // A downdate holds for the two parts' sum.
   const Mat3 left_m2 = all_.ionosphere_m * all_.ionosphere_m.transpose();
   all_.plane_m2 += left_m2.topLeftCorner<2, 2>();

@@ -23,15 +23,19 @@ class NormalEquations {
  public:
   NormalEquations(std::span<const Pseudorange> ranges, double time_limit_s);
 
-  struct Solved {
-    StateMatrix covariance;
-    Eigen::Matrix<double, kStates, 4> states;  // from the advances, and from the ionosphere's errors
+  struct Misfits {
     Subset subset;
-    Eigen::Matrix4d products;  // the weighted products of the residuals of those four
+    // The weighted products of the residuals of the advances and of the ionosphere's three errors.
+    Eigen::Matrix4d products;
     // What the residuals say of the ionosphere's errors, in their deviations: the covariance that is left.
     Mat3 ionosphere_covariance() const;
     // The fit that estimates those errors too.
-    Subset with_free_ionosphere() const;
+    Subset with_free_ionosphere() const { return with_free_ionosphere(ionosphere_covariance()); }
+    Subset with_free_ionosphere(const Mat3& left) const;
+  };
+  struct Solved : Misfits {
+    StateMatrix covariance;
+    Eigen::Matrix<double, kStates, 4> states;  // from those four
   };
   Solved solve(std::optional<gnss::System> without = std::nullopt) const;
   int count(gnss::System system) const { return systems_[gnss::index_of(system)].count; }
@@ -64,11 +68,9 @@ class Downdates {
 
   Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations);
 
-  // From now on the ionosphere has these errors, in a row for each range. Not after free_ionosphere() or
-  // fit_without().
-  void replace_ionosphere(const Eigen::MatrixX3d& errors_m);
-  // From now on each fit estimates the ionosphere's errors too.
-  void free_ionosphere();
+  // The fit in which the ionosphere has these errors, in a row for each range, and which estimates them too.
+  // This one must have been made from ranges.
+  Downdates with_free_ionosphere(const Eigen::MatrixX3d& errors_m) const { return {*this, errors_m}; }
 
   const Subset& all() const { return all_; }
   Eigen::Index time() const { return misfit_covariance_.cols() - 1; }
@@ -107,6 +109,7 @@ class Downdates {
 
  private:
   Downdates(const Downdates& whole, Eigen::Index out, Eigen::Index count);
+  Downdates(const Downdates& calm, const Eigen::MatrixX3d& errors_m);
   void make_room(Eigen::Index count);
 
   Vec3 gains(Eigen::Index i) const { return terms_.block<1, 3>(i, 0); }
@@ -126,7 +129,6 @@ class Downdates {
   }
 
   Subset all_;
-  NormalEquations::Solved solved_;
   Eigen::VectorXd weights_;  // of the ranges
   Terms terms_;
   Eigen::MatrixXd misfit_covariance_;

@@ -1,7 +1,5 @@
 #include "positioning/departures.h"
 
-#include <map>
-
 #include "base/work.h"
 #include "integrity/threats.h"
 
@@ -30,9 +28,12 @@ double ring_of(double distance_m) {
   return std::log1p(kSpacingShare * std::min(distance_m, kLostM) / kSpacingM) / kSpacingShare;
 }
 
-std::pair<long, long> cell_of(const Vec2& place_m) {
+constexpr int kRings = 13;  // which reach to kLostM
+
+std::size_t cell_of(const Vec2& place_m) {
   const long sector = std::lround(std::atan2(place_m.y(), place_m.x()) * kHeadings / (2 * kPi));
-  return {std::lround(ring_of(place_m.norm())), (sector + kHeadings) % kHeadings};
+  const long ring = std::clamp<long>(std::lround(ring_of(place_m.norm())), 0, kRings - 1);
+  return ring * kHeadings + static_cast<std::size_t>(sector + kHeadings) % kHeadings;
 }
 
 }  // namespace
@@ -56,9 +57,10 @@ void Departures::begin_rides(const Vec2& from_m) {
 
 // Any ride may end with this window. Of those that end in one cell, the furthest stands for all.
 void Departures::stop_rides(const Vec2& hop_from_m, double hop_m) {
-  std::map<std::pair<long, long>, Way> stopped;
+  std::array<std::optional<Way>, kRings * kHeadings> stopped;
   const auto stop = [&](const Vec2& place_m, double log_odds) {
-    Way& way = stopped.try_emplace(cell_of(place_m), Way{place_m, Vec2::Zero(), log_odds}).first->second;
+    std::optional<Way>& cell = stopped[cell_of(place_m)];
+    Way& way = cell ? *cell : cell.emplace(Way{place_m, Vec2::Zero(), log_odds});
     if (place_m.norm() > way.place_m.norm()) way.place_m = place_m;
     way.log_odds = std::max(way.log_odds, log_odds);
   };
@@ -66,7 +68,9 @@ void Departures::stop_rides(const Vec2& hop_from_m, double hop_m) {
   for (int k = 0; k < kHeadings; ++k) stop(hop_from_m + hop_m * heading(k), 0);
   std::erase_if(ways_,
                 [](const Way& way) { return way.velocity_m_s.isZero() || way.place_m.norm() > kLostM; });
-  for (const auto& [cell, way] : stopped) ways_.push_back(way);
+  for (const std::optional<Way>& way : stopped) {
+    if (way) ways_.push_back(*way);
+  }
 }
 
 void Departures::add(const Epoch& epoch, const OwnOffset& stay) {

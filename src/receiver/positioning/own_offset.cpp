@@ -62,24 +62,19 @@ struct Cell {
   int clock = 0;
 };
 
-// A profile as it enters the sum over satellites.
-struct Row {
+// One satellite's power at one cell.
+struct Sample {
   const Profile* profile = nullptr;
   Vec3 direction = Vec3::Zero();  // less the rise that all satellites share, which the clock takes up
-  const float* sums = nullptr;    // its column of the map
-
-  float at(const Cell& cell) const {
-    const long steps = std::lrint(direction.dot(cell.place_m) / OwnPower::kStepM);
-    return sums[kEmptySteps + std::clamp<long>(steps, -kEmptySteps, kEmptySteps) + cell.clock];
-  }
+  float sum = 0;
 };
-using Rows = std::vector<const Row*>;
 
 // The sum over satellites at any place and clock.
 class Map {
  public:
   explicit Map(std::span<const Profile> profiles)
-      : sums_(Eigen::ArrayXXf::Zero(2 * kPaddedSteps, std::ssize(profiles))),
+      : profiles_(profiles),
+        sums_(Eigen::ArrayXXf::Zero(2 * kPaddedSteps, std::ssize(profiles))),
         steps_per_m_(profiles.size(), 3) {
     double per_hz = 0;
     for (const Profile& each : profiles) {
@@ -89,25 +84,33 @@ class Map {
     mean_ /= per_hz;
     // No sky is so narrow, and the slopes stay finite.
     Mat3 spread = 1e-4 * Mat3::Identity();
-    rows_.reserve(profiles.size());
-    for (const Profile& each : profiles) {
+    for (Eigen::Index i = 0; const Profile& each : profiles) {
       spread += each.per_hz / per_hz * (each.direction - mean_) * (each.direction - mean_).transpose();
-      const auto i = std::ssize(rows_);
-      rows_.push_back({&each, each.direction - mean_.z() * Vec3::UnitZ(), &sums_(0, i)});
       sums_.col(i).segment(kPaddedSteps - OwnPower::kReachSteps, each.sums.size()) = each.sums;
-      steps_per_m_.row(i) = rows_.back().direction / OwnPower::kStepM;
+      steps_per_m_.row(i++) = (each.direction - mean_.z() * Vec3::UnitZ()) / OwnPower::kStepM;
     }
     slope_ = -spread.topRightCorner<2, 1>() / spread(2, 2);
     upward_ << -spread.topLeftCorner<2, 2>().inverse() * spread.topRightCorner<2, 1>(), 1;
   }
 
-  Map(const Map&) = delete;
-  Map& operator=(const Map&) = delete;
-
-  Rows rows() const {
-    Rows all(rows_.size());
-    std::ranges::transform(rows_, all.begin(), [](const Row& row) { return &row; });
+  // The strongest first.
+  std::vector<Sample> samples(const Cell& cell) const {
+    const std::vector<float> sums = sums_at(cell);
+    std::vector<Sample> all;
+    all.reserve(sums.size());
+    for (std::size_t i = 0; i < sums.size(); ++i)
+      all.push_back(
+          {&profiles_[i], OwnPower::kStepM * steps_per_m_.row(static_cast<Eigen::Index>(i)), sums[i]});
+    std::ranges::sort(all, std::greater{}, &Sample::sum);
     return all;
+  }
+  std::vector<float> sums_at(const Cell& cell) const {
+    std::vector<float> sums(profiles_.size());
+    for (Eigen::Index i = 0; i < sums_.cols(); ++i) {
+      const long steps = std::lrint(steps_per_m_.row(i).dot(cell.place_m));
+      sums[i] = sums_(kEmptySteps + std::clamp<long>(steps, -kEmptySteps, kEmptySteps) + cell.clock, i);
+    }
+    return sums;
   }
   double clock_m(const Cell& cell) const {
     return (cell.clock - kClocks / 2.0) * OwnPower::kStepM - mean_.z() * cell.place_m.z();
@@ -131,10 +134,8 @@ class Map {
     return {places_m[static_cast<std::size_t>(best.place)], best.sum, best.clock};
   }
 
-  // The least by which any of these places falls short of a cell, if so many satellites are wrong.
-  double shortfall(std::span<const Vec3> places_m, const Cell& cell, int wrong) const {
-    std::vector<float> at_cell(rows_.size());
-    std::ranges::transform(rows_, at_cell.begin(), [&](const Row& row) { return row.at(cell); });
+  // The least by which any of these places falls short of a cell's sums, if so many satellites are wrong.
+  double shortfall(std::span<const Vec3> places_m, std::span<const float> at_cell, int wrong) const {
     return least_shortfall(sums_, steps_at(places_m), at_cell, wrong);
   }
 
@@ -144,9 +145,9 @@ class Map {
                               Eigen::Matrix3Xd::Map(places_m.front().data(), 3, std::ssize(places_m)));
   }
 
+  std::span<const Profile> profiles_;
   Eigen::ArrayXXf sums_;
   Eigen::MatrixX3d steps_per_m_;
-  std::vector<Row> rows_;
   Vec3 mean_ = Vec3::Zero();  // of the directions
   Vec2 slope_ = Vec2::Zero();
   Vec3 upward_ = Vec3::UnitZ();
@@ -203,17 +204,20 @@ struct Total {
   double skew = 0;
   double variance_per_hz = 0;
 
-  Total(Rows rows, const Cell& cell, int left_out) {
-    for (int k = 0; k < left_out && !rows.empty(); ++k)
-      rows.erase(std::ranges::max_element(rows, {}, [&](const Row* row) { return row->at(cell); }));
-    for (const Row* row : rows) {
-      sum += row->at(cell);
-      per_hz += row->profile->per_hz;
-      variance += row->profile->variance;
-      skew += row->profile->skew;
-      variance_per_hz += row->profile->variance_per_hz;
+  // The samples are in falling order, and only those that are wanted count.
+  Total(std::span<const Sample> samples, int left_out, const auto& is_wanted) {
+    for (std::size_t i = 0; i < samples.size(); ++i) {
+      if (!is_wanted(i) || left_out-- > 0) continue;
+      const Profile& profile = *samples[i].profile;
+      sum += samples[i].sum;
+      per_hz += profile.per_hz;
+      variance += profile.variance;
+      skew += profile.skew;
+      variance_per_hz += profile.variance_per_hz;
     }
   }
+  Total(std::span<const Sample> samples, int left_out)
+      : Total(samples, left_out, [](std::size_t) { return true; }) {}
   double level_hz() const { return sum / per_hz; }
   bool stands_out() const {
     const double sigma = std::sqrt(variance);
@@ -229,15 +233,24 @@ struct Total {
 
 // The satellites that lie across a long move keep their peaks, and so do those of one elevation if it is up
 // or down. So whatever the move, the half of the sound ones that it shifts most must show the signal.
-bool shows_whatever_the_move(Rows rows, const Cell& cell, int wrong) {
-  const double least_hz = kLeastShare * Total(rows, cell, wrong).level_hz();
-  const double half_per_hz = Total(rows, cell, 0).per_hz * (1 + wrong / static_cast<double>(rows.size())) / 2;
+bool shows_whatever_the_move(std::span<const Sample> samples, int wrong) {
+  const double least_hz = kLeastShare * Total(samples, wrong).level_hz();
+  const std::size_t count = samples.size();
+  const double half_per_hz = Total(samples, 0).per_hz * (1 + wrong / static_cast<double>(count)) / 2;
+  std::vector<double> shifts(count);
+  std::vector<double> ahead_per_hz(count);  // of the satellites that are shifted more
   const auto shows_by = [&](const auto& shift_of) {
-    std::ranges::sort(rows, std::greater{}, [&](const Row* row) { return shift_of(row->direction); });
-    auto end = rows.begin();
-    for (double per_hz = 0; end != rows.end() && per_hz < half_per_hz; ++end)
-      per_hz += (*end)->profile->per_hz;
-    const Total half({rows.begin(), end}, cell, wrong);
+    // The index parts equal shifts.
+    for (std::size_t i = 0; i < count; ++i)
+      shifts[i] = shift_of(samples[i].direction) + 1e-14 * static_cast<double>(i);
+    std::ranges::fill(ahead_per_hz, 0);
+    // The compiler makes vectors of this loop, where a sort would branch for each pair.
+    for (std::size_t other = 0; other < count; ++other) {
+      const double shift = shifts[other];
+      const double per_hz = samples[other].profile->per_hz;
+      for (std::size_t i = 0; i < count; ++i) ahead_per_hz[i] += shift > shifts[i] ? per_hz : 0;
+    }
+    const Total half(samples, wrong, [&](std::size_t i) { return ahead_per_hz[i] < half_per_hz; });
     return half.stands_out() && half.level_hz() >= least_hz;
   };
   return shows_by([](const Vec3& to) { return to.z(); }) &&
@@ -331,24 +344,26 @@ std::optional<OwnOffset> OwnPower::offset() const {
   const Map map(profiles);
   const RingCells cells = search(map);
   const Cell& best = best_of(cells);
-  const Total sound(map.rows(), best, wrong_satellites_);
-  if (!sound.stands_out() || !shows_whatever_the_move(map.rows(), best, wrong_satellites_))
-    return std::nullopt;
+  const std::vector<Sample> samples = map.samples(best);
+  const Total sound(samples, wrong_satellites_);
+  if (!sound.stands_out() || !shows_whatever_the_move(samples, wrong_satellites_)) return std::nullopt;
 
+  const std::vector<float> at_best = map.sums_at(best);
   const double allowed = sound.allowed_shortfall();
   // If the pool's height has changed, the peaks may be of any fifth of the epochs.
   const double unsteady_m = 2 * std::sqrt(height_m2_);
   const auto reach_m = [&](double sign) {
     return unsteady_m + furthest_m(allowed, [&](double up_m) {
-             return map.shortfall(std::array{map.raised(best.place_m, sign * up_m)}, best, wrong_satellites_);
+             return map.shortfall(std::array{map.raised(best.place_m, sign * up_m)}, at_best,
+                                  wrong_satellites_);
            });
   };
-  const Total all(map.rows(), best, 0);
+  const Total all(samples, 0);
   return OwnOffset{.least_m = nearest_m(cells, best.sum - all.allowed_shortfall()),
                    .likeliest_m = best.place_m.head<2>().norm(),
                    .most_m = furthest_m(allowed,
                                         [&](double ring_m) {
-                                          return map.shortfall(map.ring(best.place_m, ring_m), best,
+                                          return map.shortfall(map.ring(best.place_m, ring_m), at_best,
                                                                wrong_satellites_);
                                         }),
                    .lowest_m = height_m_ + best.place_m.z() - reach_m(-1),
@@ -431,7 +446,7 @@ bool OwnPower::lacks(double level_hz, double within_m) const {
   const Map map(profiles);
   return std::ranges::all_of(kRingsM, [&](double ring_m) {
     if (ring_m > within_m) return true;
-    const Total all(map.rows(), map.best_of(map.ring(Vec3::Zero(), ring_m)), 0);
+    const Total all(map.samples(map.best_of(map.ring(Vec3::Zero(), ring_m))), 0);
     return all.level_hz() < kGoneShare * level_hz &&
            level_hz * all.per_hz - all.sum > kGoneSigmas * std::sqrt(all.variance);
   });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "integrity/dense.h"
+
 namespace canopy::device {
 
 namespace {
@@ -17,29 +19,34 @@ integrity::Influence influence_on(Contributions grids, const Joint& joint,
   const auto ranges = std::ssize(satellites);
   const auto summed = std::ssize(grids);
   const auto devices = summed + std::ssize(others);
-  const Eigen::ArrayXXd zero = Eigen::ArrayXXd::Zero(ranges, devices);
+  const auto zero = Eigen::ArrayXXd::Zero(ranges, devices);
   integrity::Influence influence{{}, Eigen::ArrayXd(ranges), zero, zero, zero, zero};
   for (Eigen::Index r = 0; r < ranges; ++r) {
     const std::size_t s = satellites[static_cast<std::size_t>(r)];
     const JointImage& image = joint.images[s];
-    const PeakProbe prober(image);
+    const double pull_m2 = 1 / (2 * image.shape->sharpness());
     influence.deflection[r] = image.deflection;
     for (Eigen::Index d = 0; d < devices; ++d) {
       const auto i = static_cast<std::size_t>(d < summed ? d : d - summed);
       const Contribution& grid = d < summed ? *grids[i] : *others[i];
       const double weight = d < summed ? joint.weights[i][s] : weight_in(image, grid, s);
       if (weight == 0) continue;
-      const Probe probe = prober(grid, s);
+      const Probe probe = d < summed ? joint.probe(i, s) : PeakProbe(image)(grid, s);
       const double scatter_m2 = joint.scatter_m2.overbound + square(grid.alignment.sigma_m);
       influence.power(r, d) = weight * probe.power;
-      influence.pull_m(r, d) = weight * probe.slope / (2 * image.shape->sharpness());
+      influence.pull_m(r, d) = weight * probe.slope * pull_m2;
       influence.noise(r, d) = square(weight) / grid.slices[s].looks;
       influence.variance(r, d) = square(weight) * (probe.noise_variance + probe.scatter_gain * scatter_m2);
     }
-    influence.pull_m.row(r) /= influence.power.row(r).head(summed).sum();
-    for (Eigen::ArrayXXd* shares : {&influence.power, &influence.noise, &influence.variance})
-      shares->row(r) /= shares->row(r).head(summed).sum();
   }
+  const Eigen::VectorXd ones = Eigen::VectorXd::Ones(summed);
+  const auto by_totals = [&](const Eigen::ArrayXXd& parts) -> Eigen::ArrayXd {
+    return integrity::product(parts.leftCols(summed), ones).cwiseInverse();
+  };
+  influence.pull_m.colwise() *= by_totals(influence.power);
+  for (Eigen::ArrayXXd* shares : {&influence.power, &influence.noise, &influence.variance})
+    shares->colwise() *= by_totals(*shares);
+  influence.devices.reserve(static_cast<std::size_t>(devices));
   for (const Contributions some : {grids, others}) {
     for (const Contribution* grid : some) {
       influence.devices.push_back({.witness = grid->witness,
@@ -65,6 +72,8 @@ bool has_clear_pattern(std::span<const integrity::Pseudorange> ranges) {
 void allow_for_clocks(Contributions grids, const Sky& sky, Joint& joint) {
   std::vector<std::size_t> readable;
   std::vector<integrity::Pseudorange> ranges;
+  readable.reserve(sky.size());
+  ranges.reserve(sky.size());
   const integrity::VenueLimits& limits = venue_limits(sky);
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!joint.images[s].readable) continue;

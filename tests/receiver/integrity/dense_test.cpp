@@ -16,6 +16,9 @@ void check_product(int rows, int columns, int terms, double tolerance) {
   multiply(found.block(1, 1, rows, columns), left.bottomRows(rows), right.transpose());
   expected.block(1, 1, rows, columns) = left.bottomRows(rows).lazyProduct(right.transpose());
   EXPECT_LT((found - expected).norm(), tolerance) << rows << " by " << columns << " by " << terms;
+  const Matrix base = Matrix::Random(rows + 1, columns);
+  EXPECT_LT((plus_product(base, left, right.transpose()) - base - left.lazyProduct(right.transpose())).norm(),
+            tolerance);
 }
 
 TEST(Dense, GivesProductsAndInversesOnEveryInstructionSet) {

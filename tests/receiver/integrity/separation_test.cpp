@@ -282,42 +282,15 @@ TEST(StormByMisfit, CountsWhatNoReflectionExplains) {
   }
 }
 
-TEST(Separation, AFitWhoseIonosphereIsReplacedEqualsOneThatIsMadeWithIt) {
-  std::mt19937 random(3);
-  std::normal_distribution<double> normal;
-  const auto draw = [&] { return normal(random); };
-  std::vector<Pseudorange> ranges(19);
-  for (std::size_t i = 0; Pseudorange & range : ranges) {
-    range.system = gnss::kSystems[i++ / 2 % gnss::kSystems.size()];
-    range.direction = Vec3::NullaryExpr(draw).normalized();
-    range.rate_m_s = 400 * draw();
-    range.ionosphere_errors_m = Vec3::NullaryExpr(draw);
-    range.advance_m = 5 * draw();
-    range.own_m2 = {25, 50 + square(5 * draw())};
-  }
-  Downdates replaced(ranges, NormalEquations(ranges, 0.02));
-  const Eigen::MatrixX3d errors_m = 4 * Eigen::MatrixX3d::NullaryExpr(std::ssize(ranges), 3, draw);
-  replaced.replace_ionosphere(errors_m);
-  for (Eigen::Index i = 0; Pseudorange & range : ranges) range.ionosphere_errors_m = errors_m.row(i++);
-  Downdates made(ranges, NormalEquations(ranges, 0.02));
-  for (Downdates* fit : {&replaced, &made}) fit->free_ionosphere();
-
-  EXPECT_LT((replaced.terms() - made.terms()).norm(), 1e-8);
-  EXPECT_LT((replaced.misfit_covariance() - made.misfit_covariance()).norm(), 1e-8);
-  EXPECT_LT((replaced.all().position_m - made.all().position_m).norm(), 1e-9);
-  EXPECT_LT((replaced.all().ionosphere_m - made.all().ionosphere_m).norm(), 1e-9);
-  EXPECT_NEAR(replaced.all().chi2, made.all().chi2, 1e-9);
-}
-
 TEST(Separation, DowndatesInAStormGiveTheStormsFitWithoutThoseRanges) {
   std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
-  for (Pseudorange& range : ranges) {
-    range.ionosphere_errors_m = gnss::storm_errors_m(range.direction);
-    range.advance_m -= range.ionosphere_errors_m.sum();
+  Eigen::MatrixX3d errors_m(ranges.size(), 3);
+  for (Eigen::Index i = 0; Pseudorange & range : ranges) {
+    errors_m.row(i) = gnss::storm_errors_m(range.direction);
+    range.advance_m -= errors_m.row(i++).sum();
   }
-  const NormalEquations equations(ranges, 0);
-  Downdates fit(ranges, equations);
-  fit.free_ionosphere();
+  const Downdates fit = Downdates(ranges, NormalEquations(ranges, 0)).with_free_ionosphere(errors_m);
+  for (Eigen::Index i = 0; Pseudorange & range : ranges) range.ionosphere_errors_m = errors_m.row(i++);
   const Subset got = fit.without(fit.without(9), 9, 1);
   ranges.erase(ranges.begin() + 9);
   ranges.erase(ranges.begin() + 1);
