@@ -25,6 +25,7 @@ void add_generate_command(CLI::App& app);
 void add_log_command(CLI::App& app);
 void add_acquire_command(CLI::App& app);
 void add_solve_command(CLI::App& app);
+void add_survey_command(CLI::App& app);
 void add_replay_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_watch_command(CLI::App& app);

@@ -27,6 +27,7 @@ void add_commands(CLI::App& app) {
   add_log_command(app);
   add_acquire_command(app);
   add_solve_command(app);
+  add_survey_command(app);
   add_export_command(app);
   add_watch_command(app);
   add_status_command(app);
