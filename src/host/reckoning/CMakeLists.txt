@@ -1,0 +1,1 @@
+canopy_library(reckoning canopy_base canopy_hal)

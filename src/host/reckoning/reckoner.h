@@ -1,0 +1,37 @@
+// Turns raw sensors into the motion and the acceleration that a device takes.
+#pragma once
+
+#include "hal/hardware.h"
+#include "reckoning/attitude.h"
+#include "reckoning/gait.h"
+
+namespace canopy::reckoning {
+
+struct Derived {
+  std::optional<hal::MotionSample> motion{};
+  std::optional<hal::AccelerationSample> acceleration{};
+};
+
+class Reckoner {
+ public:
+  // Each sensor's readings come in order, and the inertial ones at 20 Hz or more. Motion needs all three
+  // sensors. Acceleration needs no compass, and is given only while the tilt is sure.
+  Derived add(const RawReading& reading);
+
+ private:
+  // The mean of a value since `from`.
+  struct Span {
+    LocalNs from = 0;
+    Vec2 integral = Vec2::Zero();
+
+    Vec2 mean(LocalNs to) const { return integral * 1e9 / static_cast<double>(to - from); }
+  };
+
+  Attitude attitude_;
+  Gait gait_;
+  Pace pace_;
+  Span walked_;
+  Span felt_;
+};
+
+}  // namespace canopy::reckoning
