@@ -21,7 +21,7 @@ constexpr LocalNs kCarriedNs = 10 * kNsPerSecond;
 // The least full scale of common gyroscopes is 250 degrees a second.
 constexpr double kSaturatedRate = 245 * kRadPerDeg;
 // Steel turns the field for some metres at a time, and the gyroscope carries a walker across those.
-constexpr double kHeadingS = 40;
+constexpr double kHeadingS = 25;
 constexpr LocalNs kLongestWithoutCompassNs = 2 * kNsPerSecond;
 // The Earth's field is 22 to 67. A mean outside these is the device's own magnets.
 constexpr double kLeastFieldUt = 15;

@@ -9,11 +9,12 @@ constexpr LocalNs kAccelerationNs = hal::AccelerationSample::kLongestSpanNs - kL
 // The least full scale that an accelerometer may have is 2 g.
 constexpr double kSaturatedMS2 = 19;
 
-// The top edge points ahead when the device lies flat, and its back does when it stands upright.
-Vec2 pointing_of(const Eigen::Quaterniond& to_world) {
-  const Vec3 top = to_world * Vec3::UnitY();
-  const Vec3 back = to_world * -Vec3::UnitZ();
-  return (std::abs(back.z()) * top + std::abs(top.z()) * back).head<2>().normalized();
+// A walker goes where the top edge points only if the device is held to be read: with its screen upwards, and
+// not on its side. In a pocket, at an ear or in a swinging hand it may point anywhere.
+bool is_held_forward(const Eigen::Quaterniond& to_world) {
+  constexpr double kLeastScreenUp = 0.25;
+  constexpr double kMostRolled = 0.6;
+  return (to_world * Vec3::UnitZ()).z() > kLeastScreenUp && std::abs((to_world * Vec3::UnitX()).z()) < kMostRolled;
 }
 
 }  // namespace
@@ -30,12 +31,13 @@ Derived Reckoner::add(const RawReading& reading) {
     return derived;
   }
   const Vec3 force = attitude_.to_world() * reading.value;
-  gait_.add(force, pointing_of(attitude_.to_world()), *step_s);
-  walked_.integral += gait_.velocity_m_s() * *step_s;
+  gait_.add(force.z(), *step_s);
+  const Vec2 pointing = (attitude_.to_world() * Vec3::UnitY()).head<2>().normalized();
+  walked_.integral += gait_.speed_m_s() * pointing * *step_s;
   if (at - walked_.from >= kMotionNs) {
     const Vec2 mean = std::exchange(walked_, {at}).mean(at);
     // One who stands needs no heading.
-    if (mean.isZero(0) || attitude_.knows_heading(at)) derived.motion = {at, mean.x(), mean.y()};
+    if (mean.isZero(0) || (attitude_.knows_heading(at) && is_held_forward(attitude_.to_world()))) derived.motion = {at, mean.x(), mean.y()};
   }
 
   felt_.integral += force.head<2>() * *step_s;
