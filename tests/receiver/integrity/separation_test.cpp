@@ -67,18 +67,21 @@ TEST(Bound, IsNotWidenedByFaintPeersWhereARememberedRegionIsNarrow) {
                         .variance = shares(0.1)};
   evidence.doubt = {.is_open = true, .regions = {{Vec3::Zero(), 30, 30}}};
   const Bound result = bound(evidence);
-  ASSERT_TRUE(result.parts.by_peers.is_bounded());
-  EXPECT_LT(result.levels.horizontal.metres, result.parts.by_peers.horizontal.metres / 2);
-  EXPECT_EQ(result.levels.horizontal.metres, result.if_sound.horizontal.metres);
+  ASSERT_TRUE(result.regions.levels_by(Basis::kByPeers).is_bounded());
+  EXPECT_LT(result.regions.strict().horizontal.metres,
+            result.regions.levels_by(Basis::kByPeers).horizontal.metres / 2);
+  EXPECT_EQ(result.regions.strict().horizontal.metres,
+            result.regions.levels_in(Case::kAllSound).horizontal.metres);
   evidence.doubt.regions.clear();
-  EXPECT_EQ(bound(evidence).levels.horizontal.metres, result.parts.by_peers.horizontal.metres);
+  EXPECT_EQ(bound(evidence).regions.strict().horizontal.metres,
+            result.regions.levels_by(Basis::kByPeers).horizontal.metres);
 }
 
 TEST(Bound, CalmNarrowsOnlyTheHorizontalLevelAndTakesMoreDeviations) {
   const auto levels = [](double ride_m, double calm_m) {
     Evidence evidence;
     evidence.own = {some_ranges(26, 3, 0, 3), {{.ride_m = ride_m, .calm_ride_m = calm_m}}};
-    return bound(evidence).levels;
+    return bound(evidence).regions.strict();
   };
   const ProtectionLevels plain = levels(500, kUnbounded);
   EXPECT_EQ(levels(500, 300).vertical.metres, plain.vertical.metres);
@@ -95,7 +98,8 @@ TEST(Bound, ARideMayGoUpwards) {
     const Eigen::ArrayXXd whole = Eigen::ArrayXXd::Ones(26, 1);
     evidence.influence = {{{}}, 30 * whole, whole, 0 * whole, whole, whole};
     const Bound result = bound(evidence);
-    for (const ProtectionLevel& level : {result.levels.vertical, result.if_sound.vertical}) {
+    for (const ProtectionLevel& level :
+         {result.regions.strict().vertical, result.regions.levels_in(Case::kAllSound).vertical}) {
       EXPECT_GT(level.metres, 500);
       EXPECT_LT(level.metres, 600);
       EXPECT_EQ(level.set_by, Threat::kRide);
@@ -276,6 +280,33 @@ TEST(StormByMisfit, CountsWhatNoReflectionExplains) {
     ranges[0].advance_m += 200;
     EXPECT_GT(storm_by_misfit(ranges, 0), 7) << "no reflection is early";
   }
+}
+
+TEST(Separation, AFitWhoseIonosphereIsReplacedEqualsOneThatIsMadeWithIt) {
+  std::mt19937 random(3);
+  std::normal_distribution<double> normal;
+  const auto draw = [&] { return normal(random); };
+  std::vector<Pseudorange> ranges(19);
+  for (std::size_t i = 0; Pseudorange & range : ranges) {
+    range.system = gnss::kSystems[i++ / 2 % gnss::kSystems.size()];
+    range.direction = Vec3::NullaryExpr(draw).normalized();
+    range.rate_m_s = 400 * draw();
+    range.ionosphere_errors_m = Vec3::NullaryExpr(draw);
+    range.advance_m = 5 * draw();
+    range.own_m2 = {25, 50 + square(5 * draw())};
+  }
+  Downdates replaced(ranges, NormalEquations(ranges, 0.02));
+  const Eigen::MatrixX3d errors_m = 4 * Eigen::MatrixX3d::NullaryExpr(std::ssize(ranges), 3, draw);
+  replaced.replace_ionosphere(errors_m);
+  for (Eigen::Index i = 0; Pseudorange & range : ranges) range.ionosphere_errors_m = errors_m.row(i++);
+  Downdates made(ranges, NormalEquations(ranges, 0.02));
+  for (Downdates* fit : {&replaced, &made}) fit->free_ionosphere();
+
+  EXPECT_LT((replaced.terms() - made.terms()).norm(), 1e-8);
+  EXPECT_LT((replaced.misfit_covariance() - made.misfit_covariance()).norm(), 1e-8);
+  EXPECT_LT((replaced.all().position_m - made.all().position_m).norm(), 1e-9);
+  EXPECT_LT((replaced.all().ionosphere_m - made.all().ionosphere_m).norm(), 1e-9);
+  EXPECT_NEAR(replaced.all().chi2, made.all().chi2, 1e-9);
 }
 
 TEST(Separation, DowndatesInAStormGiveTheStormsFitWithoutThoseRanges) {
