@@ -25,6 +25,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Only the signal establishes the time](signal/time-from-the-signal.md)
 - [Steps of the oscillator that the device does not see](signal/clock-steps.md)
 - [Peaks that are not the signal](signal/false-peaks.md)
+- [Measuring a venue's signal](signal/survey.md)
 - [Recovery after a fault](signal/recovery.md)
 - [Finding the signal sooner, and finding it again](signal/sooner.md)
 - [Positions from 12 ms snapshots](signal/snapshots.md)
@@ -151,6 +152,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A device that only waits for a core](system/waiting-for-a-core.md)
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
 - [The cost of signatures](system/cost-of-signatures.md)
+- [A radio that the daemon opens itself, and ephemerides that it fetches](system/radio.md)
+- [Motion and acceleration from raw sensors](system/dead-reckoning.md)
 - [How long a turn to search lasts](system/longer-turns-to-search.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)

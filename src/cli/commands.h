@@ -28,6 +28,7 @@ void add_solve_command(CLI::App& app);
 void add_survey_command(CLI::App& app);
 void add_replay_command(CLI::App& app);
 void add_export_command(CLI::App& app);
+void add_sensors_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_keys_commands(CLI::App& app);

@@ -29,6 +29,7 @@ void add_commands(CLI::App& app) {
   add_solve_command(app);
   add_survey_command(app);
   add_export_command(app);
+  add_sensors_command(app);
   add_watch_command(app);
   add_status_command(app);
   add_keys_commands(app);

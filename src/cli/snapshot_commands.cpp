@@ -102,10 +102,11 @@ void acquire(const Options& options) {
   const std::vector<snapshot::Measurement> found =
       searcher.acquire(systems.used, options.assistance.frequency_limit_ppm);
   if (found.empty()) {
-    warn(
-        fmt::format("{}: no satellite in {} ms. Check --format (real or IQ?), --rate, --if and --invert-q, "
-                    "or raise --ppm or --ms",
-                    name, signal->ms()));
+    warn(fmt::format(
+        "{}: no satellite in {} ms. Indoors that is usual: `canopy survey` measures such weak signal. "
+        "Under the open sky, check --format (real or IQ?), --rate, --if and --invert-q, "
+        "or raise --ppm or --ms",
+        name, signal->ms()));
     throw CLI::RuntimeError(1);
   }
   if (snapshot::have_twins(found, searcher)) {

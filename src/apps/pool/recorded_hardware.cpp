@@ -37,6 +37,9 @@ void RecordedHardware::read_through(const recording::Warn& warn) {
                       line_number_));
     }
     if (const auto* motion = std::get_if<hal::MotionSample>(&line->reading)) moves_.add(*motion);
+    if (const auto* raw = std::get_if<reckoning::RawReading>(&line->reading)) {
+      if (const auto motion = reckoner_.add(*raw).motion) moves_.add(*motion);
+    }
     if (const auto* height = std::get_if<hal::BarometerSample>(&line->reading)) moves_.add(*height);
   }
   if (!last_at) throw InputError(skipped_ > 0 ? first_fault_ : file + " holds no readings");
@@ -44,6 +47,7 @@ void RecordedHardware::read_through(const recording::Warn& warn) {
     warn(fmt::format("{}. That line is skipped{}", first_fault_,
                      skipped_ > 1 ? fmt::format(", and so are {} more", skipped_ - 1) : ""));
   log_.clear();
+  reckoner_ = {};
   if (!log_.seekg(0)) throw InputError(file + " must be a file, since it is read several times");
   line_number_ = 0;
 }
@@ -92,6 +96,11 @@ void RecordedHardware::add_logged_readings() {
       pending_.acceleration.push_back(*felt);
     if (const auto* height = std::get_if<hal::BarometerSample>(reading))
       pending_.barometer.push_back(*height);
+    if (const auto* raw = std::get_if<reckoning::RawReading>(reading)) {
+      const reckoning::Derived derived = reckoner_.add(*raw);
+      if (derived.motion) pending_.motion.push_back(*derived.motion);
+      if (derived.acceleration) pending_.acceleration.push_back(*derived.acceleration);
+    }
     if (const auto* position = std::get_if<standalone::RoughPosition>(reading)) position_ = *position;
     if (const auto* ranging = std::get_if<hal::RangingResult>(reading))
       pending_.ranging.push_back(

@@ -5,6 +5,7 @@
 
 #include "pool/move_meter.h"
 #include "pool/trial.h"
+#include "reckoning/reckoner.h"
 #include "standalone/recorded_stamps.h"
 #include "standalone/sensor_line.h"
 
@@ -53,6 +54,7 @@ class RecordedHardware final : public hal::Hardware {
   std::optional<standalone::RoughPosition> position_;
   std::optional<standalone::SensorLine> next_line_;
   standalone::RecordedStamps stamps_;
+  reckoning::Reckoner reckoner_;
   MoveMeter moves_;
 };
 

@@ -1,5 +1,6 @@
 #include "daemon/host.h"
 
+#include <fmt/core.h>
 #include <sodium.h>
 
 #include <csignal>
@@ -72,6 +73,15 @@ std::unique_ptr<standalone::FrontEnd> open_front_end(const Options& options, con
       settings.live() || !options.bulletins.empty() || (!options.solo && bulletin::names_signers(keyring));
   if (settings.navigation.empty() && !settings.waits_for_ephemerides)
     throw InputError("--navigation is required, since the member list names no signer of bulletins");
+  if (!options.radio.name.empty()) {
+    settings.radio = options.open_radio(options.radio, note);
+    settings.samples.format = settings.radio->format();
+    settings.sample_delay_s = std::max(settings.sample_delay_s, settings.radio->delay_s());
+    if (!options.quiet) {
+      note(fmt::format("--radio {} gives {:.0f} samples a second, at most {:.3f} s late", options.radio.name,
+                       settings.samples.format.rate_hz, settings.sample_delay_s));
+    }
+  }
   return std::make_unique<standalone::FrontEnd>(settings, note);
 }
 

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "daemon/host.h"
+#include "radio/soapy_radio.h"
 
 int main(int argc, char** argv) {
   constexpr int kBadInput = 2;
@@ -16,7 +17,10 @@ int main(int argc, char** argv) {
   // A write past a limit on the size of files then fails, as on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   try {
-    if (const auto options = canopy::daemon::parse_options(argc, argv)) canopy::daemon::run_device(*options);
+    std::optional<canopy::daemon::Options> options = canopy::daemon::parse_options(argc, argv);
+    if (!options) return 0;
+    options->open_radio = canopy::radio::open_radio;
+    canopy::daemon::run_device(*options);
     return 0;
   } catch (const canopy::InputError& error) {
     std::fprintf(stderr, "canopyd: %s\n", error.what());

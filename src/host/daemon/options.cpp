@@ -9,6 +9,7 @@
 #include "daemon/number_options.h"
 #include "daemon/version.h"
 #include "recording/options.h"
+#include "standalone/navigation_download.h"
 #include "standalone/sensor_line.h"
 
 namespace canopy::daemon {
@@ -89,8 +90,13 @@ void add_device_options(CLI::App& app, Options& o) {
       ->check(CLI::Range(0.001, 1e5).description(""));
 
   app.option_defaults()->group("The radio");
-  app.add_option("--sample-delay-s", o.sample_delay_s,
-                 "The most by which live samples lag the antenna. Required, unless a driver states it")
+  CLI::Option* const radio =
+      app.add_option("--radio", o.radio.name, "A SoapySDR device, such as rtlsdr or driver=airspy,serial=1");
+  app.add_option("--radio-gain-db", o.radio.gain_db, "Default: automatic, or 60% of its range")->needs(radio);
+  app.add_flag("--bias-tee", o.radio.bias_tee, "Power an active antenna through its cable")->needs(radio);
+  app.add_option(
+         "--sample-delay-s", o.sample_delay_s,
+         "The most by which live samples lag the antenna. Required, unless --radio or a driver states it")
       ->check(CLI::Range(0.0, hal::kMostSampleDelayS).description(""));
 
   app.option_defaults()->group("A front end in another process");
@@ -157,6 +163,8 @@ void add_standalone_options(CLI::App& app, Typed& typed) {
   app.option_defaults()->group(kStandaloneGroup);
   add_path(app, "--samples", typed.samples, "SigMF, a raw file, a named pipe, or - for standard input");
   add_path(app, "--navigation", s.navigation, "A RINEX navigation file. It is read again when it changes");
+  app.add_option("--navigation-url", s.navigation_url,
+                 "Or where to download one every 15 minutes. It may hold {year} and {day} of the year");
   app.add_option("--position", typed.position, "Rough latitude, longitude and height: 47.6,-122.3,20")
       ->delimiter(',')
       ->expected(3);
@@ -196,19 +204,42 @@ std::vector<frontend::Neighbour> other_peers(const Typed& typed, DeviceId self) 
   return peers;
 }
 
+// The radio says how its samples are stored, once it is open.
+void resolve_radio(const Typed& typed, standalone::RadioSettings& radio) {
+  const recording::FormatOptions& format = typed.format;
+  if (!format.type.empty() || format.invert_q || format.header_bytes || !typed.time.empty())
+    throw InputError("--radio takes no --format, --invert-q, --header-bytes or --time");
+  radio.rate_hz = format.rate_hz;
+  radio.if_hz = format.if_hz.value_or(0);
+}
+
+void resolve_download(const Options& options, standalone::Settings& s) {
+  standalone::check_navigation_url(s.navigation_url);
+  if (!s.navigation.empty()) throw InputError("give either --navigation or --navigation-url");
+  if (!s.live())
+    throw InputError("--navigation-url gives today's ephemerides. A recording needs --navigation");
+  s.navigation = options.data / "navigation.rnx";
+}
+
 standalone::Settings resolve(const Typed& typed, const Options& options) {
   standalone::Settings s = typed.settings;
   s.guest = options.guest;
-  if (!s.guest) s.samples = recording::describe(s.is_pushed ? "-" : typed.samples, typed.format, note);
+  const bool has_radio = !options.radio.name.empty();
+  if (has_radio) s.samples.data = "--radio " + options.radio.name;
+  if (!s.guest && !has_radio)
+    s.samples = recording::describe(s.is_pushed ? "-" : typed.samples, typed.format, note);
   if (s.is_pushed) s.samples.data = "the pushed samples";
   if (!typed.time.empty()) s.samples.start = gnss::parse_utc(typed.time);
   if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
     throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
   }
+  if (!s.navigation_url.empty()) resolve_download(options, s);
   if (s.navigation.empty() && options.solo && options.bulletins.empty())
-    throw InputError("--navigation is required with --solo: a RINEX navigation file. Or give --bulletin");
+    throw InputError(
+        "--navigation is required with --solo: a RINEX navigation file. Or give --navigation-url or "
+        "--bulletin");
   s.position = rough_position(typed, s.samples);
-  if (s.live() && !options.sample_delay_s) {
+  if (s.live() && !has_radio && !options.sample_delay_s) {
     throw InputError(
         "live samples need --sample-delay-s (`sample_delay_s` in a config file): the most seconds by which "
         "they lag the antenna, like 0.1. No deadline is sure without it. A recording needs --time instead");
@@ -227,9 +258,9 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
 }
 
 void require_guest_inputs(const Typed& typed, const Options& options) {
-  if (!typed.samples.empty() || !options.correlator.empty())
+  if (!typed.samples.empty() || !options.correlator.empty() || !options.radio.name.empty())
     throw InputError(
-        "--guest takes no --samples or --correlator. A device that has them needs a receiver's key");
+        "--guest takes no --samples, --radio or --correlator. A device that has them needs a receiver's key");
   if (options.solo)
     throw InputError("--guest cannot be --solo, since a guest has only its neighbours' signal");
   if (options.key.empty())
@@ -262,8 +293,8 @@ std::optional<Options> retraction_in(int argc, const char* const* argv, const In
 // The caller takes the place of these inputs and ports, some of which need signals or a second process.
 void refuse_options_of_daemon(const CLI::App& app) {
   for (const char* name :
-       {"--samples", "--frontend", "--correlator", "--sensors", "--ranging-requests", "--time", "--start-at",
-        "--header-bytes", "--listen", "--nmea", "--nmea-bound", "--readers", "--retract"}) {
+       {"--samples", "--radio", "--frontend", "--correlator", "--sensors", "--ranging-requests", "--time",
+        "--start-at", "--header-bytes", "--listen", "--nmea", "--nmea-bound", "--readers", "--retract"}) {
     if (app.count(name) > 0)
       throw InputError(fmt::format(
           "{} is only for canopyd. Here the caller pushes live inputs, and takes the outputs", name));
@@ -302,8 +333,13 @@ std::optional<Options> parse_all(int argc, const char* const* argv, bool is_push
   if (options.guest) {
     require_guest_inputs(typed, options);
     options.sample_delay_s = 0;
+  } else if (!options.radio.name.empty()) {
+    if (!typed.samples.empty() || !options.frontend.empty())
+      throw InputError("--radio gives the samples, so leave out --samples and --frontend");
+    resolve_radio(typed, options.radio);
   } else if (!is_pushed && typed.samples.empty() == options.frontend.empty()) {
-    throw InputError("give either --samples or --frontend, or --guest for a device that has no front end");
+    throw InputError(
+        "give either --samples or --frontend, or --radio, or --guest for a device that has no front end");
   }
   if (options.frontend.empty()) {
     options.standalone = resolve(typed, options);

@@ -27,7 +27,11 @@ struct Options {
   std::string frontend;
   std::string correlator;
   std::optional<standalone::Settings> standalone;  // in place of `frontend`
-  std::optional<double> sample_delay_s;            // the most by which live samples lag the antenna
+  standalone::RadioSettings radio;                 // has a name if it gives those samples
+  // Set by canopyd, so that libcanopy does without SoapySDR.
+  std::function<std::unique_ptr<standalone::Radio>(const standalone::RadioSettings&, recording::Warn)>
+      open_radio;
+  std::optional<double> sample_delay_s;  // the most by which live samples lag the antenna
   standalone::Systems systems;
   std::string udp = "0.0.0.0:4710";
   MulticastSettings multicast;

@@ -5,6 +5,7 @@
 #include "frontend/sample_delay.h"
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
+#include "os/file.h"
 #include "standalone/worker.h"
 
 namespace canopy::standalone {
@@ -81,7 +82,8 @@ Assistant::Version Assistant::version_of(const std::filesystem::path& file) {
 }
 
 void Assistant::renew_navigation(gnss::GpsTime time) {
-  if (settings_.navigation.empty()) return;
+  const bool awaits_download = !settings_.navigation_url.empty() && !os::has_content(settings_.navigation);
+  if (settings_.navigation.empty() || awaits_download) return;
   if (reload_.exchange(false)) {
     read_version_.reset();
     complaint_.clear();

@@ -1,6 +1,7 @@
 #include "standalone/front_end.h"
 
 #include "hal/correlator.h"
+#include "standalone/navigation_download.h"
 
 namespace canopy::standalone {
 namespace {
@@ -37,14 +38,21 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
     sample_worker_ = std::make_unique<Worker>(
         [this, origin_ns, feed](const std::stop_token& stop) mutable {
           if (settings_.guest) return feed.keep_time(origin_ns, stop);
+          if (settings_.radio) return feed.listen(stop);
           settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
         },
-        !settings_.guest);
+        !settings_.guest && !settings_.radio);
   }
   assistance_worker_ = std::make_unique<Worker>(
       [this](const std::stop_token& stop) { assistant_.run(oscillator_, sensors_, stop); });
   sensor_worker_ =
       std::make_unique<Worker>([this](const std::stop_token& stop) { sensors_.run(oscillator_, stop); });
+  if (settings_.navigation_url.empty()) return;
+  download_worker_ = std::make_unique<Worker>([this](const std::stop_token& stop) {
+    NavigationDownload(settings_.navigation_url, settings_.navigation)
+        .run(
+            warn_, [this] { reload(); }, stop);
+  });
 }
 
 void FrontEnd::push(ByteView samples) {
@@ -66,6 +74,7 @@ std::optional<Epoch> FrontEnd::seconds_left() const {
 bool FrontEnd::finished() const {
   assistance_worker_->finished();
   sensor_worker_->finished();
+  if (download_worker_) download_worker_->finished();
   return sample_worker_ && sample_worker_->finished();
 }
 

@@ -52,6 +52,7 @@ class FrontEnd {
   std::unique_ptr<Worker> sample_worker_;  // unless they are pushed
   std::unique_ptr<Worker> assistance_worker_;
   std::unique_ptr<Worker> sensor_worker_;
+  std::unique_ptr<Worker> download_worker_;
 };
 
 }  // namespace canopy::standalone

@@ -81,13 +81,32 @@ void SampleFeed::follow(const std::stop_token& stop) {
                                settings.samples.data.string(), reader.next_frame()));
 }
 
+void SampleFeed::listen(const std::stop_token& stop) const {
+  PushedSamples samples(*this);
+  while (!stop.stop_requested()) {
+    const Radio::Block block = settings.radio->read();
+    samples.skip(block.lost);
+    samples.push(block.bytes);
+  }
+}
+
 PushedSamples::PushedSamples(SampleFeed feed)
     : feed_(std::move(feed)),
       reader_(feed_.settings.samples, recording::Reader::Pushed{}, feed_.warn,
               feed_.settings.samples.format.band()),
       frame_(reader_.samples_per_frame()) {}
 
-void PushedSamples::push(ByteView bytes) {
+void PushedSamples::push(ByteView bytes) { take(bytes, false); }
+
+// Silence in their place keeps the resampler and the mixer in step with the count.
+void PushedSamples::skip(std::int64_t samples) {
+  static constexpr std::array<std::uint8_t, 1 << 14> kSilence{};
+  auto left = static_cast<std::size_t>(samples * feed_.settings.samples.format.type.bits_per_sample() / 8);
+  for (; left > 0; left -= std::min(left, kSilence.size()))
+    take(ByteView(kSilence).first(std::min(left, kSilence.size())), true);
+}
+
+void PushedSamples::take(ByteView bytes, bool are_lost) {
   const std::int64_t arrived_ns = os::monotonic_ns();
   const std::int64_t slewed_ns = os::slewed_ns();
   for (std::size_t lacking = 0; (lacking = reader_.wanted_bytes() - begun_.size()) <= bytes.size();) {
@@ -98,8 +117,12 @@ void PushedSamples::push(ByteView bytes) {
       joined.insert(joined.end(), whole.begin(), whole.end());
       whole = joined;
     }
-    if (reader_.convert(whole, frame_)) feed_.take(unless_silent(reader_, frame_), arrived_ns, slewed_ns);
+    const bool is_gap = std::exchange(is_begun_lost_, false) || are_lost;
+    if (!reader_.convert(whole, frame_)) continue;
+    feed_.take(is_gap ? std::span<const hal::Sample>() : unless_silent(reader_, frame_), arrived_ns,
+               slewed_ns);
   }
+  is_begun_lost_ |= are_lost && !bytes.empty();
   begun_.insert(begun_.end(), bytes.begin(), bytes.end());
 }
 

@@ -16,6 +16,8 @@ struct SampleFeed {
   void play(std::int64_t origin_ns, const std::stop_token& stop);
   // Takes samples as they come. Their end is an error.
   void follow(const std::stop_token& stop);
+  // The same from Settings::radio, which never ends.
+  void listen(const std::stop_token& stop) const;
   // For a guest: counts from `origin_ns` on the host's crystal, without what a time service adds to it.
   void keep_time(std::int64_t origin_ns, const std::stop_token& stop);
   // Takes the next live frame, which has arrived whole at this time. It is empty if the front end is silent.
@@ -37,12 +39,17 @@ class PushedSamples {
 
   // Throws InputError if they are no numbers, or come faster than real time.
   void push(ByteView bytes);
+  // Counts samples that the radio has lost. Each frame that lacks any is a gap.
+  void skip(std::int64_t samples);
 
  private:
+  void take(ByteView bytes, bool are_lost);
+
   SampleFeed feed_;
   recording::Reader reader_;
   std::vector<hal::Sample> frame_;
   Bytes begun_;  // of a frame that the last piece ended in
+  bool is_begun_lost_ = false;
 };
 
 }  // namespace canopy::standalone

@@ -224,6 +224,11 @@ void SensorFeed::complain(std::uint64_t line_number, std::string_view text) {
 void SensorFeed::hand_over(const SensorLine& line) {
   if (const auto* motion = std::get_if<hal::MotionSample>(&line.reading)) feeder_.push(*motion);
   if (const auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) feeder_.push(*felt);
+  if (const auto* raw = std::get_if<reckoning::RawReading>(&line.reading)) {
+    const reckoning::Derived derived = reckoner_.add(*raw);
+    if (derived.motion) feeder_.push(*derived.motion);
+    if (derived.acceleration) feeder_.push(*derived.acceleration);
+  }
   if (const auto* height = std::get_if<hal::BarometerSample>(&line.reading)) feeder_.push(*height);
   if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) {
     feeder_.push(line.is_live()

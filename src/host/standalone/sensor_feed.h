@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "os/bell.h"
+#include "reckoning/reckoner.h"
 #include "standalone/line_source.h"
 #include "standalone/oscillator.h"
 #include "standalone/recorded_stamps.h"
@@ -62,6 +63,7 @@ class SensorFeed {
   LocalNs last_at_ = 0;      // of the last reading that was read
   LocalNs handed_over_ = 0;  // the latest
   RecordedStamps stamps_;
+  reckoning::Reckoner reckoner_;
 
   std::optional<SensorLine> position_line_;
   mutable std::mutex position_mutex_;

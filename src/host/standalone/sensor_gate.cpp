@@ -50,6 +50,7 @@ SensorGate::Verdict SensorGate::admit(SensorLine& line) {
   CANOPY_INVARIANT(line.at >= 0);
   if (auto* motion = std::get_if<hal::MotionSample>(&line.reading)) motion->at = line.at;
   if (auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) felt->at = line.at;
+  if (auto* raw = std::get_if<reckoning::RawReading>(&line.reading)) raw->at = line.at;
   if (auto* height = std::get_if<hal::BarometerSample>(&line.reading)) height->at = line.at;
   if (auto* ranging = std::get_if<hal::RangingResult>(&line.reading);
       ranging != nullptr && ranging->distance_m && ranging->sent != 0) {

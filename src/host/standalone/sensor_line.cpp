@@ -114,6 +114,19 @@ hal::AccelerationSample parse_acceleration(Object object, LocalNs at) {
   return sample;
 }
 
+// In the order of RawReading::Sensor.
+constexpr std::array<std::string_view, 3> kRawKinds{"accelerometer", "gyroscope", "magnetometer"};
+
+reckoning::RawReading parse_raw(Object object, LocalNs at, reckoning::RawReading::Sensor sensor) {
+  constexpr double kMost = 10'000;
+  reckoning::RawReading reading{at, sensor};
+  for (int axis = 0; axis < 3; ++axis)
+    reading.value[axis] = number(object, std::string_view("xyz").substr(axis, 1), -kMost, kMost);
+  if (sensor == reckoning::RawReading::Sensor::kMagnetometer)
+    reading.declination_deg = number(object, "declination_deg", -180.0, 180.0);
+  return reading;
+}
+
 // From the highest summit to the deepest mine.
 double pressure_pa(Object object, std::string_view name) try {
   return number(object, name, 3e4, 2e5);
@@ -192,7 +205,12 @@ SensorLine parse_object(Object object) {
   if (kind == "ranging") return {at, parse_ranging(object, at, !boot_id.empty()), boot_id};
   if (kind == "position") return {at, parse_position(object, at), boot_id};
   if (kind == "neighbours") return {at, parse_neighbours(object), boot_id};
-  throw InputError("`kind` must be motion, acceleration, barometer, ranging, position or neighbours");
+  if (const auto* raw = std::ranges::find(kRawKinds, kind); raw != kRawKinds.end())
+    return {at, parse_raw(object, at, static_cast<reckoning::RawReading::Sensor>(raw - kRawKinds.begin())),
+            boot_id};
+  throw InputError(
+      "`kind` must be motion, acceleration, barometer, ranging, position or neighbours, or for raw readings "
+      "accelerometer, gyroscope or magnetometer");
 }
 
 std::string members(const hal::MotionSample& sample) {
@@ -208,6 +226,15 @@ std::string members(const hal::BarometerSample& sample) {
   return fmt::format(R"("barometer","height_m":{:.3f})", sample.height_m) +
          (sample.reference_error_m ? fmt::format(R"(,"reference_error_m":{:.3f})", *sample.reference_error_m)
                                    : "");
+}
+
+std::string members(const reckoning::RawReading& raw) {
+  return fmt::format(R"("{}","x":{:.5f},"y":{:.5f},"z":{:.5f})",
+                     kRawKinds.at(static_cast<std::size_t>(raw.sensor)), raw.value.x(), raw.value.y(),
+                     raw.value.z()) +
+         (raw.sensor == reckoning::RawReading::Sensor::kMagnetometer
+              ? fmt::format(R"(,"declination_deg":{})", raw.declination_deg)
+              : "");
 }
 
 std::string members(const hal::RangingResult& r) {

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "frontend/feeder.h"
+#include "reckoning/raw_reading.h"
 #include "standalone/rough_position.h"
 
 namespace canopy::standalone {
@@ -19,7 +20,7 @@ inline constexpr LocalNs kMostDisorderNs = 2 * kNsPerSecond;
 struct SensorLine {
   LocalNs at = 0;  // when the device may first know it
   std::variant<hal::MotionSample, hal::AccelerationSample, hal::BarometerSample, hal::RangingResult,
-               RoughPosition, std::vector<frontend::Neighbour>>
+               reckoning::RawReading, RoughPosition, std::vector<frontend::Neighbour>>
       reading;
   std::string boot_id{};  // of a live line
 

@@ -5,7 +5,7 @@
 
 #include "frontend/feeder.h"
 #include "hal/hardware.h"
-#include "recording/description.h"
+#include "standalone/radio.h"
 
 namespace canopy::standalone {
 
@@ -13,9 +13,11 @@ using recording::Warn;
 
 struct Settings {
   recording::Description samples;  // with no start time, they are live
+  std::shared_ptr<Radio> radio;    // gives them, in place of a file
   bool guest = false;              // there are none, and the host's clock stands in for their count
   std::optional<double> play_at_unix_s;
   std::filesystem::path navigation;
+  std::string navigation_url;          // from which that file is kept fresh
   bool waits_for_ephemerides = false;  // from a later file or a bulletin, if it starts without
   gnss::SystemSet systems = gnss::SystemSet::all();
   gnss::Geodetic position;

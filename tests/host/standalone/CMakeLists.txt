@@ -1,2 +1,3 @@
 canopy_test(standalone canopy_bulletin canopy_standalone canopy_capture canopy_relative_nav)
 target_compile_definitions(standalone_test PRIVATE CANOPY_TEST_DATA="${CMAKE_CURRENT_SOURCE_DIR}")
+add_dependencies(standalone_test canopy)

@@ -1,0 +1,1 @@
+canopy_library(radio canopy_base canopy_gnss canopy_hal canopy_os canopy_recording canopy_standalone PkgConfig::soapy)

@@ -1,0 +1,1 @@
+canopy_test(reckoning canopy_reckoning ZLIB::ZLIB)
