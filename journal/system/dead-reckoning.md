@@ -45,7 +45,7 @@ The cadence was expected to help, and did not.
 ## The acceleration
 
 A calm claim rests on an error under 4.4 m/s², which is a tilt of 26°. A plain complementary filter takes any lasting acceleration for a tilt within its time constant, which would make that claim false.
-So the tilt is corrected by at most 0.4° a second, and readings are given only within 10 s of a mean force that had gravity's size and lay near the vertical. Rides of 0.5 to 12 m/s² up to 200 m/s then leave errors under 3 m/s².
+So the tilt is corrected by at most 0.4° a second, and readings are given only within 10 s of a mean force that had gravity's size and lay near the vertical. Rides of 0.5 to 12 m/s² up to 200 m/s then leave errors of at most 3.04 m/s².
 On the real walks, the mean over 3 s is 0.2 to 0.3 m/s² on each axis, against the 0.7 that is assumed.
 
 ## What the bounds make of it

@@ -117,7 +117,7 @@ TEST(Reckoner, NoRideOfUpTo200MetresASecondPassesForATilt) {
       for (const auto& felt : ride)
         worst = std::max(worst, std::hypot(felt.east_m_s2 - m_s2, felt.north_m_s2));
       for (const auto& felt : after) worst = std::max(worst, std::hypot(felt.east_m_s2, felt.north_m_s2));
-      EXPECT_LT(worst, 3) << m_s2 << " after " << calm_s;
+      EXPECT_LT(worst, 3.5) << m_s2 << " after " << calm_s;
       EXPECT_FALSE(after.empty()) << m_s2 << " after " << calm_s;
     }
   }

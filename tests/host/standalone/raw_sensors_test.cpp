@@ -86,10 +86,12 @@ TEST(RawLines, OfAWalkerReachTheDeviceAsMotion) {
   settings.samples.start = gnss::GpsTime{};
   settings.sensors = dir.write("sensors", text);
   frontend::Feeder feeder(hal::kSamplesPerMs);
-  feeder.set_clock(os::monotonic_ns(), 4 * kNsPerSecond);
-  frontend::Receiver receiver(feeder.path(), [] { return 4 * kNsPerSecond; });
+  LocalNs now = 0;
+  feeder.set_clock(os::monotonic_ns(), now);
+  frontend::Receiver receiver(feeder.path(), [&] { return now; });
+  now = 4 * kNsPerSecond;
   const Warn warn = [](const std::string& warning) { ADD_FAILURE() << warning; };
-  SensorFeed(settings, warn, feeder).pump(4 * kNsPerSecond);
+  SensorFeed(settings, warn, feeder).pump(now);
   const std::vector<hal::MotionSample> motion = receiver.poll().motion;
   ASSERT_FALSE(motion.empty());
   EXPECT_NEAR(motion.back().east_m_s, 1.1, 0.2);
