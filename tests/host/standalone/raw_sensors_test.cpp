@@ -87,7 +87,7 @@ TEST(RawLines, OfAWalkerReachTheDeviceAsMotion) {
   settings.sensors = dir.write("sensors", text);
   frontend::Feeder feeder(hal::kSamplesPerMs);
   LocalNs now = 0;
-  feeder.set_clock(os::monotonic_ns(), now);
+  feeder.set_clock(0, 0);
   frontend::Receiver receiver(feeder.path(), [&] { return now; });
   now = 4 * kNsPerSecond;
   const Warn warn = [](const std::string& warning) { ADD_FAILURE() << warning; };
