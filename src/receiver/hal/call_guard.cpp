@@ -5,8 +5,10 @@
 
 namespace canopy::hal {
 
-std::span<const GroupId> CallGuard::groups() const {
-  return {wanted_.begin(), lapsed_at_s_ ? std::ranges::find_if(wanted_, is_cell) : wanted_.end()};
+void CallGuard::set_groups(std::span<const GroupId> groups) {
+  wanted_.assign(groups.begin(), groups.end());
+  uncalled_ = wanted_;
+  std::erase_if(uncalled_, is_called);
 }
 
 double CallGuard::beacons_left(double now_s) const {
@@ -23,7 +25,7 @@ bool CallGuard::limit(const CallLimit& limit, double now_s) {
   limited_at_s_ = now_s;
   beacons_ = 0;
   has_read_all_ = false;
-  is_open_ = !wanted_.empty() && is_cell(wanted_.back());
+  is_open_ = uncalled_.size() < wanted_.size();
   plan_watch();
   return std::exchange(lapsed_at_s_, std::nullopt).has_value();
 }

@@ -13,6 +13,14 @@
 
 namespace canopy::hal {
 
+// A call may also join the groups of pips, which are tiny beacons. No alias has their low bits.
+inline constexpr std::size_t kPipGroups = 2;
+constexpr GroupId pip_group(std::size_t which) {
+  return (~GroupId{0} << kLeastGroupBits) + 1 + static_cast<GroupId>(which);
+}
+constexpr bool is_pip_group(GroupId group) { return group - pip_group(0) < kPipGroups; }
+constexpr bool is_called(GroupId group) { return is_cell(group) || is_pip_group(group); }
+
 class CallGuard {
  public:
   // A little more than a device's usual step.
@@ -20,9 +28,9 @@ class CallGuard {
   static constexpr double kLongestCallS = 1;
   static constexpr double kNever = std::numeric_limits<double>::infinity();
 
-  void set_groups(std::span<const GroupId> groups) { wanted_.assign(groups.begin(), groups.end()); }
+  void set_groups(std::span<const GroupId> groups);
   // Those to be in. They change with each of the calls that return true.
-  std::span<const GroupId> groups() const;
+  std::span<const GroupId> groups() const { return lapsed_at_s_ ? uncalled_ : wanted_; }
 
   bool limit(const CallLimit& limit, double now_s);
   // The device has read all that had arrived by then.
@@ -39,6 +47,7 @@ class CallGuard {
   void plan_watch();
 
   std::vector<GroupId> wanted_;
+  std::vector<GroupId> uncalled_;  // those of them that are no part of the call
   CallLimit limit_;
   double beacons_ = 0;  // since the limit
   double limited_at_s_ = 0;

@@ -189,6 +189,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   witnesses.unlisted = sample.is_discovered ? kEnvelope.repeater_devices : 0;
+  witnesses.silence = sample.silence;
   if (sample.is_discovered && !was_crowd_) {
     // Six or more who stay may be most of ten witnesses, but are then sound themselves.
     witnesses.may_hide_crowd = may_have_missed_ten(sample, is_budget_wide) ||

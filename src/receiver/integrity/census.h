@@ -38,6 +38,7 @@ struct Witnesses {
   // datagrams for 4 s while an outsider repeats them too late. Sorted.
   std::vector<DeviceId> present{};
   std::size_t unlisted = 0;  // more that may have come and lost every datagram, up to a repeater's five
+  double silence = 0;        // the log odds against each of those
 
   // How many of all the neighbours may be wrong: by the crowds that have been listed, and with the margin for
   // hidden ones that `wrong_peers` has.

@@ -25,7 +25,8 @@ double log_rarity_by_residuals(const Group& devices);
 Group those_on(const LayoutFit& fit, const Group& devices);
 
 // A fit that most of these signals lie on, better than one antenna's echoes do with a rare threat's risk.
-std::optional<LayoutFit> prove_layout(const Group& sharp);
+// `other_odds` are log odds against that antenna from evidence that is independent of the signals.
+std::optional<LayoutFit> prove_layout(const Group& sharp, double other_odds = 0);
 
 // Whether places that are each too vague to tell are together likely to lie on a fit of other devices.
 bool follow_together(const LayoutFit& fit, const Group& vague);

@@ -40,6 +40,14 @@ bool may_hold_five(const Group& devices, std::size_t unlisted) {
   return has_divided_clique(exposing, kFive - std::min(unlisted, kFive), may_both_expose, may_share_signal);
 }
 
+// The log odds against all the unlisted neighbours that any five would need. Losses of datagrams have nothing
+// to do with echoes, so these odds add to any that the signals give.
+double odds_by_silence(const Group& devices, std::size_t unlisted, double silence) {
+  std::size_t needed = 0;
+  while (silence > 0 && needed < unlisted && !may_hold_five(devices, needed)) ++needed;
+  return silence * static_cast<double>(needed);
+}
+
 // The place on which strong signals agree, although the ranges keep their devices apart. A young layout can
 // spread four devices that stand together, so there must be room for a fifth.
 std::optional<SignalPlace> find_antenna(const Group& all) {
@@ -75,8 +83,9 @@ bool may_be_from(const SignalPlace& antenna, const Observed& device) {
 // their own ranges. A majority draws the fit of the layout to itself, and may then be wrong by any amount.
 // A minority is wrong by no more than its tolerance. Its faint members weigh little and share the fifth, but
 // its strong ones can outweigh the rest of the pool.
-std::size_t count_unproven(const Group& near, std::size_t on_layout, const Observed& self) {
-  if (near.size() < 2 || weighted_log_odds(near) >= kLikelyOdds) return 0;
+std::size_t count_unproven(const Group& near, std::size_t on_layout, const Observed& self,
+                           double by_silence) {
+  if (near.size() < 2 || weighted_log_odds(near) + by_silence >= kLikelyOdds) return 0;
   const Group peers = without(near, {&self});
   const std::size_t faint = those_of(peers, [](const Observed& peer) { return !peer.is_strong; }).size();
   return peers.size() - (2 * near.size() > on_layout ? 0 : std::min(faint, fifth_of(on_layout)));
@@ -91,13 +100,13 @@ std::size_t count_fresh_finds(const Group& peers) {
 // The most such peers for an antenna at any of the `sharp` places. Its five are near it, or are among the
 // devices that are not on the layout. None if no antenna can have five.
 std::optional<std::size_t> most_near_an_antenna(const Group& all, const Group& sharp, const Group& on_layout,
-                                                std::size_t unlisted) {
+                                                std::size_t unlisted, double by_silence) {
   const Group others = without(all, on_layout);
   const bool others_suffice = may_hold_five(others, unlisted);
   std::optional<std::size_t> most;
   for (const Observed* centre : sharp) {
     const Group near = agreeing_with(on_layout, *centre->signal);
-    std::size_t count = count_unproven(near, on_layout.size(), *all.front());
+    std::size_t count = count_unproven(near, on_layout.size(), *all.front(), by_silence);
     if (count > 0) count += count_fresh_finds(without(on_layout, joined(near, {all.front()})));
     if ((!most || count > *most) && (others_suffice || may_hold_five(joined(near, others), unlisted)))
       most = count;
@@ -112,7 +121,7 @@ std::string_view name_of(const RepeaterVerdict& verdict) {
   return verdict.is_shown ? "shown" : kNames.at(static_cast<std::size_t>(verdict.reason));
 }
 
-RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t unlisted) {
+RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t unlisted, double silence) {
   CANOPY_INVARIANT(!devices.empty() && !devices.front().may_expose);
   const Observed& self = devices.front();
   Group all;
@@ -128,7 +137,8 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   const Group compared =
       those_of(placed, [&](const Observed& device) { return !antenna || !may_be_from(*antenna, device); });
   const Group sharp = those_of(compared, is_sharp);
-  const std::optional<LayoutFit> fit = prove_layout(sharp);
+  const double by_silence = antenna ? 0 : odds_by_silence(all, unlisted, silence);
+  const std::optional<LayoutFit> fit = prove_layout(sharp, by_silence);
   if (!fit) {
     verdict.reason = sharp.size() < kLeastCompared ? Reason::kFewPlaces : Reason::kOffLayout;
     return verdict;
@@ -143,7 +153,7 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
     });
   };
   Group cleared = clear(sharp);
-  const std::optional<std::size_t> near = most_near_an_antenna(all, sharp, cleared, unlisted);
+  const std::optional<std::size_t> near = most_near_an_antenna(all, sharp, cleared, unlisted, by_silence);
   if (!near && !antenna) return {.reason = Reason::kSignalsApart};
 
   // A few vague places are too few to be tested. They weigh little, so they share the fifth as a minority

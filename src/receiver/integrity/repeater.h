@@ -5,7 +5,8 @@
 // 1. If no five neighbours can stand apart and have one signal, there is none. A neighbour's power never
 //    takes it out of this count: a strong signal reads as faint at the wrong place or velocity.
 // 2. Otherwise the places that the grids give must follow the layout that the ranges give, at odds that one
-//    antenna's echoes reach only with a rare threat's risk. If they do not, every peer may be wrong.
+//    antenna's echoes reach only with a rare threat's risk. If they do not, every peer may be wrong. Where
+//    the five would need neighbours that have all gone unheard, the odds against that silence count too.
 // 3. If they do, only the peers that lie on the layout are pooled.
 // 4. A device near the antenna lies on the layout too. So the largest group of them whose signals may be one
 //    antenna's counts as wrong.
@@ -50,7 +51,9 @@ struct RepeaterVerdict {
 // For the status: "shown", or else the reason.
 std::string_view name_of(const RepeaterVerdict& verdict);
 
-// `devices` are this one and then its neighbours. `unlisted` more may be there, of whom nothing is known.
-RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t unlisted = 0);
+// `devices` are this one and then its neighbours. `unlisted` more may be there, of whom nothing is known but
+// that each has gone unheard against the log odds `silence`.
+RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t unlisted = 0,
+                                  double silence = 0);
 
 }  // namespace canopy::integrity

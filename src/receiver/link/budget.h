@@ -15,6 +15,7 @@ class Budget {
 
   // Bytes a second for messages, both directions together.
   int capacity() const { return capacity_; }
+  double kbit_s() const { return bytes_s_ / 125; }
   int rangings_per_second() const { return rangings_; }
   double probes_per_second() const { return probes_per_second_; }
 

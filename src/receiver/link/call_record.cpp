@@ -77,11 +77,16 @@ void CallRecord::add_forgotten(std::size_t cell, LocalNs now) {
   while (now - forgotten_.front().at > kMemoryNs) forgotten_.pop_front();
 }
 
+void CallRecord::forget_pips() {
+  for (Call& call : calls_) call.pips = 0;
+}
+
 // Each is a second longer than the one before.
 std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call& open) const {
   const LocalNs now = open.to;
   const LocalNs first_call_at = first_call_at_.value_or(open.from);
   std::array<double, hal::kCells> beacons{};  // that a neighbour in each cell has sent to this device
+  double pips = 0;                            // that any neighbour has
   const auto listen = [&](const Call& call, LocalNs from, LocalNs to) {
     const double seconds = to_s(std::min(call.to, to) - std::max(call.from, from));
     if (seconds <= 0) return;
@@ -90,6 +95,7 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
     const double others = seconds * std::min(call.rates.to_all, open.rates.to_all);
     for (std::size_t cell = 0; cell < std::min(arc, call.tracked); ++cell)
       beacons[cell] += call.cells[cell] ? called : others;
+    pips += seconds * call.pips;
   };
   std::vector<Window> all;
   std::vector<const News*> counted;
@@ -114,16 +120,20 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
         std::ranges::count_if(counted, [&](const News* each) { return is_start || each->began_at < from; });
     const std::size_t young = std::ranges::count_if(
         counted, [&](const News* each) { return each->is_called && each->began_at >= from; });
+    // Each pip of a stranger may be that of another neighbour, who has been heard and is still hidden.
+    const std::size_t strangers =
+        std::ranges::count_if(open.strangers, [&](LocalNs at) { return at > from; });
+    const double pips_lost = pips < 1 ? 1 : std::pow(kMostPipLoss, std::floor(pips));
     double lost = 0;
     double unlistened = 0;
     for (const double count : std::span(beacons).first(arc)) {
-      lost += all_lost(count);
-      unlistened += std::max(1 - count, 0.0);
+      lost += all_lost(count) * pips_lost;
+      unlistened += std::max(1 - count - std::floor(pips), 0.0);
     }
     const auto cells = static_cast<double>(arc);
-    all.push_back({now - from, old, odds_of(lost, cells), unlistened == 0,
+    all.push_back({now - from, old + strangers, odds_of(lost, cells), unlistened == 0,
                    is_start || young == 0 ? 0 : static_cast<double>(young) * odds_of(unlistened, cells),
-                   forgotten});
+                   forgotten + strangers});
     if (from <= first_call_at) break;
   }
   return all;

@@ -23,6 +23,8 @@ inline constexpr double kUsualTransitS = 0.3;
 // The limits of a witness's link.
 inline constexpr double kMostLoss = 0.6;
 inline constexpr LocalNs kTransitNs = 700 * kNsPerMs;
+// A stranger's pip can also pass for that of a listed neighbour, by chance.
+inline constexpr double kMostPipLoss = kMostLoss + 0.001;
 
 // The count of failures that is passed with at most the chance `tail` before so many successes, if a trial
 // fails `odds` times as often as it succeeds: a quantile of the negative binomial distribution.
@@ -51,6 +53,9 @@ class CallRecord {
     Cells cells;
     std::size_t tracked = hal::kCells;  // the arc whose beacons to all were taken
     Rates rates{};
+    double pips = 0;  // that each neighbour sends in a second to the groups that were joined
+    // Of the open call: when pips have come whose senders are still unlisted.
+    std::vector<LocalNs> strangers{};
   };
   struct Hidden {
     std::size_t most = kAnyNumber;
@@ -63,6 +68,8 @@ class CallRecord {
   void add_news(std::size_t cell, bool is_called, LocalNs began_at, LocalNs now);
   // A silent neighbour has been taken off the list, though its beacons may only have been lost.
   void add_forgotten(std::size_t cell, LocalNs now);
+  // The pips so far may have come from only some of the neighbours, or from more strangers than were noted.
+  void forget_pips();
   // `open` is the call that is going on, and ends at the present.
   // No neighbour is taken to have sent more than its rates.
   Hidden hidden(std::size_t arc, const Call& open) const;

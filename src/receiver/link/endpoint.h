@@ -65,6 +65,8 @@ struct Endpoint {
     return static_cast<int>(offer.header_bytes) + datagram_bytes(cast, self, body_bytes);
   }
 
+  int pip_bytes() const { return static_cast<int>(offer.header_bytes + sizeof(Pip)); }
+
   Header next_header(Cast cast, Terms terms, const LinkTime& now) {
     counter = (counter + 1) & kCounterMask;
     // A new session keeps counters rising within each.

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "hal/call_guard.h"
+
 namespace canopy::link {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr std::size_t kMostClocks = 8192;
 
 // The low bits of an alias are the period's parity, and below it the id's place in a permutation.
 constexpr unsigned kPlaceBits = hal::kLeastGroupBits - 1;
-// At either end, for the discovery group and the cells.
+// At either end, for the discovery group, the pips and the cells.
 constexpr std::uint32_t kReserved = hal::kCells;
 constexpr std::uint32_t kPlaces = (1U << kPlaceBits) - 2 * kReserved;
 constexpr std::uint32_t kRounds = 8;
@@ -67,7 +69,7 @@ hal::LinkOffer GroupAliases::offer() {
 }
 
 hal::GroupId GroupAliases::alias_of(hal::GroupId group, std::uint32_t second) {
-  if (!is_public_ || group == hal::kDiscoveryGroup || hal::is_cell(group)) return group;
+  if (!is_public_ || group == hal::kDiscoveryGroup || hal::is_called(group)) return group;
   const Secret* const key = sealer_.alias_key(second);
   // Without keys the device can neither send to a group nor read one.
   return key != nullptr ? group_alias(*key, group, second) : hal::kDiscoveryGroup;

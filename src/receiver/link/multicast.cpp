@@ -327,6 +327,25 @@ void Multicast::send_beacon(const Beacon& beacon, const LinkTime& now) {
        end_.next_header(Cast::kMulticast, terms, now), {}, now);
 }
 
+void Multicast::send_pip(hal::GroupId group, const LinkTime& now) {
+  const Secret* const key = end_.sealer.alias_key(stamp(now));
+  if (key == nullptr) return;
+  end_.budget.charge(now.local, end_.pip_bytes());
+  end_.network.send_to_group(group, make_pip(*key, end_.self, stamp(now)));
+  ++end_.counters.sent;
+}
+
+// A neighbour whose clock is further off than these seconds allow stays a stranger.
+PipWatch::IsFrom Multicast::sender_of(ByteView pip, const LinkTime& now) const {
+  return [&sealer = end_.sealer, heard = Pip{pip[0], pip[1], pip[2]}, now_second = stamp(now)](DeviceId id) {
+    return std::ranges::any_of(std::array{now_second, now_second - 1, now_second + 1},
+                               [&](std::uint32_t second) {
+                                 const Secret* const key = sealer.alias_key(second);
+                                 return key != nullptr && make_pip(*key, id, second) == heard;
+                               });
+  };
+}
+
 std::optional<Beacon> Multicast::beacon_in(const Header& header) {
   if (header.cast != Cast::kMulticast || header.terms.demand > 0) return std::nullopt;
   return Beacon{.is_hail = header.terms.ranging == 0, .age_s = header.terms.partners};

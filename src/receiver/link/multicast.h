@@ -42,6 +42,9 @@ class Multicast {
   // Call at every step. A new process that lacks the time gives its neighbours a multicast to cite.
   void introduce(const LinkTime& now);
   void send_beacon(const Beacon& beacon, const LinkTime& now);
+  void send_pip(hal::GroupId group, const LinkTime& now);
+  // Whether a device can have sent a pip that has just come.
+  PipWatch::IsFrom sender_of(ByteView pip, const LinkTime& now) const;
   static std::optional<Beacon> beacon_in(const Header& header);
   // The devices that share the channel, this one included.
   void set_sharers(std::size_t devices) { sharers_ = devices; }

@@ -37,10 +37,22 @@ constexpr std::array kOtherDraws{0.25, 0.35, 0.5, 0.7, 1.25, 1.6, 2.2, 3.0};
 // With its signature.
 constexpr int kUsualMulticastBytes = 296;
 
+// A group listens to pips if it is so small and so tight that its signals may fail to show its shape. The
+// distances are from this device, and the farthest neighbour is left out.
+constexpr std::size_t kMostInHuddle = 24;
+constexpr double kHuddleM = 75;
+constexpr LocalNs kHuddleMemoryNs = 20 * kNsPerSecond;
+// A device pips while it can be a witness: from the first budget on, and down to the second.
+constexpr double kWitnessKbitS = 30;
+constexpr double kLastingWitnessKbitS = 8;
+// No device listens to pips on a shared channel, so they may take only this share of one.
+constexpr double kMostPipsAirShare = 0.02;
+
 double draw_for(std::size_t places) {
   return kDrawnPerPlace * static_cast<double>(places) + kIncumbentBonus / 2.0;
 }
 
+// A call that listens to pips has room for few cells.
 static_assert(PeerLink::kMaxPeers + hal::kCells < hal::kMaxGroups);
 
 // Noise passes for signal in one epoch of 40, so a device says that it has signal after most of the last few.
@@ -54,6 +66,7 @@ struct PeerLink::State {
   Unicast unicast{end};
   Multicast multicast{end};
   Announcer announcer;
+  Pipper pipper;
   Nearness nearness;
   Greeter greeter{end, unicast};
   GuestDesk desk{end};
@@ -70,6 +83,9 @@ struct PeerLink::State {
   std::size_t most_peers = kMaxPeers;
   int rangings_per_second = 0;
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
+  double drained_fraction = 0;        // of the second, by GPS time
+  LocalNs huddled_at = kLongAgo;
+  bool has_had_wide_link = false;
   LocalNs tidied_at = kLongAgo;
   bool was_small_group = false;
   std::bitset<kSignalEpochs> signal_epochs;  // the latest lowest
@@ -87,6 +103,11 @@ struct PeerLink::State {
   }
   void use_keys(const Keyring& keyring);
   void merge_neighbours();
+  bool sends_pips() const;
+  int pips_load() const {
+    return sends_pips() ? static_cast<int>(std::ceil(end.pip_bytes() / kPipPeriodS)) : 0;
+  }
+  double silence(LocalNs now) const;
   void call_roll(const LinkTime& now);
   void draw(Sample& sample, LocalNs now) const;
   void replan();
@@ -123,6 +144,18 @@ void PeerLink::State::merge_neighbours() {
   replan();
 }
 
+bool PeerLink::State::sends_pips() const {
+  const double crowd_air_s = static_cast<double>(end.roll.likely_crowd()) * end.offer.air_s(end.pip_bytes());
+  return end.discovers() && !end.is_guest && has_had_wide_link &&
+         end.budget.kbit_s() >= kLastingWitnessKbitS && crowd_air_s <= kMostPipsAirShare * kPipPeriodS;
+}
+
+// An answer is given within half a second of its window's end, and so of a whole second.
+double PeerLink::State::silence(LocalNs now) const {
+  if (!end.discovers() || !drained_at || to_s(now - *drained_at) > 0.25) return 0;
+  return end.roll.silence(*drained_at - to_ns(drained_fraction - std::round(drained_fraction)), *drained_at);
+}
+
 void PeerLink::State::call_roll(const LinkTime& now) {
   RollCall& roll = end.roll;
   const int capacity = end.budget.capacity();
@@ -130,14 +163,17 @@ void PeerLink::State::call_roll(const LinkTime& now) {
   const double air_s = end.offer.air_s(beacon_bytes);
   const std::size_t all_places =
       std::min<std::size_t>((capacity - RollCall::idle_load(capacity)) / kUsualMulticastBytes, most_peers);
-  roll.tick(now.local, {.capacity = capacity,
-                        .peers_load = end.budget.subscribed() + unicast.load() + kUsualMulticastBytes,
-                        .beacon_bytes = beacon_bytes,
-                        .message_bytes = kUsualMulticastBytes,
-                        .drawn = static_cast<std::size_t>(draw_for(std::max(all_places, places()))),
-                        .beacon_air_s = air_s,
-                        .message_air_s = end.offer.air_s(kUsualMulticastBytes),
-                        .lapse = end.network.call_lapse()});
+  roll.tick(now.local,
+            {.capacity = capacity,
+             .peers_load = end.budget.subscribed() + unicast.load() + kUsualMulticastBytes + pips_load(),
+             .beacon_bytes = beacon_bytes,
+             .message_bytes = kUsualMulticastBytes,
+             .drawn = static_cast<std::size_t>(draw_for(std::max(all_places, places()))),
+             .beacon_air_s = air_s,
+             .message_air_s = end.offer.air_s(kUsualMulticastBytes),
+             .lapse = end.network.call_lapse(),
+             .pip_bytes = end.pip_bytes(),
+             .wants_silence = now.local - huddled_at < kHuddleMemoryNs && air_s == 0 && !end.is_guest});
   if (roll.take_found_changed()) merge_neighbours();
   if (roll.take_groups_changed()) multicast.replan();
   if (end.is_guest) return;
@@ -145,6 +181,9 @@ void PeerLink::State::call_roll(const LinkTime& now) {
   setting.is_air_free = multicast.is_air_free(now.local, static_cast<double>(roll.likely_crowd()) * air_s);
   if (const std::optional<Beacon> beacon = announcer.tick(now.local, setting))
     multicast.send_beacon(*beacon, now);
+  if (!sends_pips()) return;
+  while (const std::optional<hal::GroupId> group = pipper.take_due(now.local))
+    multicast.send_pip(*group, now);
 }
 
 void PeerLink::State::draw(Sample& sample, LocalNs now) const {
@@ -193,8 +232,8 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int whole =
-      end.budget.capacity() - herald.load() - parcels.load() - (end.discovers() ? end.roll.load() : 0);
+  const int whole = end.budget.capacity() - herald.load() - parcels.load() -
+                    (end.discovers() ? end.roll.load() : 0) - pips_load();
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int shared = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting =
@@ -364,6 +403,7 @@ void PeerLink::set_budget(double kbit_s) {
   Endpoint& end = state_->end;
   const int each = end.counters.multicast ? kUsualMessageBytes : 2 * kUsualMessageBytes;
   end.budget.set(kbit_s, each * static_cast<int>(end.roster.listed().size()));
+  state_->has_had_wide_link |= kbit_s >= kWitnessKbitS;
 }
 
 void PeerLink::limit_places(std::size_t most) {
@@ -390,7 +430,12 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     const ByteView datagram = end.network.receive();
     if (datagram.empty()) {
       state.drained_at = now.local;
+      state.drained_fraction = now.gps.fraction;
       break;
+    }
+    if (is_pip(datagram)) {
+      end.roll.note_pip(state.multicast.sender_of(datagram, now), now.local);
+      continue;
     }
     if (state.bulk.hold(datagram)) continue;
     state.herald.note_sender(datagram, now);
@@ -495,6 +540,11 @@ void PeerLink::note_signal(bool shows_signal) {
 void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
   State& state = *state_;
   Roster& roster = state.end.roster;
+  const auto is_far = [&](const Contact* contact) {
+    return distance_m(contact->id).value_or(INFINITY) > kHuddleM;
+  };
+  if (roster.listed().size() <= kMostInHuddle && std::ranges::count_if(roster.listed(), is_far) <= 1)
+    state.huddled_at = state.drained_at.value_or(kLongAgo);
   // The choice by distance depends on the fifth of the whole crowd.
   const bool knows_crowd = !state.end.discovers() || state.end.roll.knows_all();
   const std::span<Contact* const> crowd = knows_crowd ? roster.listed() : std::span<Contact* const>();
@@ -513,6 +563,7 @@ Sample PeerLink::sample(LocalNs now) {
                 .list_is_late = strangers > 1 || state.admission.is_warned(now) || is_finding,
                 .has_stranger = strangers > 0,
                 .is_discovered = state.end.discovers(),
+                .silence = state.silence(now),
                 .age_s = state.end.age_s(now),
                 .voices = state.admission.take_voices()};
   state.draw(sample, now);

@@ -73,6 +73,13 @@ constexpr LocalNs kLongestFindingNs = 10 * kNsPerSecond;
 constexpr double kAirShare = 0.6;
 constexpr double kLeastRate = 0.125;
 
+// Neighbours' pips do not come if they run an older release, or if the network drops them. So many other
+// datagrams from one neighbour without a pip show that, and calls then do without pips for a while.
+constexpr int kMostUnpipped = 4;
+constexpr LocalNs kWithoutPipsNs = 30 * kNsPerSecond;
+// Pips do not name a stranger, so wide calls take over for this long to find many.
+constexpr LocalNs kSeekingStrangersNs = 4 * kNsPerSecond;
+
 double real(std::size_t count) { return static_cast<double>(count); }
 
 int to_all_of(int capacity) { return std::min(kToAllBytesS, capacity / kToAllDivisor); }
@@ -154,10 +161,53 @@ double RollCall::affordable_beacons() const {
   return std::max({spare - owed, reserved, 0}) / real(link_.beacon_bytes);
 }
 
+// That arrive in a second.
+double RollCall::listed_pips() const { return real(found_.size() * pips_.groups()) * kPipsPerSecondInGroup; }
+
+// What one group of pips may cost, with those of the unforeseen.
+double RollCall::beacons_for_pips() const {
+  const double senders = std::max(remembered_, real(found_.size())) + kUnforeseen;
+  return senders * kPipsPerSecondInGroup * link_.pip_bytes / link_.beacon_bytes;
+}
+
+// Pips take the room of all but a few cells. A group of under ten needs its cells, since only a beacon shows
+// for how long a passer-by has stayed.
+std::size_t RollCall::choose_pip_groups(LocalNs now) const {
+  if (!link_.wants_silence || found_.size() < kCrowd || now < pips_from_ || is_urgent_ ||
+      to_s(now - flooded_at_) < kWindowSeconds || (pips_.groups() == 0 && is_finding(now)))
+    return 0;
+  return std::min(static_cast<std::size_t>(affordable_beacons() / beacons_for_pips()), hal::kPipGroups);
+}
+
+// The open call ends at the next step.
+void RollCall::stop_pips(LocalNs until) {
+  pips_from_ = std::max(pips_from_, until);
+  record_.forget_pips();
+  call_.pips = 0;
+  pips_.note_gap(until);
+}
+
+void RollCall::note_pip(PipWatch::IsFrom is_from, LocalNs now) {
+  cost_.heard_bytes += link_.pip_bytes;
+  if (pips_.groups() == 0) return;
+  // A flood is not worth a hash for each pip and neighbour.
+  const auto sender =
+      pips_.is_swamped()
+          ? found_.end()
+          : std::ranges::find_if(found_, [&](const auto& found) { return is_from(found.first); });
+  if (sender != found_.end()) {
+    sender->second.unpipped = 0;
+    return;
+  }
+  pips_.hear_stranger(std::move(is_from), now);
+  if (pips_.is_swamped()) stop_pips(now + kSeekingStrangersNs);
+}
+
 // Beacons come all through a second and messages at its end, so peers wait a second for the room that a call
 // has left.
 int RollCall::load() const {
-  const auto calls = static_cast<int>(std::max(known_, last_known_) * link_.beacon_bytes);
+  const auto calls =
+      static_cast<int>(std::max(known_, last_known_) * link_.beacon_bytes + listed_pips() * link_.pip_bytes);
   const auto own = static_cast<int>((1 - rates().to_all) * link_.beacon_bytes);
   // Ten that do not hear one another each send every beacon to all, and range with this device alone. The
   // first of them may just have come, and the margin of a thin link cannot pay for them.
@@ -193,7 +243,12 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
   const bool is_called = call_.cells[place];
   if (beacon && beacon->is_hail) ++newcomers_;
   if (found_.size() >= Roster::kMaxListed && !found_.contains(from)) return;
-  if (!found_.insert_or_assign(from, Found{now, chances_}).second) return;
+  const auto [entry, is_new] = found_.try_emplace(from);
+  Found& found = entry->second;
+  found = {now, chances_, pips_.groups() == 0 ? 0 : found.unpipped + 1};
+  if (found.unpipped > kMostUnpipped) stop_pips(now + kWithoutPipsNs);
+  if (!is_new) return;
+  pips_.explain(from);
   ++cells_[place].listed;
   found_changed_ = true;
   hear_news(now);
@@ -231,17 +286,20 @@ void RollCall::tick(LocalNs now, const Link& link) {
     call_.to = left_at;
   }
   if (link.lapse) cost_.heard_bytes = std::max(cost_.heard_bytes, link.lapse->beacons * link.beacon_bytes);
+  if (was_paused || link.lapse) pips_.note_gap(now);
   guard_group_of_all(now);
   ticked_at_ = now;
 
   const double affordable = affordable_beacons();
   allowance_ = std::min(allowance_ + step_s * tolerated_rate(), tolerated_burst());
   const bool is_whole = call_.to - call_.from >= kNsPerSecond;
-  const bool has_shrunk = call_.cells.count() > 1 && known_ > 2 * affordable;
+  const bool has_shrunk = (call_.cells.count() > 1 && known_ > 2 * affordable) ||
+                          (pips_.groups() > 0 && (now < pips_from_ || beacons_for_pips() > 2 * affordable));
   const bool ends_trial = call_.from - started_at_ < 2 * kTrialNs && now - call_.from >= kTrialNs;
   if (!is_whole && !was_paused && !link.lapse && !has_shrunk && !ends_trial && allowance_ >= 0) return;
   if (link.lapse && link.lapse->is_flood) flooded_at_ = now;
-  const double unlisted = unlisted_rate(now);
+  const double unlisted =
+      std::max(unlisted_rate(now), kStillRising * pips_.arrivals(now) / kCells / account_.delivered());
   end_call(now, left_at, is_whole);
   forget(now);
   size_up(now);
@@ -249,10 +307,10 @@ void RollCall::tick(LocalNs now, const Link& link) {
   begin_call(now, unlisted);
 }
 
-// The network counts the beacons to all too, and those of the last call that are still on their way.
+// The network counts pips and the beacons to all too, and those of the last call that are still on their way.
 hal::CallLimit RollCall::limit() const {
   const double travelling = last_known_ * std::max(kUsualTransitS - to_s(call_.to - call_.from), 0.0);
-  const double of_all = kToAllSlack * crowd_to_all();
+  const double of_all = kToAllSlack * crowd_to_all() + listed_pips();
   return {first_byte(DatagramType::kBeacon), allowance_ + travelling + of_all, tolerated_rate() + of_all};
 }
 
@@ -428,7 +486,11 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
   const double each = std::max(density_, remembered_ / kCells) * to_cell;
   const double unforeseen =
       (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? kFirstCallDivisor : 1) / kCells;
-  const double affordable = affordable_beacons();
+  const std::size_t pip_groups = choose_pip_groups(now);
+  groups_changed_ |= pip_groups != pips_.groups();
+  pips_.listen(pip_groups, now);
+  pips_.forget(pips_.is_swamped() ? now + 1 : now - CallRecord::kMostWindows * kNsPerSecond);
+  const double affordable = affordable_beacons() - real(pip_groups) * beacons_for_pips();
   const double feared = to_s(now - flooded_at_) < kWindowSeconds ? kLargestCrowd / kCells : 0;
   CallRecord::Cells cells;
   double listed = 0;
@@ -460,7 +522,7 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
     cost_.due = listed * sent.in_all;
   }
   groups_changed_ |= cells != call_.cells;
-  call_ = {now, now, cells, tracked_, sent};
+  call_ = {now, now, cells, tracked_, sent, real(pip_groups) * kPipsPerSecondInGroup};
   allowance_ = tolerated_burst();
   arrivals_ = {};
 }
@@ -468,6 +530,7 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
 std::vector<hal::GroupId> RollCall::groups() const {
   std::vector<hal::GroupId> groups;
   if (hears_all_) groups.push_back(hal::kDiscoveryGroup);
+  for (std::size_t group = 0; group < pips_.groups(); ++group) groups.push_back(hal::pip_group(group));
   for (std::size_t cell = 0; cell < kCells; ++cell) {
     if (call_.cells[places_[cell]]) groups.push_back(hal::cell_group(cell));
   }
@@ -492,6 +555,7 @@ bool RollCall::is_finding(LocalNs now) const {
 RollCall::Count RollCall::count_among(double neighbours, std::uint32_t draw,
                                       std::span<const std::uint32_t> others) const {
   CallRecord::Call open = call_;
+  open.strangers = pips_.strangers();
   const CallRecord::Rates fewest = rates_among(
       neighbours, std::min(crowd_to_all(), to_all_of(kWitnessCapacity) / real(link_.beacon_bytes)));
   open.rates = {std::min(open.rates.in_all, fewest.in_all), std::min(open.rates.to_all, fewest.to_all)};

@@ -8,6 +8,7 @@
 
 #include "link/announcer.h"
 #include "link/call_account.h"
+#include "link/pips.h"
 
 namespace canopy::link {
 
@@ -26,6 +27,8 @@ class RollCall {
     double beacon_air_s = 0;
     double message_air_s = 0;
     std::optional<hal::CallLapse> lapse{};
+    int pip_bytes = 0;
+    bool wants_silence = false;  // calls should then listen to pips, as far as they can afford to
   };
   // Call at every step.
   void tick(LocalNs now, const Link& link);
@@ -34,6 +37,8 @@ class RollCall {
 
   // Any beacon, before it is verified. Returns whether it would tell anything.
   bool note_beacon(DeviceId from, LocalNs now);
+  // Any pip. `is_from` says whether a device can have sent it.
+  void note_pip(PipWatch::IsFrom is_from, LocalNs now);
   // Any authentic datagram shows that its sender is there.
   void hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs now);
   // A sender that is not known yet may be there.
@@ -60,6 +65,11 @@ class RollCall {
   // The size of the crowd, without a margin.
   std::size_t likely_crowd() const { return static_cast<std::size_t>(likely_); }
 
+  // As PipWatch::silence().
+  double silence(LocalNs window_end, LocalNs read_at) const {
+    return news_at_ ? pips_.silence(window_end, read_at, *news_at_) : 0;
+  }
+
   struct Count {
     std::size_t in_draw = 0;
     std::vector<std::size_t> in_others;
@@ -84,6 +94,7 @@ class RollCall {
   struct Found {
     LocalNs heard_at = 0;
     double chances = 0;  // `chances_` at that time
+    int unpipped = 0;    // its datagrams since its last pip, while calls listen to pips
   };
 
   std::size_t place_of(DeviceId id) const;
@@ -96,6 +107,10 @@ class RollCall {
   Count count_among(double neighbours, std::uint32_t draw, std::span<const std::uint32_t> others) const;
   int reserve() const;
   double affordable_beacons() const;
+  double listed_pips() const;
+  double beacons_for_pips() const;
+  std::size_t choose_pip_groups(LocalNs now) const;
+  void stop_pips(LocalNs until);
 
   double tolerated_rate() const;
   double tolerated_burst() const;
@@ -148,6 +163,9 @@ class RollCall {
   double allowance_ = 0;  // it ends early if more than these come
   ByteMeter<32> arrivals_;
   LocalNs flooded_at_ = kLongAgo;  // when the network last had to end one for that
+
+  PipWatch pips_;
+  LocalNs pips_from_ = kLongAgo;  // no call listens to pips before then
 
   bool hears_all_ = true;  // the group of all is joined
   double allowance_of_all_ = 0;

@@ -53,6 +53,8 @@ struct Sample {
   bool is_discovered = false;
   // The most that such a list lacks.
   std::size_t yet_to_find = 0;
+  // The log odds against any one such neighbour that was a witness at some instant of this window.
+  double silence = 0;
   double age_s = 0;             // of this process
   std::vector<Voice> voices{};  // since the last sample
 

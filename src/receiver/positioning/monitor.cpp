@@ -393,7 +393,7 @@ void Monitor::test_for_repeater(const Observation& observation) {
       ranged_devices(self_, census_.neighbours(), exposing, observation.neighbourhood);
   span_m_ = span_of(devices);
   add_signals(devices, grids, observation.reference, observation.sky, observation.places);
-  repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.unlisted : 0);
+  repeater_ = integrity::test_for_repeater(devices, is_wide ? witnesses_.unlisted : 0, witnesses_.silence);
 
   follow_shown_repeater();
   if (repeater_.is_shown) own_signal_.forget_peers();
@@ -418,6 +418,13 @@ void Monitor::test_for_split(const Observation& observation) {
   }
   split_.count(age_s_, witnesses_.neighbours);
   if (split_.is_split()) own_signal_.forget_peers();
+}
+
+// Whether the test for a repeater is a large part of why the peers give no narrow bound.
+bool Monitor::repeater_costs_peers() const {
+  return repeater_.is_possible() &&
+         (repeater_.trusts_no_peer() || !witnesses_.is_crowd ||
+          repeater_.near_antenna + repeater_.strays > witnesses_.wrong_peers.most() / 2);
 }
 
 // This memory only ever widens a bound or refuses a fix.
@@ -468,7 +475,7 @@ void Monitor::note(const hal::Fix& fix, const AnchorFinding& anchors) {
       cause_of_bound(fix, {.is_repeater_shown = repeater_.is_shown || repeated_epochs_ > 0,
                            .is_displaced = moved.is_displaced,
                            .is_finding_out = is_clear && age_s_ < integrity::kEnvelope.first_inquiry_s,
-                           .is_repeater_possible = repeater_.is_possible(),
+                           .is_repeater_possible = repeater_costs_peers(),
                            .hears_crowd = witnesses_.is_crowd && witnesses_.heard() >= witnesses_.needed,
                            .is_open_without_repeater = moved.is_open || may_have_jumped_unheard(own_),
                            .is_storm_shown = storm_.is_shown(),

@@ -148,6 +148,7 @@ class Monitor {
   void test_for_repeater(const Observation& observation);
   void test_for_split(const Observation& observation);
   void follow_shown_repeater();
+  bool repeater_costs_peers() const;
   void rest_on_former_crowd(Setting& setting, const Solution& pool) const;
   void follow_pool(const Findings& findings);
   bool may_be_repeated() const { return repeater_.is_possible() || repeated_epochs_ > 0; }

@@ -1,5 +1,6 @@
 #include "run/forger.h"
 
+#include "hal/call_guard.h"
 #include "link/bulk.h"
 #include "run/forgery.h"
 #include "run/keys.h"
@@ -7,11 +8,11 @@
 namespace canopy::run {
 
 std::optional<hal::GroupId> Forger::divert(hal::GroupId group, double time_s) const {
-  if (group != hal::kDiscoveryGroup && !hal::is_cell(group)) return group;
+  if (group != hal::kDiscoveryGroup && !hal::is_called(group)) return group;
   const std::optional<int> event = world_.device(id_).latest_event(world::EventKind::kForge, time_s);
   const world::Beacons beacons = event ? world_.scenario().events[*event].beacons : world::Beacons::kHonest;
   if (beacons == world::Beacons::kSilent) return std::nullopt;
-  return beacons == world::Beacons::kFast ? hal::kDiscoveryGroup : group;
+  return beacons == world::Beacons::kFast && !hal::is_pip_group(group) ? hal::kDiscoveryGroup : group;
 }
 
 Bytes Forger::alter_parcel(DeviceId to, ByteView sealed, world::Relaying relaying, double time_s) {
