@@ -104,6 +104,41 @@ std::vector<DeviceId> left_out(const Devices& devices) {
   return ids;
 }
 
+// Eight lost pips of each unheard neighbour.
+constexpr double kSilence = 4.07;
+
+// In how many of 2,000 draws of the noise a huddle of twelve passes, beside five that may be unlisted.
+int huddles_passed(double silence, const auto& change) {
+  int passed = 0;
+  for (unsigned seed = 0; seed < 2000; ++seed) {
+    Devices devices = disc(12, 22, 9, seed);
+    for (Observed& device : devices) device.by_gps = device.signal;
+    passed += test_for_repeater(change(devices), 5, silence).trusts_no_peer() ? 0 : 1;
+  }
+  return passed;
+}
+
+TEST(Silence, LetsASoundHuddlePass) {
+  EXPECT_LT(huddles_passed(0, std::identity()), 600);
+  EXPECT_GT(huddles_passed(kSilence, std::identity()), 1600);
+}
+
+// Three must be unheard, which leaves the signals a risk of 4e-9 * exp(3 * 4.07), or 1.6 in 2,000.
+TEST(Silence, LeavesAHuddleUnderARepeaterOnlyTheRestOfTheRisk) {
+  const auto repeated = [](const Devices& devices) {
+    return with(devices, 0, [](Observed& device) {
+      put_under(device, {300, 0});
+      device.by_gps = device.signal;
+    });
+  };
+  EXPECT_LE(huddles_passed(kSilence, repeated), 4);
+}
+
+TEST(Silence, CountsForNothingWhereListedNeighboursCanMakeTheFive) {
+  const auto beside_three = [](const Devices& devices) { return with_silent(devices, 3); };
+  EXPECT_EQ(huddles_passed(kSilence, beside_three), huddles_passed(0, beside_three));
+}
+
 TEST(FiveApart, AHuddleIsNoRepeaterAndNorAreFour) {
   EXPECT_EQ(outcome(Ring{.count = 30, .ranged_m = 15, .signal_m = 3}.devices()), "no_five_apart");
   EXPECT_EQ(outcome(Ring{.count = 4, .signal_m = 0}.devices()), "no_five_apart");

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "link/pips.h"
+
 namespace canopy::link::testing {
 namespace {
 
@@ -68,6 +70,7 @@ void MockCluster::carry(Node& from, DeviceId to, ByteView datagram) {
 }
 
 void MockCluster::spread(Node& from, hal::GroupId group, ByteView datagram) {
+  if (from.drops_pips && is_pip(datagram)) return;
   from.load_bytes[second()] += static_cast<int>(datagram.size() + from.offered.header_bytes);
   if (filters_multicast) return;
   for (const auto& target : nodes_) {
@@ -83,7 +86,7 @@ void MockCluster::spread(Node& from, hal::GroupId group, ByteView datagram) {
 void MockCluster::deliver(Node& from, Node& target, ByteView datagram) {
   target.load_bytes[second()] += static_cast<int>(datagram.size() + from.offered.header_bytes);
   const bool reaches = from.side == target.side || (one_way && from.side == 0);
-  if (!reaches || !target.link || uniform() < loss) return;
+  if (!reaches || !target.link || uniform() < std::max(loss, from.own_loss)) return;
   for (int copies = uniform() < 0.02 ? 2 : 1; copies > 0; --copies) {
     target.arriving.emplace(tick_ + 1 + random_() % 3, Bytes(datagram.begin(), datagram.end()));
   }

@@ -35,6 +35,8 @@ class MockCluster {
     bool publishing = true;
     bool has_signal = true;
     bool claims_best_rank = false;  // its unicasts are altered to say so
+    bool drops_pips = false;        // as a release that has none
+    double own_loss = 0;            // of what it sends, if that is more than the cluster's
     int side = 0;
     int access_point = 0;  // only unicasts cross from one to another
     Role role = Role::kReceiver;
