@@ -543,7 +543,8 @@ void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach
   const auto is_far = [&](const Contact* contact) {
     return distance_m(contact->id).value_or(INFINITY) > kHuddleM;
   };
-  if (roster.listed().size() <= kMostInHuddle && std::ranges::count_if(roster.listed(), is_far) <= 1)
+  if (roster.listed().size() >= kCrowd && roster.listed().size() <= kMostInHuddle &&
+      std::ranges::count_if(roster.listed(), is_far) <= 1)
     state.huddled_at = state.drained_at.value_or(kLongAgo);
   // The choice by distance depends on the fifth of the whole crowd.
   const bool knows_crowd = !state.end.discovers() || state.end.roll.knows_all();

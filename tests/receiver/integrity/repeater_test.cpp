@@ -111,7 +111,7 @@ constexpr double kSilence = 4.07;
 int huddles_passed(double silence, const auto& change) {
   int passed = 0;
   for (unsigned seed = 0; seed < 2000; ++seed) {
-    Devices devices = disc(12, 22, 9, seed);
+    Devices devices = disc(12, 25, 9, seed);
     for (Observed& device : devices) device.by_gps = device.signal;
     passed += test_for_repeater(change(devices), 5, silence).trusts_no_peer() ? 0 : 1;
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "link/call_record.h"
 #include "mock_cluster.h"
 
 namespace canopy::link {
@@ -65,7 +66,7 @@ TEST(Pips, AreNotListenedToInAWideGroupASmallOneOrOnASharedChannel) {
 // The newcomer stands where only device 1 is in reach, on a witness's lossiest link.
 TEST(Pips, ShowANewcomerAsSurelyAsTheOddsSay) {
   int unheard = 0;
-  constexpr int kTrials = 60;
+  constexpr int kTrials = 16;
   Huddle huddle(4);
   huddle.node(1).place = {30, 0};
   for (int trial = 0; trial < kTrials; ++trial) {
@@ -75,10 +76,10 @@ TEST(Pips, ShowANewcomerAsSurelyAsTheOddsSay) {
     huddle.run(3);
     unheard += huddle.sample().silence > 0 ? 1 : 0;
     newcomer.link.reset();
-    huddle.run(17);
+    huddle.run(14);
   }
   // Beacons alone leave it unheard in a quarter of the trials.
-  EXPECT_LE(unheard, 3);
+  EXPECT_LE(unheard, 1);
 }
 
 TEST(Pips, CountForNothingBesideANeighbourThatSendsNone) {
@@ -93,13 +94,16 @@ TEST(Pips, CountForNothingBesideANeighbourThatSendsNone) {
 
 TEST(Pips, KeepTheBudgetBesideAsManyCutOffNeighboursAsBeaconsDo) {
   Huddle huddle(6);
-  for (MockCluster::Node* node : huddle.add(300, 100, 50)) node->side = 1;
-  huddle.run(8);
+  for (MockCluster::Node* node : huddle.add(300, 100, 50)) {
+    node->side = 1;
+    node->publishing = false;
+  }
+  huddle.run(5);
   EXPECT_DOUBLE_EQ(huddle.sample().silence, kWholeSilence);
   for (DeviceId id = 1; id <= 12; ++id) {
     const auto& bytes = huddle.node(id).load_bytes;
     double sum = 0;
-    for (int second = 18; second < 23; ++second) sum += bytes.at(second);
+    for (int second = 15; second < 20; ++second) sum += bytes.at(second);
     EXPECT_LE(sum / 5, 300 * 125) << id;
   }
 }

@@ -28,7 +28,7 @@ struct Fixes {
   std::vector<int> wrong;
 };
 
-// Peers that stand close together cannot show that they are under no repeater.
+// Peers that stand so close together exclude a repeater only with the silence of their pips.
 [[maybe_unused]] constexpr int kTightM = 15;
 
 Fixes among_eleven(int own_dbhz, int duration_s, const std::string& more = "", int radius_m = 100,
@@ -143,10 +143,10 @@ TEST(PoolByBeacons, OpenADeviceWithoutASignalHasANarrowBound) {
   testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
 }
 
-TEST(PoolByBeacons, OpenATightCrowdIsConfirmedByGridsThatCannotBeLogged) {
+TEST(PoolByBeacons, ATightCrowdIsConfirmedByGridsThatCannotBeLogged) {
   const Fixes fixes = among_eleven(14, 25, event("one", "disk", 0, 999, "full = true"), kTightM);
   EXPECT_GE(count_from(fixes.all, 15), 8);
-  testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 15), 8); });
+  EXPECT_GE(count_from(fixes.narrow, 15), 8);
 }
 
 TEST(PoolByBeacons, OpenATightCrowdIsConfirmedOnlyWhileTheOwnSignalShows) {
@@ -160,11 +160,11 @@ TEST(PoolByBeacons, OfATightCrowdOfLiarsIsNotConfirmedWhateverTheirMove) {
   expect_true_fixes_among_liars(kTightM);
 }
 
-TEST(PoolByBeacons, OpenATightCrowdLosesItsConfirmationByAStep) {
+TEST(PoolByBeacons, ATightCrowdLosesItsConfirmationByAStep) {
   const Fixes fixes = among_eleven(11, 35, no_signal(14) + liars(200, 18), kTightM);
   EXPECT_GE(count_from(fixes.all, 18), 10);
   EXPECT_EQ(fixes.wrong.size(), 0U);
-  testing::expect_failure("fixes.narrow", [&] { EXPECT_GT(fixes.narrow.size(), 0U); });
+  EXPECT_GT(fixes.narrow.size(), 0U);
 }
 
 TEST(PoolByBeacons, OpenATightCrowdIsConfirmedByAFaintSignalThatComesLateToACheapTuner) {
@@ -174,10 +174,10 @@ TEST(PoolByBeacons, OpenATightCrowdIsConfirmedByAFaintSignalThatComesLateToAChea
   testing::expect_failure("fixes.narrow", [&] { EXPECT_GE(count_from(fixes.narrow, 70), 4); });
 }
 
-TEST(PoolByBeacons, OpenATightCrowdIsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
+TEST(PoolByBeacons, ATightCrowdIsConfirmedThoughItsFirstSolutionComesWithTheFirstRanges) {
   const check::Second last = after_a_first_solution_with_the_first_ranges(40);
   EXPECT_TRUE(last.fix);
-  testing::expect_failure("last.bound_h_m", [&] { EXPECT_LT(last.bound_h_m, 300); });
+  EXPECT_LT(last.bound_h_m, 300);
 }
 
 TEST(PoolByBeacons, OpenATightCrowdGivesADeviceWithoutASignalANarrowBound) {
