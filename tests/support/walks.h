@@ -38,8 +38,7 @@ inline Walk read_walk(const std::filesystem::path& file) {
     if (kind == "TYPE_WAYPOINT") walk.waypoints.push_back({at, {value.x(), value.y()}});
     if (kind == "TYPE_ACCELEROMETER") walk.readings.push_back({at, Sensor::kAccelerometer, value});
     if (kind == "TYPE_GYROSCOPE") walk.readings.push_back({at, Sensor::kGyroscope, value});
-    if (kind == "TYPE_MAGNETIC_FIELD")
-      walk.readings.push_back({at, Sensor::kMagnetometer, value});
+    if (kind == "TYPE_MAGNETIC_FIELD") walk.readings.push_back({at, Sensor::kMagnetometer, value});
   }
   return walk;
 }

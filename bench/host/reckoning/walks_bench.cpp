@@ -31,8 +31,9 @@ int main(int argc, char** argv) try {
   fmt::print("{} legs\nheading, degrees: median {:+.1f}; {:.1f} at 68%, {:.1f} at 95%\n", errors.scale.size(),
              canopy::median(errors.heading_deg), LegErrors::size_at(errors.heading_deg, 0.68),
              LegErrors::size_at(errors.heading_deg, 0.95));
-  fmt::print("scale, percent: median {:+.1f}; {:.1f} at 68%, {:.1f} at 95%\n", 100 * canopy::median(errors.scale),
-             100 * LegErrors::size_at(errors.scale, 0.68), 100 * LegErrors::size_at(errors.scale, 0.95));
+  fmt::print("scale, percent: median {:+.1f}; {:.1f} at 68%, {:.1f} at 95%\n",
+             100 * canopy::median(errors.scale), 100 * LegErrors::size_at(errors.scale, 0.68),
+             100 * LegErrors::size_at(errors.scale, 0.95));
   fmt::print("acceleration: given for {:.0f}% of the time; its mean over 3 s is {:.2f} m/s^2 on each axis\n",
              100 * felt_s / walked_s, std::sqrt(squares / readings));
 } catch (const std::exception& error) {

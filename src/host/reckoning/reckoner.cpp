@@ -14,7 +14,8 @@ constexpr double kSaturatedMS2 = 19;
 bool is_held_forward(const Eigen::Quaterniond& to_world) {
   constexpr double kLeastScreenUp = 0.25;
   constexpr double kMostRolled = 0.6;
-  return (to_world * Vec3::UnitZ()).z() > kLeastScreenUp && std::abs((to_world * Vec3::UnitX()).z()) < kMostRolled;
+  return (to_world * Vec3::UnitZ()).z() > kLeastScreenUp &&
+         std::abs((to_world * Vec3::UnitX()).z()) < kMostRolled;
 }
 
 }  // namespace
@@ -37,7 +38,8 @@ Derived Reckoner::add(const RawReading& reading) {
   if (at - walked_.from >= kMotionNs) {
     const Vec2 mean = std::exchange(walked_, {at}).mean(at);
     // One who stands needs no heading.
-    if (mean.isZero(0) || (attitude_.knows_heading(at) && is_held_forward(attitude_.to_world()))) derived.motion = {at, mean.x(), mean.y()};
+    if (mean.isZero(0) || (attitude_.knows_heading(at) && is_held_forward(attitude_.to_world())))
+      derived.motion = {at, mean.x(), mean.y()};
   }
 
   felt_.integral += force.head<2>() * *step_s;

@@ -14,7 +14,9 @@ struct Derived {
 
 class Reckoner {
  public:
-  // Each sensor's readings come in order, and the inertial ones at 20 Hz or more. A walker's motion needs all three sensors, and a device that is held forward. Acceleration needs no compass, and is given only while the tilt is sure.
+  // Each sensor's readings come in order, and the inertial ones at 20 Hz or more. A walker's motion needs all
+  // three sensors, and a device that is held forward. Acceleration needs no compass, and is given only while
+  // the tilt is sure.
   Derived add(const RawReading& reading);
 
  private:
