@@ -43,39 +43,6 @@ HWY_INLINE Pair times(const Pair& a, const Pair& b) {
   return {hn::Sub(times(a.re, b.re), times(a.im, b.im)), hn::Add(times(a.re, b.im), times(a.im, b.re))};
 }
 
-// The sum over a waveform's rays. Meanwhile it fetches the codes of the next waveform, which are too short a
-// stretch for the processor to foresee.
-class RaySum {
- public:
-  HWY_INLINE RaySum(const Waveform& waveform, const Waveform& next)
-      : codes_(waveform.codes), next_codes_(next.codes) {
-#pragma GCC unroll 4
-    for (int ray = 0; ray < kRays; ++ray) {
-      gains_re_[ray] = splat(waveform.ray_gains[ray].re);
-      gains_im_[ray] = splat(waveform.ray_gains[ray].im);
-    }
-  }
-
-  HWY_INLINE Pair at(std::size_t sample, bool fetches) const {
-    const hn::Rebind<std::int8_t, Tag> bytes;
-    Pair sum{splat(0), splat(0)};
-#pragma GCC unroll 4
-    for (int ray = 0; ray < kRays; ++ray) {
-      if (fetches) hwy::Prefetch(next_codes_[ray] + sample);
-      const Vector code = hn::PromoteTo(Tag(), hn::LoadU(bytes, codes_[ray] + sample));
-      sum = {hn::Add(sum.re, hn::Mul(code, gains_re_[ray])), hn::Add(sum.im, hn::Mul(code, gains_im_[ray]))};
-    }
-    return sum;
-  }
-
- private:
-  std::array<const std::int8_t*, kRays> codes_;
-  std::array<const std::int8_t*, kRays> next_codes_;
-  // Not an array of pairs, whose implicit constructor GCC would compile for another instruction set.
-  Vector gains_re_[kRays];
-  Vector gains_im_[kRays];
-};
-
 }  // namespace canopy::generator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

@@ -45,7 +45,8 @@ IqGenerator::IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, dou
       mixer_(*channel_, alias_share) {
   const std::optional<int> stride = SparseMixer::stride_for(samples_per_frame_);
   if (stride && alias_share > 0 && reach_hz <= SparseMixer::kClearHz)
-    sparse_ = std::make_unique<SparseMixer>(*channel_, *stride, alias_share);
+    sparse_ = std::make_unique<SparseMixer>(Source::all_of(*channel_, mixer_.stride()),
+                                            channel_->sample_rate_hz(), *stride, alias_share);
 }
 
 void IqGenerator::enter_slot(std::int64_t index) {
@@ -56,14 +57,14 @@ void IqGenerator::enter_slot(std::int64_t index) {
   if (!is_sparse_) mixer_.enter_slot(*slot_);
 }
 
-bool IqGenerator::fill(std::int64_t index, std::span<hal::Sample> out) {
+bool IqGenerator::fill(std::int64_t index, std::span<hal::Sample> out, Write write) {
   if (index < 0 || std::ssize(out) != samples_per_frame_) throw std::invalid_argument("no such frame");
   if (slot_index_ != index / kMsPerSlot) enter_slot(index / kMsPerSlot);
   if ((slot_->dropped_ms >> index % kMsPerSlot & 1) != 0) return false;
   const auto fill_from = [&](auto& mixer) {
     const std::int64_t burst = index / kBurstFrames;
     if (std::exchange(burst_index_, burst) != burst) mixer.enter_burst(burst, noise_.with(burst));
-    mixer.fill(static_cast<int>(index % kBurstFrames), out);
+    mixer.fill(static_cast<int>(index % kBurstFrames), out, write);
   };
   is_sparse_ ? fill_from(*sparse_) : fill_from(mixer_);
   return true;

@@ -29,7 +29,7 @@ class IqGenerator {
 
   // Writes the frame that starts at `index` ms on the device's oscillator to `out`, which holds
   // samples_per_frame(). False, with nothing written, if the front end drops that frame.
-  bool fill(std::int64_t index, std::span<hal::Sample> out);
+  bool fill(std::int64_t index, std::span<hal::Sample> out, Write write = Write::kToCache);
 
  private:
   void enter_slot(std::int64_t index);

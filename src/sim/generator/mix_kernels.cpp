@@ -11,6 +11,39 @@
 HWY_BEFORE_NAMESPACE();
 namespace canopy::generator::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 
+// The sum over a waveform's rays. Meanwhile it fetches the codes of the next waveform, which are too short a
+// stretch for the processor to foresee.
+class RaySum {
+ public:
+  HWY_INLINE RaySum(const Waveform& waveform, const Waveform& next)
+      : codes_(waveform.codes), next_codes_(next.codes) {
+#pragma GCC unroll 4
+    for (int ray = 0; ray < kRays; ++ray) {
+      gains_re_[ray] = splat(waveform.ray_gains[ray].re);
+      gains_im_[ray] = splat(waveform.ray_gains[ray].im);
+    }
+  }
+
+  HWY_INLINE Pair at(std::size_t sample) const {
+    const hn::Rebind<std::int8_t, Tag> bytes;
+    Pair sum{splat(0), splat(0)};
+#pragma GCC unroll 4
+    for (int ray = 0; ray < kRays; ++ray) {
+      hwy::Prefetch(next_codes_[ray] + sample);
+      const Vector code = hn::PromoteTo(Tag(), hn::LoadU(bytes, codes_[ray] + sample));
+      sum = {hn::Add(sum.re, hn::Mul(code, gains_re_[ray])), hn::Add(sum.im, hn::Mul(code, gains_im_[ray]))};
+    }
+    return sum;
+  }
+
+ private:
+  std::array<const std::int8_t*, kRays> codes_;
+  std::array<const std::int8_t*, kRays> next_codes_;
+  // Not an array of pairs, whose implicit constructor GCC would compile for another instruction set.
+  Vector gains_re_[kRays];
+  Vector gains_im_[kRays];
+};
+
 HWY_INLINE void add_to(std::int16_t* at, Vector value) {
   hn::Store(hn::SaturatedAdd(hn::Load(Tag(), at), value), Tag(), at);
 }
@@ -30,7 +63,7 @@ void add_waveform(const Waveform& waveform, const FixedCarrier& tone, const Wave
     Vector index = hn::Iota(Tag(), lane);
     std::size_t at = lane;
     for (Chunk& chunk : chunks) {
-      const Pair wave = times(rays.at(at, true), carrier);
+      const Pair wave = times(rays.at(at), carrier);
       const Vector gain = hn::IfThenElse(hn::Lt(index, first_edge), first_gain,
                                          hn::IfThenElse(hn::Lt(index, second_edge), second_gain, third_gain));
       add_to(&chunk.i[lane], times(wave.re, gain));
@@ -91,7 +124,6 @@ void copy_past_cache(const std::uint8_t* from, std::size_t bytes, std::uint8_t* 
     hn::Stream(hn::LoadU(d, reinterpret_cast<const std::uint32_t*>(from + at)), d,
                reinterpret_cast<std::uint32_t*>(to + at));
   std::copy_n(from + end, bytes - end, to + end);
-  hwy::FlushStream();
 }
 
 }  // namespace canopy::generator::HWY_NAMESPACE
@@ -123,6 +155,8 @@ void copy_past_cache(std::span<const hal::Sample> samples, hal::Sample* out) {
   (reinterpret_cast<const std::uint8_t*>(samples.data()), samples.size_bytes(),
    reinterpret_cast<std::uint8_t*>(out));
 }
+
+void finish_writes() { hwy::FlushStream(); }
 
 }  // namespace canopy::generator
 #endif

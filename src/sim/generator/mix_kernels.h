@@ -76,8 +76,10 @@ void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks);
 // Rounds and clips to 8 bits.
 void quantise(std::span<const Chunk> chunks, hal::Sample* out);
 
-// Copies samples that are not read soon. Where the processor can, it neither fetches nor keeps their new
-// place.
+// Samples that are not read soon are best written past the cache: where the processor can, it then neither
+// fetches nor keeps their place. Another thread may read them after finish_writes().
+enum class Write : std::uint8_t { kToCache, kPastCache };
 void copy_past_cache(std::span<const hal::Sample> samples, hal::Sample* out);
+void finish_writes();
 
 }  // namespace canopy::generator

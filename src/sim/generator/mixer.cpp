@@ -18,7 +18,6 @@ void Mixer::enter_slot(const Slot& slot) {
   double power = 1;
   for (const Arrival& arrival : slot.arrivals) power += arrival.power_hz / rate_hz_;
   unit_ = unit_amplitude(power, rate_hz_);
-  sources_.weigh(slot);
   sources_.enter_slot(slot, unit_);
   carriers_.resize(slot.arrivals.size());
   for (std::size_t k = 0; k < carriers_.size(); ++k)
@@ -26,7 +25,7 @@ void Mixer::enter_slot(const Slot& slot) {
 }
 
 // Each source takes neighbouring combs from a random one on. A counting sort puts them with their runs.
-void Mixer::deal(world::Key key, Draws& draws) const {
+void Mixer::deal(world::Key key, const RayPaths::Burst& burst, Draws& draws) const {
   const std::size_t runs = combs_.runs().size();
   const std::size_t runs_per_comb = runs / combs_.count();
   const auto for_each_run = [&](const auto& visit) {
@@ -42,15 +41,14 @@ void Mixer::deal(world::Key key, Draws& draws) const {
   std::partial_sum(draws.firsts.begin(), draws.firsts.end(), draws.firsts.begin());
   draws.waveforms.resize(draws.firsts.back());
   for_each_run([&](std::size_t source, std::size_t run) {
-    sources_.draw(source, combs_.runs()[run].first, draws.waveforms[--draws.firsts[run]]);
+    sources_.draw(source, burst, combs_.runs()[run].first, draws.waveforms[--draws.firsts[run]]);
   });
 }
 
 void Mixer::enter_burst(std::int64_t index, world::Key key) {
   thread_local Draws draws;
   thread_local std::vector<hal::Sample> by_comb;
-  sources_.enter_burst(index);
-  deal(key.with("combs"), draws);
+  deal(key.with("combs"), RayPaths::Burst(index), draws);
   by_comb.resize(combs_.room());
   burst_.resize(combs_.room());
 
@@ -76,8 +74,10 @@ void Mixer::enter_burst(std::int64_t index, world::Key key) {
   combs_.interleave(by_comb, burst_);
 }
 
-void Mixer::fill(int frame_of_burst, std::span<hal::Sample> out) const {
-  std::copy_n(&burst_[frame_of_burst * out.size()], out.size(), out.begin());
+void Mixer::fill(int frame_of_burst, std::span<hal::Sample> out, Write write) const {
+  const auto frame = std::span(burst_).subspan(frame_of_burst * out.size(), out.size());
+  if (write == Write::kPastCache) return copy_past_cache(frame, out.data());
+  std::ranges::copy(frame, out.begin());
 }
 
 }  // namespace canopy::generator

@@ -11,11 +11,14 @@ class Mixer {
   // As for Sources.
   Mixer(const Channel& channel, double alias_share);
 
+  // The stride of its sources' tables.
+  int stride() const { return combs_.count(); }
+
   // The slot must last until the next call.
   void enter_slot(const Slot& slot);
   // The index counts from the oscillator's start, and the key is the burst's own.
   void enter_burst(std::int64_t index, world::Key key);
-  void fill(int frame_of_burst, std::span<hal::Sample> out) const;
+  void fill(int frame_of_burst, std::span<hal::Sample> out, Write write) const;
 
  private:
   // The waveforms of a burst, by run.
@@ -24,7 +27,7 @@ class Mixer {
     std::vector<std::size_t> firsts;  // of each run, and then their count
   };
 
-  void deal(world::Key key, Draws& draws) const;
+  void deal(world::Key key, const RayPaths::Burst& burst, Draws& draws) const;
 
   int rate_hz_;
   Combs combs_;

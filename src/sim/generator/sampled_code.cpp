@@ -54,22 +54,12 @@ float cubic_at(const std::vector<float>& points, double position) {
 
 }  // namespace
 
-const SampledCode& SampledCode::of(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms,
-                                   int stride) {
-  static std::mutex mutex;
-  static std::map<std::tuple<std::vector<std::uint64_t>, gnss::Modulation, int, int>, SampledCode> tables;
-  const std::scoped_lock lock(mutex);
-  auto key = std::tuple(std::vector(code.words().begin(), code.words().end()), modulation, samples_per_ms, 0);
-  const auto any = tables.lower_bound(key);
-  const bool has_any = any != tables.end() && std::get<0>(any->first) == std::get<0>(key) &&
-                       std::get<1>(any->first) == modulation && std::get<2>(any->first) == samples_per_ms;
-  std::get<3>(key) = stride;
-  return (has_any ? tables.try_emplace(key, any->second, stride)
-                  : tables.try_emplace(key, code, modulation, samples_per_ms, stride))
-      .first->second;
-}
-
-void SampledCode::invert(int stride) {
+CodeLayout::CodeLayout(int period_samples, int steps_per_sample, int stride, int run)
+    : period_(period_samples),
+      phases_(steps_per_sample),
+      stride_(stride),
+      row_size_(period_ + run),
+      per_phase_((std::uint64_t{1} << kPerPhaseBits) / phases_ + 1) {
   std::uint64_t inverse = 1;
   while (inverse * stride % period_ != 1) ++inverse;
   // The quotient of inverse * 2^64 and the period, rounded up, by long division in two steps.
@@ -77,31 +67,31 @@ void SampledCode::invert(int stride) {
   inverse_stride_ = (high / period_ << 32) + (high % period_ << 32) / period_ + 1;
 }
 
-SampledCode::SampledCode(const SampledCode& other, int stride) : SampledCode(other) {
-  invert(stride);
-  for (int k = 0; k < row_size(); ++k) {
-    const auto first = static_cast<std::uint32_t>(std::int64_t{k} * stride % period_ * phases_);
-    for (int phase = 0; phase < phases_; ++phase)
-      values_[phase * row_size() + k] = *other.from(first + phase);
-  }
+const SampledCode& SampledCode::of(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms,
+                                   int stride) {
+  static std::mutex mutex;
+  static std::map<std::tuple<std::vector<std::uint64_t>, gnss::Modulation, int, int>, SampledCode> tables;
+  const std::scoped_lock lock(mutex);
+  const std::vector words(code.words().begin(), code.words().end());
+  return tables
+      .try_emplace({words, modulation, samples_per_ms, stride}, code, modulation, samples_per_ms, stride)
+      .first->second;
 }
 
 SampledCode::SampledCode(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms, int stride)
-    : period_(code.size() / gnss::kChipsPerMs * samples_per_ms),
-      phases_((kLeastStepsPerMs + samples_per_ms - 1) / samples_per_ms),
-      per_phase_((std::uint64_t{1} << kPerPhaseBits) / phases_ + 1),
-      values_(phases_ * row_size()) {
-  invert(stride);
-  const std::vector<float> points = band_limited(code, modulation, period_);
+    : layout_(code.size() / gnss::kChipsPerMs * samples_per_ms,
+              (kLeastStepsPerMs + samples_per_ms - 1) / samples_per_ms, stride,
+              kMaxChunksInRun * kChunkSamples),
+      values_(layout_.size()) {
+  const std::vector<float> points =
+      band_limited(code, modulation, code.size() / gnss::kChipsPerMs * samples_per_ms);
   for (const float point : points) power_ += square(point) / static_cast<double>(points.size());
-  const double points_per_step = static_cast<double>(points.size()) / static_cast<double>(steps_per_period());
-  for (int k = 0; k < row_size(); ++k) {
-    const auto sample = static_cast<int>(std::int64_t{k} * stride % period_);
-    for (int phase = 0; phase < phases_; ++phase) {
-      values_[phase * row_size() + k] =
-          saturate<std::int8_t>(kUnit * cubic_at(points, (sample * phases_ + phase) * points_per_step));
-    }
-  }
+  const double points_per_step =
+      static_cast<double>(points.size()) / static_cast<double>(layout_.steps_per_period());
+  layout_.for_each([&](std::size_t place, std::uint32_t step) {
+    values_[place] = saturate<std::int8_t>(kUnit * cubic_at(points, step * points_per_step));
+    peak_ = std::max(peak_, std::abs(values_[place]));
+  });
 }
 
 }  // namespace canopy::generator

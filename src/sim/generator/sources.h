@@ -5,16 +5,39 @@
 // over the band, which stand in for a small share of the thermal noise.
 #pragma once
 
-#include "generator/combs.h"
-#include "generator/sampled_code.h"
+#include "generator/ray_paths.h"
 
 namespace canopy::generator {
 
-// A source is the data channel or the pilot of one satellite.
+// The data channel or the pilot of one satellite.
+struct Source {
+  // All of a channel's, each data channel before its pilot.
+  static std::vector<Source> all_of(const Channel& channel, int stride);
+
+  // Over that of the thermal noise, if all of the code were in the band.
+  double level(const Arrival& of, double sample_s) const { return of.power_hz * square(share) * sample_s; }
+
+  std::size_t arrival = 0;
+  const SampledCode* code = nullptr;
+  gnss::Code secondary{};  // empty for a data channel
+  double share = 0;        // of the amplitude
+  double cycles = 0;       // of the channel's phase
+};
+
+// How many of `stride` combs keep the aliases of a code within `alias_share` of the thermal noise's power, of
+// which the code has `power`. A share of zero takes them all.
+inline int combs_needed(double power, int stride, double alias_share) {
+  if (power <= 0) return 0;
+  // Unlike std::ceil, this needs no call on any processor.
+  const double combs = stride * (power / (power + alias_share));
+  const auto whole = static_cast<int>(combs);
+  return whole < combs ? whole + 1 : whole;
+}
+
+// Mixer's sources, each on combs of its own.
 class Sources {
  public:
-  // A comb is every `stride`th sample. The aliases of one code have at most `alias_share` of the thermal
-  // noise's power, and zero draws every sample.
+  // A comb is every `stride`th sample.
   Sources(const Channel& channel, int stride, double alias_share);
 
   // In cycles from one sample of a comb to the next.
@@ -23,62 +46,33 @@ class Sources {
   }
   std::size_t size() const { return sources_.size(); }
 
-  // Settles how many combs each source needs in this slot.
-  void weigh(const Slot& slot);
-  int combs(std::size_t source) const { return sources_[source].combs; }
+  // A value of 1 will stand for an amplitude of `unit`.
+  void enter_slot(const Slot& slot, double unit);
+  int combs(std::size_t source) const { return states_[source].combs; }
   // The power of all the aliases, over that of the thermal noise.
   double alias_power() const { return alias_power_; }
 
-  // For the slot that was weighed. A value of 1 will stand for an amplitude of `unit`. No waveform's gain is
-  // under `least_gain`, so with largest_gain() they all have the same.
-  void enter_slot(const Slot& slot, double unit, int least_gain = 1);
-  int largest_gain(const Slot& slot, double unit) const;
-  // The index counts from the oscillator's start.
-  void enter_burst(std::int64_t index);
-  // From this sample of the burst, which is at most a stride before its start. The carrier is the direct
-  // path's, at kCarrierLevel, and starts at a phase of zero.
-  void draw(std::size_t source, int first, Waveform& waveform) const;
+  // From this sample of the burst. The carrier is the direct path's, at kCarrierLevel, and starts at a phase
+  // of zero.
+  void draw(std::size_t source, const RayPaths::Burst& burst, int first, Waveform& waveform) const;
 
  private:
-  static constexpr int kFractionBits = 16;
-
-  // As the slot starts. Phases count in 2^-32 cycles.
-  struct Path {
-    std::int64_t steps = 0;  // into the code's table, with kFractionBits
-    std::uint32_t phase = 0;
-    std::uint32_t burst_turn = 0;
-    float amplitude = 0;
-  };
-  struct Source {
-    std::size_t arrival = 0;
-    const SampledCode* code = nullptr;
-    gnss::Code secondary{};  // empty for a data channel
-    double share = 0;        // of the amplitude
-    double cycles = 0;       // of the channel's phase
-    // For the slot.
+  // Of a source, in the slot.
+  struct State {
     int combs = 0;
-    std::array<Path, kRays> paths{};
-    std::int64_t burst_steps = 0;
-    std::uint32_t sample_turn = 0;
+    RayPaths paths;
+    std::array<float, kRays> amplitudes{};
     std::array<std::int16_t, kSymbolsPerSlot> gains{};  // with the symbols' signs
-    // Counted from the start of the first of those symbols.
-    float symbols = 0;
-    float burst_symbols = 0;
-    float symbol_strides = 0;  // in one of them
   };
 
-  // The product of a ray's gain and the source's, for a ray of amplitude 1.
-  double scale_of(const Source& source, double unit) const;
-  void enter_slot(const Arrival& arrival, double unit, int least_gain, Source& source) const;
+  void enter_slot(const Source& source, const Arrival& arrival, double unit, State& state) const;
 
   int stride_;
-  float per_stride_;
   double sample_s_;
   double alias_share_;
   std::vector<Source> sources_;
+  std::vector<State> states_;
   double alias_power_ = 0;
-  int burst_ = 0;            // within the slot
-  std::int64_t dither_ = 0;  // added to places in the codes' tables, before they are rounded down
 };
 
 }  // namespace canopy::generator

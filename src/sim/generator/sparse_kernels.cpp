@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "generator/noise.h"
 #include "generator/phasor.h"
@@ -10,6 +11,7 @@
 #define HWY_TARGET_INCLUDE "generator/sparse_kernels.cpp"
 #include <hwy/foreach_target.h>
 // This must come after foreach_target.h.
+#include "base/dot_bytes-inl.h"
 #include "generator/fixed-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -17,6 +19,7 @@ namespace canopy::generator::HWY_NAMESPACE {  // NOLINT(readability-identifier-n
 
 using Words = hn::CappedTag<std::uint16_t, kChunkSamples>;
 using Bytes = hn::Repartition<std::int8_t, Words>;
+using Octets = hn::Repartition<std::uint8_t, Words>;
 constexpr int kWords = hn::MaxLanes(Words());
 constexpr int kSide = CombRows::kSide;
 
@@ -31,47 +34,136 @@ void spread_tone(const Chunk& first, const Fixed* turns, Comb& tone) {
   }
 }
 
-// A comb's worth of values, which change between 0 and -1 at `edge`.
-HWY_INLINE const std::int16_t* flips_at(int edge, bool starts_negative) {
-  alignas(64) static constexpr auto kSteps = [] {
-    std::array<std::int16_t, 3 * kCombRows> steps{};
-    std::fill_n(&steps[kCombRows], kCombRows, -1);
-    return steps;
+// A comb's worth of bytes, whose bits are all set from `edge` on.
+HWY_INLINE const std::uint8_t* set_from(int edge) {
+  alignas(64) static constexpr auto kStep = [] {
+    std::array<std::uint8_t, 2 * kCombRows> step{};
+    std::fill_n(&step[kCombRows], kCombRows, 0xFF);
+    return step;
   }();
-  return &kSteps[(starts_negative ? 2 : 1) * kCombRows - std::min(edge, kCombRows)];
+  return &kStep[kCombRows - std::min(edge, kCombRows)];
 }
 
-// A complement stands for a negation, as the sum of the rays is in the thousands.
-void add_waveforms(std::span<const Waveform> waveforms, std::span<const Comb> carriers, CombSums& sums) {
-  constexpr std::size_t kFetchedAhead = 3;
-  constexpr int kLineSamples = 64;
-  for (std::size_t w = 0; w < waveforms.size(); ++w) {
-    const Waveform& waveform = waveforms[w];
-    const Waveform& next = waveforms[std::min(w + kFetchedAhead, waveforms.size() - 1)];
-    const RaySum rays(waveform, next);
-    for (const std::int8_t* const code : next.codes) hwy::Prefetch(code + kCombRows - 1);
-    const auto edge = [&](int k) {
-      return waveform.gains[k] != waveform.gains[k + 1] ? waveform.edges[k] : kCombRows;
+// The sum over a waveform's rays. Each term takes two values: the two codes of a ray, or one code of two
+// rays.
+template <bool HasPilot>
+class PackedSum {
+ public:
+  HWY_INLINE explicit PackedSum(const PackedWaveform& waveform) : codes_(waveform.codes) {
+    const auto term_of = [](const std::array<std::uint32_t, kRays>& weights, int term) HWY_ATTR {
+      const std::uint32_t both = HasPilot ? weights[term] : weights[term] | weights[term + kTerms] << 8;
+      return hn::BitCast(Tag(), hn::Set(hn::Repartition<std::uint32_t, Tag>(), both));
     };
-    const std::int16_t* const first_flips = flips_at(edge(0), waveform.gains[0] < 0);
-    const std::int16_t* const second_flips = flips_at(edge(1), false);
-    const Comb& carrier = carriers[waveform.carrier];
-    Comb& sum = sums[comb_of(w)];
-    for (int line = 0; line < kCombRows; line += kLineSamples) {
-#pragma GCC unroll 8
-      for (int k = 0; k < kLineSamples; k += kLanes) {
-        const int row = line + k;
-        const int chunk = line / kChunkSamples + k / kChunkSamples;
-        const int lane = k % kChunkSamples;
-        const Vector sign =
-            hn::Xor(hn::LoadU(Tag(), first_flips + row), hn::LoadU(Tag(), second_flips + row));
-        const Pair code = rays.at(row, k == 0);
-        const Pair wave =
-            times({hn::Xor(code.re, sign), hn::Xor(code.im, sign)},
-                  {hn::Load(Tag(), &carrier[chunk].i[lane]), hn::Load(Tag(), &carrier[chunk].q[lane])});
-        hn::Store(hn::Add(hn::Load(Tag(), &sum[chunk].i[lane]), wave.re), Tag(), &sum[chunk].i[lane]);
-        hn::Store(hn::Add(hn::Load(Tag(), &sum[chunk].q[lane]), wave.im), Tag(), &sum[chunk].q[lane]);
+    const Vector ones = splat(0x0101);
+    Pair summed{splat(0), splat(0)};
+#pragma GCC unroll 4
+    for (int term = 0; term < kTerms; ++term) {
+      re_weights_[term] = term_of(waveform.re_weights, term);
+      im_weights_[term] = term_of(waveform.im_weights, term);
+      add_term(ones, term, summed);
+    }
+    re_middle_ = middle_of(summed.re);
+    im_middle_ = middle_of(summed.im);
+  }
+
+  // Two vectors of rows, in the order of a Comb.
+  HWY_INLINE void at(int row, hn::Vec<Octets> flips, Pair& lower, Pair& upper) const {
+    const Octets d;
+    const auto code = [&](int ray) HWY_ATTR { return hn::Xor(hn::LoadU(d, codes_[ray] + row), flips); };
+    lower = upper = {splat(0), splat(0)};
+#pragma GCC unroll 4
+    for (int term = 0; term < kTerms; ++term) {
+      auto first = code(term);
+      auto second = first;
+      if constexpr (HasPilot) {
+        second = hn::BitCast(d, hn::ShiftRight<kBitsOfTwoCodes>(hn::BitCast(Words(), first)));
+        first = hn::And(first, hn::Set(d, kMostOfTwoCodes));
+        second = hn::And(second, hn::Set(d, kMostOfTwoCodes));
+      } else {
+        second = code(term + kTerms);
       }
+      add_term(hn::BitCast(Tag(), hn::InterleaveLower(d, first, second)), term, lower);
+      add_term(hn::BitCast(Tag(), hn::InterleaveUpper(d, first, second)), term, upper);
+    }
+    lower = centred(lower);
+    upper = centred(upper);
+  }
+
+ private:
+  static constexpr int kTerms = HasPilot ? kRays : kRays / 2;
+  static constexpr int kShift = HasPilot ? kShiftOfTwoCodes : 0;
+
+  // What the middle of the values' range adds to a shifted sum.
+  static HWY_INLINE Vector middle_of(Vector weights) {
+    if constexpr (HasPilot) return hn::Mul(weights, splat((kMostOfTwoCodes << kShift) / 2));
+    return hn::Add(hn::Mul(weights, splat(kMostOfOneCode / 2)), hn::ShiftRight<1>(weights));
+  }
+
+  HWY_INLINE void add_term(Vector values, int term, Pair& sum) const {
+    sum.re = hn::Add(sum.re, canopy::HWY_NAMESPACE::dot_bytes(values, re_weights_[term]));
+    sum.im = hn::Add(sum.im, canopy::HWY_NAMESPACE::dot_bytes(values, im_weights_[term]));
+  }
+
+  // A sum may have wrapped around, and comes back into range here.
+  HWY_INLINE Pair centred(const Pair& sum) const {
+    if constexpr (HasPilot)
+      return {hn::Sub(hn::ShiftLeft<kShift>(sum.re), re_middle_),
+              hn::Sub(hn::ShiftLeft<kShift>(sum.im), im_middle_)};
+    return {hn::Sub(sum.re, re_middle_), hn::Sub(sum.im, im_middle_)};
+  }
+
+  std::array<const std::uint8_t*, kRays> codes_;
+  // Not pairs, whose implicit constructor GCC would compile for another instruction set.
+  Vector re_weights_[kTerms];
+  Vector im_weights_[kTerms];
+  Vector re_middle_;
+  Vector im_middle_;
+};
+
+// The codes of `next` are too short a stretch for the processor to foresee, so they are fetched meanwhile.
+template <bool HasPilot>
+HWY_INLINE void add_packed(const PackedWaveform& waveform, const PackedWaveform& next, Comb& sum) {
+  constexpr int kLineRows = 2 * kChunkSamples;
+  const Octets d;
+  const PackedSum<HasPilot> rays(waveform);
+  const auto [first_flips, second_flips, third_flips] = waveform.flips;
+  const auto at_start = hn::Set(d, first_flips);
+  const auto at_first_edge = hn::Set(d, static_cast<std::uint8_t>(first_flips ^ second_flips));
+  const auto at_second_edge = hn::Set(d, static_cast<std::uint8_t>(second_flips ^ third_flips));
+  const std::uint8_t* const past_first = set_from(waveform.edges[0]);
+  const std::uint8_t* const past_second = set_from(waveform.edges[1]);
+  const Comb& carrier = *waveform.carrier;
+  const auto add = [&](const Pair& code, int chunk, int lane) HWY_ATTR {
+    const Pair wave =
+        times(code, {hn::Load(Tag(), &carrier[chunk].i[lane]), hn::Load(Tag(), &carrier[chunk].q[lane])});
+    hn::Store(hn::Add(hn::Load(Tag(), &sum[chunk].i[lane]), wave.re), Tag(), &sum[chunk].i[lane]);
+    hn::Store(hn::Add(hn::Load(Tag(), &sum[chunk].q[lane]), wave.im), Tag(), &sum[chunk].q[lane]);
+  };
+  for (const std::uint8_t* const code : next.codes) hwy::Prefetch(code + kCombRows - 1);
+  for (int line = 0; line < kCombRows; line += kLineRows) {
+    for (const std::uint8_t* const code : next.codes) hwy::Prefetch(code + line);
+#pragma GCC unroll 4
+    for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
+      const int row = line + 2 * lane;
+      const auto flips = hn::Xor(hn::Xor(at_start, hn::And(hn::LoadU(d, past_first + row), at_first_edge)),
+                                 hn::And(hn::LoadU(d, past_second + row), at_second_edge));
+      Pair lower{splat(0), splat(0)};
+      Pair upper = lower;
+      rays.at(row, flips, lower, upper);
+      add(lower, line / kChunkSamples, lane);
+      add(upper, line / kChunkSamples + 1, lane);
+    }
+  }
+}
+
+void add_waveforms(std::span<const PackedWaveform> waveforms, CombSums& sums) {
+  constexpr std::size_t kFetchedAhead = 3;
+  for (std::size_t w = 0; w < waveforms.size(); ++w) {
+    const PackedWaveform& next = waveforms[std::min(w + kFetchedAhead, waveforms.size() - 1)];
+    if (waveforms[w].has_pilot) {
+      add_packed<true>(waveforms[w], next, sums[comb_of(w)]);
+    } else {
+      add_packed<false>(waveforms[w], next, sums[comb_of(w)]);
     }
   }
 }
@@ -123,52 +215,43 @@ void take_rows(const std::uint16_t* random, CombSums& sums, CombRows& rows) {
   }
 }
 
-void add_rows(const CombRows& rows, int first, int stride, std::span<hal::Sample> frame) {
-  const hn::FixedTag<std::int8_t, kSide * sizeof(hal::Sample)> d;
-  const auto size = static_cast<int>(frame.size());
-  for (int row = std::max(0, (stride - first - kSparseCombs) / stride); first + row * stride < size; ++row) {
-    const int at = first + row * stride;
-    if (at >= 0 && at + kSparseCombs <= size) {
-#pragma GCC unroll 2
-      for (int half = 0; half < kSparseCombs / kSide; ++half) {
-        auto* const to = reinterpret_cast<std::int8_t*>(&frame[at + half * kSide]);
-        const auto signal = hn::Load(d, reinterpret_cast<const std::int8_t*>(rows.half(row, half)));
-        hn::StoreU(hn::SaturatedAdd(hn::LoadU(d, to), signal), d, to);
-      }
-      continue;
-    }
-    for (int comb = std::max(0, -at); comb < std::min(kSparseCombs, size - at); ++comb) {
-      const hal::Sample signal = rows.half(row, comb / kSide)[comb % kSide];
-      hal::Sample& sample = frame[at + comb];
-      sample = {static_cast<std::int8_t>(std::clamp(sample.i + signal.i, INT8_MIN, INT8_MAX)),
-                static_cast<std::int8_t>(std::clamp(sample.q + signal.q, INT8_MIN, INT8_MAX))};
-    }
-  }
-}
-
 // Byte n of a run takes bit n / 64 of byte n % 64 of the run's signs.
-void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, std::int8_t* out,
-                    std::size_t bytes) {
+void add_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, const std::int8_t* signal,
+                    std::int8_t* out, std::size_t bytes, Write write) {
   const Bytes d;
+  const hn::Repartition<std::uint32_t, Bytes> fours;
   constexpr std::size_t kPlane = kSignedBytes / 8;
-  const auto set_run = [&](std::size_t from, std::int8_t* to) HWY_ATTR {
-    for (std::size_t lane = 0; lane < kPlane; lane += hn::Lanes(d)) {
-      const auto bits = hn::LoadU(d, reinterpret_cast<const std::int8_t*>(signs) + from / 8 + lane);
+  // A line is written whole before the next, which a store past the cache needs.
+  const auto set_run = [&](std::size_t from, const auto& store) HWY_ATTR {
 #pragma GCC unroll 8
-      for (int bit = 0; bit < 8; ++bit) {
+    for (std::size_t bit = 0; bit < 8; ++bit) {
+#pragma GCC unroll 4
+      for (std::size_t lane = 0; lane < kPlane; lane += hn::Lanes(d)) {
+        const std::size_t at = bit * kPlane + lane;
+        const auto bits = hn::LoadU(d, reinterpret_cast<const std::int8_t*>(signs) + from / 8 + lane);
         const auto negative =
             hn::VecFromMask(d, hn::TestBit(bits, hn::Set(d, static_cast<std::int8_t>(1 << bit))));
-        const auto size = hn::LoadU(d, magnitudes + from + bit * kPlane + lane);
-        hn::StoreU(hn::Sub(hn::Xor(size, negative), negative), d, to + bit * kPlane + lane);
+        const auto noise = hn::Sub(hn::Xor(hn::LoadU(d, magnitudes + from + at), negative), negative);
+        store(hn::SaturatedAdd(noise, hn::Load(d, signal + from + at)), at);
       }
     }
   };
-  std::size_t done = 0;
-  for (; done + kSignedBytes <= bytes; done += kSignedBytes) set_run(done, out + done);
-  if (done == bytes) return;
-  std::int8_t last[kSignedBytes];
-  set_run(done, last);
-  std::copy_n(last, bytes - done, out + done);
+  const bool is_aligned = reinterpret_cast<std::uintptr_t>(out) % kPlane == 0;
+  for (std::size_t done = 0; done < bytes; done += kSignedBytes) {
+    std::int8_t* const to = out + done;
+    const std::size_t count = std::min(kSignedBytes, bytes - done);
+    if (count == kSignedBytes && write == Write::kToCache) {
+      set_run(done, [&](hn::Vec<Bytes> values, std::size_t at) HWY_ATTR { hn::StoreU(values, d, to + at); });
+    } else if (count == kSignedBytes && is_aligned) {
+      set_run(done, [&](hn::Vec<Bytes> values, std::size_t at) HWY_ATTR {
+        hn::Stream(hn::BitCast(fours, values), fours, reinterpret_cast<std::uint32_t*>(to + at));
+      });
+    } else {
+      std::int8_t run[kSignedBytes];
+      set_run(done, [&](hn::Vec<Bytes> values, std::size_t at) HWY_ATTR { hn::StoreU(values, d, run + at); });
+      std::copy_n(run, count, to);
+    }
+  }
 }
 
 }  // namespace canopy::generator::HWY_NAMESPACE
@@ -180,8 +263,7 @@ namespace canopy::generator {
 HWY_EXPORT(spread_tone);
 HWY_EXPORT(add_waveforms);
 HWY_EXPORT(take_rows);
-HWY_EXPORT(add_rows);
-HWY_EXPORT(set_byte_noise);
+HWY_EXPORT(add_byte_noise);
 
 void fill_tone(double cycles_per_sample, float amplitude, Comb& tone) {
   static const auto kFixed = [] {
@@ -191,19 +273,20 @@ void fill_tone(double cycles_per_sample, float amplitude, Comb& tone) {
   }();
   const std::uint32_t step = to_phase(cycles_per_sample);
   Chunk first;
-  for (int n = 0; n < kChunkSamples; ++n) {
-    const Fixed turn = kFixed[phasor_index(n * step)];
-    first.i[n] = turn.re;
-    first.q[n] = turn.im;
+  for (int row = 0; row < 2 * kChunkSamples; ++row) {
+    if (place_of_row(row) >= kChunkSamples) continue;
+    const Fixed turn = kFixed[phasor_index(row * step)];
+    first.i[place_of_row(row)] = turn.re;
+    first.q[place_of_row(row)] = turn.im;
   }
   std::array<Fixed, std::tuple_size_v<Comb>> turns;
   for (std::uint32_t k = 0; k < turns.size(); ++k)
-    turns[k] = to_fixed(amplitude * kPhasors[phasor_index(k * kChunkSamples * step)]);
+    turns[k] = to_fixed(amplitude * kPhasors[phasor_index((k / 2 * 2 * kChunkSamples + k % 2 * 8) * step)]);
   HWY_DYNAMIC_DISPATCH(spread_tone)(first, turns.data(), tone);
 }
 
-void add_waveforms(std::span<const Waveform> waveforms, std::span<const Comb> carriers, CombSums& sums) {
-  HWY_DYNAMIC_DISPATCH(add_waveforms)(waveforms, carriers, sums);
+void add_waveforms(std::span<const PackedWaveform> waveforms, CombSums& sums) {
+  HWY_DYNAMIC_DISPATCH(add_waveforms)(waveforms, sums);
 }
 
 void take_rows(world::Key key, CombSums& sums, CombRows& rows) {
@@ -213,13 +296,30 @@ void take_rows(world::Key key, CombSums& sums, CombRows& rows) {
   HWY_DYNAMIC_DISPATCH(take_rows)(random.data(), sums, rows);
 }
 
-void add_rows(const CombRows& rows, int first, int stride, std::span<hal::Sample> frame) {
-  HWY_DYNAMIC_DISPATCH(add_rows)(rows, first, stride, frame);
+void SparseFrame::reserve(std::size_t samples) {
+  lines_.resize(std::max(lines_.size(), 2 + (samples + kSignedBytes) / kChunkSamples));
 }
 
-void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, std::span<hal::Sample> out) {
-  HWY_DYNAMIC_DISPATCH(set_byte_noise)
-  (magnitudes, signs, reinterpret_cast<std::int8_t*>(out.data()), out.size_bytes());
+void SparseFrame::set_rows(const CombRows* rows, int first, int stride, std::size_t size) {
+  constexpr std::size_t kHalfBytes = CombRows::kSide * sizeof(hal::Sample);
+  auto* const frame = reinterpret_cast<std::byte*>(&lines_[1]);
+  for (int row = std::max(0, (stride - first - kSparseCombs) / stride);
+       first + row * stride < std::int64_t(size); ++row) {
+    std::byte* const to = frame + (first + row * stride) * std::ptrdiff_t{sizeof(hal::Sample)};
+    if (rows == nullptr) {
+      std::memset(to, 0, 2 * kHalfBytes);
+    } else {
+      std::memcpy(to, rows->half(row, 0), kHalfBytes);
+      std::memcpy(to + kHalfBytes, rows->half(row, 1), kHalfBytes);
+    }
+  }
+}
+
+void add_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, const hal::Sample* signal,
+                    std::span<hal::Sample> out, Write write) {
+  HWY_DYNAMIC_DISPATCH(add_byte_noise)
+  (magnitudes, signs, reinterpret_cast<const std::int8_t*>(signal),
+   reinterpret_cast<std::int8_t*>(out.data()), out.size_bytes(), write);
 }
 
 }  // namespace canopy::generator

@@ -2,6 +2,8 @@
 // result, to the bit.
 #pragma once
 
+#include <vector>
+
 #include "generator/mix_kernels.h"
 #include "world/random.h"
 
@@ -11,6 +13,9 @@ inline constexpr int kSparseCombs = 16;
 // A row is one sample of each comb.
 inline constexpr int kCombRows = 256;
 
+// Each 64 rows of a comb take two chunks: the first has the lower eight of every sixteen, and the second the
+// rest. That is the order in which every instruction set widens bytes to 16 bits.
+constexpr int place_of_row(int row) { return (row & ~0x38) | (row & 8) << 2 | (row & 0x30) >> 1; }
 using Comb = std::array<Chunk, kCombRows / kChunkSamples>;
 using CombSums = std::array<Comb, kSparseCombs>;
 
@@ -24,15 +29,39 @@ constexpr int comb_of(std::size_t waveform) {
 // A tone from a phase of zero, good to 0.006 rad.
 void fill_tone(double cycles_per_sample, float amplitude, Comb& tone);
 
-// Adds each waveform to its comb. Only the signs of its gains count: their size is in the carriers.
-void add_waveforms(std::span<const Waveform> waveforms, std::span<const Comb> carriers, CombSums& sums);
+// A byte of a table has one code's value, or a data channel's in its low half and a pilot's in its high half.
+// A value stands for its distance from the middle of its range, so flipping its bits negates it.
+inline constexpr int kMostOfOneCode = 127;
+inline constexpr int kBitsOfTwoCodes = 4;
+inline constexpr int kMostOfTwoCodes = (1 << kBitsOfTwoCodes) - 1;
+// The sum of two codes is shifted up by this, which gives it the range of one.
+inline constexpr int kShiftOfTwoCodes = 3;
+// The most for the size of one complex weight, and for the sum of all their sizes.
+inline constexpr float kMostWeight = 127;
+inline constexpr float kMostSummedWeights = 500;
+
+// Row k is carrier[k] / 32768 times the sum, over the rays and codes, of each weight times its code's value.
+struct PackedWaveform {
+  std::array<const std::uint8_t*, kRays> codes{};
+  // For each ray, a signed byte for the data channel and one for the pilot, and then both again.
+  std::array<std::uint32_t, kRays> re_weights{};
+  std::array<std::uint32_t, kRays> im_weights{};
+  const Comb* carrier = nullptr;
+  bool has_pilot = false;
+  // Symbols: the bits that are flipped before edges[0], before edges[1], and after that.
+  std::array<std::uint8_t, 3> flips{};
+  std::array<std::int16_t, 2> edges{};
+};
+
+// Adds each waveform to its comb.
+void add_waveforms(std::span<const PackedWaveform> waveforms, CombSums& sums);
 
 // Each half of a row is in one piece, in the order that transposing squares of samples leaves them in.
 struct CombRows {
   static constexpr int kSide = 8;
 
   const hal::Sample* half(int row, int which) const {
-    return &samples[which][row % kSide][row - row % kSide];
+    return &samples[which][row % kSide][place_of_row(row - row % kSide)];
   }
 
   alignas(64) hal::Sample samples[kSparseCombs / kSide][kSide][kCombRows];
@@ -41,13 +70,28 @@ struct CombRows {
 // Rounds the sums to bytes, which they must fit, and leaves them at zero. A dither keeps each one's mean.
 void take_rows(world::Key key, CombSums& sums, CombRows& rows);
 
-// Adds row r to the samples from first + r * stride on, as far as those are in the frame.
-void add_rows(const CombRows& rows, int first, int stride, std::span<hal::Sample> frame);
-
 // Each of these runs of bytes takes a vector of signs, one bit for each byte.
 inline constexpr std::size_t kSignedBytes = 512;
 
-// Sets each byte of `out` to plus or minus its magnitude.
-void set_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, std::span<hal::Sample> out);
+// A frame that is zero but for the rows that are set.
+class SparseFrame {
+ public:
+  void reserve(std::size_t samples);
+  // Puts row r at the samples from first + r * stride on, as far as those are among the first `size`. Without
+  // `rows`, it clears those samples again.
+  void set_rows(const CombRows* rows, int first, int stride, std::size_t size);
+  const hal::Sample* samples() const { return lines_[1].samples.data(); }
+
+ private:
+  struct alignas(64) Line {
+    std::array<hal::Sample, kChunkSamples> samples;
+  };
+
+  std::vector<Line> lines_;  // with room at each end for a row that reaches out of the frame
+};
+
+// Sets each byte of `out` to that of the signal, plus or minus its magnitude.
+void add_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, const hal::Sample* signal,
+                    std::span<hal::Sample> out, Write write);
 
 }  // namespace canopy::generator

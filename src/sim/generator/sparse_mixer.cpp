@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "generator/thermal_noise.h"
-#include "generator/tones.h"
 
 namespace canopy::generator {
 namespace {
@@ -27,53 +26,55 @@ std::optional<int> SparseMixer::stride_for(int samples_per_frame) {
   return std::nullopt;
 }
 
-SparseMixer::SparseMixer(const Channel& channel, int stride, double alias_share)
-    : rate_hz_(channel.sample_rate_hz()), stride_(stride), sources_(channel, stride, alias_share) {}
+SparseMixer::SparseMixer(std::span<const Source> sources, int rate_hz, int stride, double alias_share)
+    : rate_hz_(rate_hz), stride_(stride), alias_share_(alias_share) {
+  while (!sources.empty()) {
+    const std::size_t count = sources.size() > 1 && sources[1].arrival == sources[0].arrival ? 2 : 1;
+    satellites_.emplace_back(sources.first(count), stride, 1.0 / rate_hz);
+    sources = sources.subspan(count);
+  }
+}
 
 bool SparseMixer::enter_slot(const Slot& slot) {
   if (!slot.jammers.empty()) return false;
-  sources_.weigh(slot);
-  for (std::size_t source = 0; source < sources_.size(); ++source) {
-    if (sources_.combs(source) > kSparseCombs) return false;
+  double alias_power = 0;
+  for (std::size_t k = 0; k < satellites_.size(); ++k) {
+    alias_power += satellites_[k].weigh(slot.arrivals.at(k), alias_share_);
+    if (satellites_[k].combs() > kSparseCombs) return false;
   }
   // The bytes of thermal noise have one level, so the signals are raised where Mixer would lower the noise.
   // The samples then come out up to 3% louder than gain control aims at.
-  const double unit = unit_amplitude(1 - sources_.alias_power(), rate_hz_);
-  // A weak signal is about as loud on its combs as a stronger one, which has more. So one gain suits all.
-  const int gain = sources_.largest_gain(slot, unit);
-  sources_.enter_slot(slot, unit, gain);
-  carriers_.resize(slot.arrivals.size());
-  for (std::size_t k = 0; k < carriers_.size(); ++k) {
-    if (slot.arrivals[k].power_hz > 0)
-      fill_tone(sources_.comb_cycles(slot.arrivals[k]), kCarrierLevel * static_cast<float>(gain),
-                carriers_[k]);
-  }
+  const double unit = unit_amplitude(1 - alias_power, rate_hz_);
+  for (std::size_t k = 0; k < satellites_.size(); ++k) satellites_[k].enter_slot(slot.arrivals[k], unit);
   return true;
 }
 
 void SparseMixer::enter_burst(std::int64_t index, world::Key key) {
   key_ = key;
   first_ = world::Random(key.with("combs")).integer(-stride_, -1);
-  sources_.enter_burst(index);
-  thread_local std::vector<Waveform> waveforms;
-  waveforms.clear();
-  for (std::size_t source = 0; source < sources_.size(); ++source) {
-    for (int k = 0; k < sources_.combs(source); ++k) {
-      const int first = first_ + comb_of(waveforms.size());
-      sources_.draw(source, first, waveforms.emplace_back());
-    }
+  const RayPaths::Burst burst(index);
+  thread_local std::vector<PackedWaveform> room;
+  room.resize(std::max(room.size(), satellites_.size() * kSparseCombs));
+  std::size_t count = 0;
+  for (const SparseSatellite& satellite : satellites_) {
+    for (int k = 0; k < satellite.combs(); ++k, ++count)
+      satellite.draw(burst, first_ + comb_of(count), room[count]);
   }
-  has_signal_ = !waveforms.empty();
+  has_signal_ = count > 0;
   if (!has_signal_) return;
 
   thread_local CombSums sums{};
-  add_waveforms(waveforms, carriers_, sums);
+  add_waveforms(std::span(room).first(count), sums);
   take_rows(key.with("dither"), sums, rows_);
 }
 
-void SparseMixer::fill(int frame_of_burst, std::span<hal::Sample> out) const {
-  set_thermal_noise(key_.with("frame").with(frame_of_burst), out);
-  if (has_signal_) add_rows(rows_, first_ - frame_of_burst * static_cast<int>(out.size()), stride_, out);
+void SparseMixer::fill(int frame_of_burst, std::span<hal::Sample> out, Write write) const {
+  thread_local SparseFrame signal;
+  signal.reserve(out.size());
+  const int first = first_ - frame_of_burst * static_cast<int>(out.size());
+  if (has_signal_) signal.set_rows(&rows_, first, stride_, out.size());
+  add_thermal_noise(key_.with("frame").with(frame_of_burst), signal.samples(), out, write);
+  if (has_signal_) signal.set_rows(nullptr, first, stride_, out.size());
 }
 
 }  // namespace canopy::generator

@@ -1,4 +1,4 @@
-// Makes the samples of a slot that has only weak signals, at under half the cost of Mixer.
+// Makes the samples of a slot that has only weak signals, at a fraction of the cost of Mixer.
 //
 // Its combs are about 50 kHz apart, and all signals lie on 16 neighbouring ones, which move with each burst.
 // So thermal noise goes straight into bytes, and only those combs are ever held in 16 bits or transposed.
@@ -6,8 +6,7 @@
 
 #include <optional>
 
-#include "generator/sources.h"
-#include "generator/sparse_kernels.h"
+#include "generator/sparse_satellite.h"
 #include "world/random.h"
 
 namespace canopy::generator {
@@ -20,20 +19,20 @@ class SparseMixer {
   // Empty if no comb at this rate keeps its aliases clear.
   static std::optional<int> stride_for(int samples_per_frame);
 
-  // As for Sources.
-  SparseMixer(const Channel& channel, int stride, double alias_share);
+  // The sources' tables may have any stride. The rest is as for Sources.
+  SparseMixer(std::span<const Source> sources, int rate_hz, int stride, double alias_share);
 
   // False if the slot has a jammer, or a signal that needs more combs. The rest is as for Mixer.
   bool enter_slot(const Slot& slot);
   void enter_burst(std::int64_t index, world::Key key);
-  void fill(int frame_of_burst, std::span<hal::Sample> out) const;
+  void fill(int frame_of_burst, std::span<hal::Sample> out, Write write) const;
 
  private:
   CombRows rows_;
   int rate_hz_;
   int stride_;
-  Sources sources_;
-  std::vector<Comb> carriers_;  // of each arrival
+  double alias_share_;
+  std::vector<SparseSatellite> satellites_;  // of each arrival
   world::Key key_;
   int first_ = 0;  // the sample of the burst at which the first comb starts, which is before the burst
   bool has_signal_ = false;

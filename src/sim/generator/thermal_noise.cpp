@@ -39,19 +39,19 @@ std::vector<std::int8_t> make_byte_magnitudes() {
 
 }  // namespace
 
-void set_thermal_noise(world::Key key, std::span<hal::Sample> samples) {
+void add_thermal_noise(world::Key key, const hal::Sample* signal, std::span<hal::Sample> out, Write write) {
   static const std::vector<std::int8_t> kTable = make_byte_magnitudes();
   constexpr std::size_t kStretchSamples = kRunSamples / sizeof(hal::Sample);
   constexpr std::size_t kStretches = 4;
   alignas(64) std::array<std::uint64_t, kStretches * kRunSamples / 64> signs;
   std::uint64_t places = 0;
-  for (std::size_t at = 0, k = 0; at < samples.size(); at += kStretchSamples, ++k, places >>= 16) {
+  for (std::size_t at = 0, k = 0; at < out.size(); at += kStretchSamples, ++k, places >>= 16) {
     if (k % kStretches == 0) {
       fill_random_bits(key.with(k), signs);
       places = key.with("places").with(k).bits();
     }
-    set_byte_noise(&kTable[places % kMagnitudes], &signs[k % kStretches * kRunSamples / 64],
-                   samples.subspan(at, std::min(kStretchSamples, samples.size() - at)));
+    add_byte_noise(&kTable[places % kMagnitudes], &signs[k % kStretches * kRunSamples / 64], signal + at,
+                   out.subspan(at, std::min(kStretchSamples, out.size() - at)), write);
   }
 }
 

@@ -11,7 +11,8 @@ namespace canopy::generator {
 // correlated.
 void set_thermal_noise(world::Key key, double sigma, std::span<Chunk> chunks);
 
-// The same, rounded to bytes, with a standard deviation of hal::kSampleRms.
-void set_thermal_noise(world::Key key, std::span<hal::Sample> samples);
+// The same, rounded to bytes, with a standard deviation of hal::kSampleRms, and added to a signal. That may
+// be read on to the next multiple of kSignedBytes.
+void add_thermal_noise(world::Key key, const hal::Sample* signal, std::span<hal::Sample> out, Write write);
 
 }  // namespace canopy::generator

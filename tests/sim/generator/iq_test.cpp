@@ -330,7 +330,8 @@ std::vector<Value> sparse_signal(const Slot& slot, int rate_hz, int frames, doub
 // Both have a code's symbols, rays and carrier, and the plain generator's are held to the plain waveform
 // above.
 TEST(Sparse, KeepsEverySignalsAmplitudeAndPhase) {
-  constexpr int kFrames = 120;
+  // The few samples of a comb leave Galileo's amplitude with a sampling error of 0.009.
+  constexpr int kFrames = 360;
   for (const int rate_hz : {kRateHz, 4'092'000, kWideHz}) {
     for (const gnss::System system : gnss::kSystems) {
       const Slot loud{.arrivals = {with_echoes({system, 20}, 115)}};

@@ -1,3 +1,4 @@
+#include <bitset>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -12,6 +13,7 @@ namespace {
 // priority lose nothing while the daemons rush for their deadline.
 constexpr std::int64_t kAheadFrames = frontend::kMaxFramesAhead;
 constexpr double kTopUpS = 0.07;
+constexpr std::int64_t kCommittedFrames = 16;
 // Samples that are later than this are lost, as in a front end that overruns.
 constexpr std::int64_t kLatestFrames = 40;
 // Waking a thread costs as much as tens of a device's frames. So one thread watches the queue and serves many
@@ -75,6 +77,28 @@ class SampleSource final : public SignalSource {
     }
   }
 
+  // A frame's place in the ring is far away, so it is written past the cache. Waiting for those writes takes
+  // as long as making a tenth of a frame, so several frames are committed together.
+  static void make_frames(Stream& stream, const hal::SleepPlan& plan, std::int64_t first, std::int64_t end) {
+    frontend::Feeder& feeder = stream.rig->feeder;
+    for (std::int64_t from = first; from < end; from += kCommittedFrames) {
+      const std::int64_t count = std::min(kCommittedFrames, end - from);
+      std::bitset<kCommittedFrames> made;
+      for (std::int64_t k = 0; k < count; ++k) {
+        made[k] = plan.around(from + k) == nullptr &&
+                  stream.generator.fill(from + k, feeder.begin_frame(from + k), generator::Write::kPastCache);
+      }
+      generator::finish_writes();
+      for (std::int64_t k = 0; k < count; ++k) {
+        if (made[k]) {
+          feeder.commit_frame(from + k);
+        } else if (plan.around(from + k) != nullptr) {
+          feeder.sleep_through(from + k);
+        }
+      }
+    }
+  }
+
   void top_up(Stream& stream, double now_s) {
     Rig& rig = *stream.rig;
     const std::int64_t now = rig.truth.oscillator().local_ns(now_s) / kNsPerMs;
@@ -88,18 +112,7 @@ class SampleSource final : public SignalSource {
     const auto dead_at = [&](double time_s) { return rig.truth.process_conditions(time_s).dead; };
     if (!dead_at(now_s) || !dead_at(now_s + kAheadFrames * 1e-3 + kTopUpS)) {
       const std::int64_t first = std::max(stream.next_frame, oldest);
-      // A frame is made in the cache. Its place in the ring is far away, and fetching that costs more than a
-      // copy.
-      thread_local std::vector<hal::Sample> samples;
-      samples.resize(stream.generator.samples_per_frame());
-      for (std::int64_t frame = first; frame < end; ++frame) {
-        if (plan.around(frame) != nullptr) {
-          rig.feeder.sleep_through(frame);
-        } else if (stream.generator.fill(frame, samples)) {
-          generator::copy_past_cache(samples, rig.feeder.begin_frame(frame).data());
-          rig.feeder.commit_frame(frame);
-        }
-      }
+      make_frames(stream, plan, first, end);
       lost_ += first - stream.next_frame;
       made_ += end - first;
     }
