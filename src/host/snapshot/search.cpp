@@ -70,7 +70,7 @@ Searcher::~Searcher() = default;
 void Searcher::open(Snapshot& snapshot) {
   snapshot_ = &snapshot;
   scanner_->frames = &snapshot.narrow();
-  scanner_->codes.forget_spectra();
+  scanner_->codes.forget_frames();
   pilot_searches_.clear();
 }
 

@@ -93,7 +93,7 @@ Snapshot::Snapshot(HeldFrames frames, const recording::Format& format)
         std::fill_n(&frames_.samples[index * size], size, hal::Sample());
     }
   }
-  dsp::Decimator decimator(frames_);
+  dsp::Decimator decimator(frames_, 1);
   narrow_ = band_ == hal::Band::kWide ? HeldFrames::copy(decimator, ms()) : frames_;
   chips_ = {filter_chips(frames_, gnss::Modulation::kBpsk, band_),
             filter_chips(frames_, gnss::Modulation::kBoc11, band_)};

@@ -16,7 +16,6 @@ constexpr std::size_t kMostKeptBlocks = 50;
 constexpr int kPhases = 16;
 // The carrier within a millisecond may be this far off, which loses 0.001 dB.
 constexpr double kNearCarrierHz = 8;
-constexpr std::array<hal::Sample, kFrame> kSilence{};
 
 const ShortFrame& advance_by(int phase) {
   static const std::vector<ShortFrame> all = [] {
@@ -52,16 +51,33 @@ float CodeScanner::fold(Block& block) {
   const std::int64_t first = (block.replica.first_sample + kChunk / 2) & -kChunk;
   const int edge = static_cast<int>(first & (kFrame - 1));
   const std::int64_t first_frame = (first - edge) / kFrame;
-  std::array<BlockTerm, hal::kMsPerBlock + 1> terms{};
+  const int frames = hal::kMsPerBlock + (edge > 0 ? 1 : 0);
+  const int skipped = static_cast<int>(first_frame & 1);  // of the first pair
+  BlockTerms terms{};
+  std::uint32_t delivered = 0;  // a bit for each frame of the pairs
+  const std::uint32_t wanted = ((1U << frames) - 1) << skipped;
+  for (int pair = 0; pair < std::ssize(terms); ++pair) {
+    const unsigned halves = wanted >> 2 * pair & 3;
+    const FramePairs::View view =
+        halves != 0 ? frames_.at((first_frame >> 1) + pair, halves) : FramePairs::View{terms[0].frames};
+    terms[pair].frames = view.samples;
+    delivered |= view.delivered << 2 * pair;
+  }
+  const auto weigh = [&](int ms, std::complex<double> weight) {
+    PairTerm& term = terms[(ms + skipped) / 2];
+    term.cos[(ms + skipped) % 2] = nearest(weight.real());
+    term.sin[(ms + skipped) % 2] = nearest(weight.imag());
+  };
   const std::complex<double> turn = phasor(block.replica.doppler_hz * gnss::kCodePeriodS);
   std::complex<double> carrier = kBlockPhasorScale;
   double index_sum = 0;
   block.samples = 0;
-  for (int ms = 0; ms < hal::kMsPerBlock + (edge > 0 ? 1 : 0); ++ms, carrier = product(carrier, turn)) {
-    const std::span<const hal::Sample> frame = source_.frame(first_frame + ms);
-    const bool is_lost = frame.size() != kFrame;
-    terms[ms] = {is_lost ? kSilence.data() : frame.data(), nearest(carrier.real()), nearest(carrier.imag())};
-    if (is_lost) continue;
+  for (int ms = 0; ms < frames; ++ms) {
+    if (ms < hal::kMsPerBlock) {
+      weigh(ms, carrier);
+      carrier = product(carrier, turn);
+    }
+    if ((delivered >> (ms + skipped) & 1) == 0) continue;
     const int from = ms == 0 ? edge : 0;
     const int to = ms == hal::kMsPerBlock ? edge : kFrame;
     block.samples += to - from;
@@ -69,9 +85,12 @@ float CodeScanner::fold(Block& block) {
   }
   if (block.samples == 0) return 0;
   block.centre = index_sum / block.samples - static_cast<double>(block.replica.first_sample - first + edge);
+  const float energy = fold_block(terms, edge, kFrame, work_);
+  if (edge == 0) return energy;
   // The samples before the edge are those of the next frames.
-  const float energy = fold_block(std::span(terms).first<hal::kMsPerBlock>(), edge, kFrame, work_);
-  return edge > 0 ? energy + fold_block(std::span(terms).last<hal::kMsPerBlock>(), 0, edge, work_) : energy;
+  weigh(0, 0);
+  weigh(hal::kMsPerBlock, carrier);
+  return energy + fold_block(terms, 0, edge, work_);
 }
 
 const CodeScanner::Block& CodeScanner::make(const hal::Replica& replica) {

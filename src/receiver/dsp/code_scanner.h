@@ -6,19 +6,24 @@
 #include <memory>
 #include <vector>
 
-#include "dsp/kernels/scan_kernels.h"
+#include "dsp/frame_pairs.h"
 
 namespace canopy::dsp {
 
 class CodeScanner {
  public:
   // The source's frames have kFrame samples.
-  explicit CodeScanner(hal::SampleSource& source) : source_(source) {}
+  explicit CodeScanner(hal::SampleSource& source) : frames_(source) {}
 
   // As hal::Correlator::scan(). It keeps the blocks' spectra for the next calls, as hal::bins_apart() says.
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum);
-  // Call this before the source's samples may have changed.
+  // Call this before the source may have delivered more frames.
   void forget_spectra() { kept_ = 0; }
+  // Call this when the source has other samples under the same indices.
+  void forget_frames() {
+    forget_spectra();
+    frames_.forget();
+  }
 
  private:
   struct Block {
@@ -36,7 +41,7 @@ class CodeScanner {
   ShortFrame work_;
   ShortFrame carrier_;
   WrappedFrame lags_;
-  hal::SampleSource& source_;
+  FramePairs frames_;
   double carrier_hz_ = INFINITY;
   std::vector<std::unique_ptr<Block>> blocks_;
   std::size_t kept_ = 0;  // of those

@@ -8,6 +8,10 @@ constexpr double kFrameS = 1e-3;
 // Holding a carrier still for a whole lane loses 0.03 dB at this frequency. Holding it for each run loses a
 // quarter as much, and takes a fifth more time.
 constexpr double kFastHz = 3000;
+// A quarter has this power at 53 dB-Hz. At the highest level of noise, lanes start to overflow at 54.
+constexpr float kLoudPower = 1000;
+// A quarter with a gap shows less of its signal. Below this fill, noise alone would seem loud.
+constexpr float kLeastLoudFill = 0.2F;
 
 std::uint32_t to_phase(double cycles) {
   return static_cast<std::uint32_t>(static_cast<std::int64_t>(cycles * 0x1p32));
@@ -42,96 +46,117 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
   const std::int64_t lane = first_lane(replica);
   edge_ = static_cast<int>(lane & (kLanes - 1));
   ms_ = quarter_ = 0;
+  is_loud_ = false;
 
   const double start_ms = static_cast<double>((lane - edge_) * kLaneSamples - replica.first_sample) / kFrame;
+  const double middle_ms = hal::kMsPerQuarter / 2.0 + static_cast<double>(edge_) / kLanes;
+  const double middle_rows = (shape_->lattice.taps - 1) / 2.0;
   const double tiered_chips = code.periods() * code.primary_chips();
   slip_chips_ = replica.doppler_hz * (gnss::kChipsPerMs / gnss::kCarrierHz);
-  // Three periods on, so that the phase stays positive.
+  // The code's phase, less half a chip, at the middle of a lattice that starts half a row before row 0. It is
+  // three periods on, so that it stays positive.
   const double chips = replica.code_phase_chips;
-  first_chips_ = (std::abs(chips) < tiered_chips ? chips : std::fmod(chips, tiered_chips)) +
-                 3 * tiered_chips + start_ms * (gnss::kChipsPerMs + slip_chips_);
-  const double cycles = replica.carrier_cycles + replica.doppler_hz * start_ms * kFrameS;
-  first_cycles_ = cycles - std::floor(cycles);
+  const double earliest = (std::abs(chips) < tiered_chips ? chips : std::fmod(chips, tiered_chips)) +
+                          3 * tiered_chips + start_ms * (gnss::kChipsPerMs + slip_chips_) +
+                          middle_ms * slip_chips_ - 0.5 + shape_->first_chips +
+                          (middle_rows - 0.5) * shape_->row_chips;
+  const int chip = static_cast<int>(earliest) + 1;
+  lead_chips_ = chip - earliest;
+  chip_ = chip % code.primary_chips();
+  negations_ = code.negations_from((chip / code.primary_chips() - 1) % code.periods());
+
   carrier_hz_ = replica.doppler_hz - shift_khz / kFrameS;
-  phase_step_ = to_phase(carrier_hz_ * kFrameS);
-  run_turn_ =
-      std::abs(carrier_hz_) > kFastHz ? to_phase(carrier_hz_ * (kRunChips / 2.0 / gnss::kChipRateHz)) : 0;
+  const double chip_cycles = carrier_hz_ * (1 / gnss::kChipRateHz);
+  const double cycles = replica.carrier_cycles + replica.doppler_hz * start_ms * kFrameS;
+  const double centre_chips =
+      shape_->first_chips + middle_rows * shape_->row_chips + (kLanes * kLaneChips - 1) / 2.0;
+  phase_ = to_phase(cycles - std::floor(cycles) + chip_cycles * centre_chips + 0.5 / kFramePhases);
+  frame_turn_ = to_phase(carrier_hz_ * kFrameS);
+  row_turn_ = to_phase(chip_cycles * shape_->row_chips);
+  const bool is_fast = std::abs(carrier_hz_) > kFastHz;
+  run_turn_ = is_fast ? to_phase(chip_cycles * (kRunChips / 2.0)) : 0;
+  despread_ = despread_for(shape_->lattice, is_fast);
+  replica_.first_row = 0;
   fill_carrier(carrier_hz_, replica_.carrier);
 }
 
-void LaneBlock::enter_period(int period) {
-  period_ = period < code_->periods() ? period : 0;
-  is_negated_ = code_->is_negated(period_);
-  flips_ = is_negated_ != code_->is_negated(period_ + 1 < code_->periods() ? period_ + 1 : 0);
+// Follows the code's slip, so that the middle of the present chip lies at the middle of a lattice that starts
+// with one of the first rows.
+inline void LaneBlock::begin_quarter() {
+  for (; lead_chips_ <= 0; ++lead_chips_) {
+    if (++chip_ < code_->primary_chips()) continue;
+    chip_ = 0;
+    negations_ >>= 1;
+  }
+  for (; lead_chips_ > 1; --lead_chips_) {
+    if (--chip_ >= 0) continue;
+    chip_ += code_->primary_chips();
+    negations_ <<= 1;
+  }
+  const double rows = lead_chips_ * shape_->chip_rows;
+  const int first_row = std::min(static_cast<int>(rows), shape_->lattice.phases - 1);
+  phase_ += static_cast<std::uint32_t>(first_row - replica_.first_row) * row_turn_;
+  replica_.first_row = first_row;
+  offset_ = rows - 0.5 - first_row;
 }
 
-// Finds the chip of the code whose middle lies at the lattice's middle, for one of the first rows.
-void LaneBlock::begin_quarter() {
-  const Lattice lattice = shape_->lattice;
-  const double middle_ms = ms_ + hal::kMsPerQuarter / 2.0 + static_cast<double>(edge_) / kLanes;
-  const double middle_rows = (lattice.taps - 1) / 2.0;
-  // The code's phase, less half a chip, at the middle of a lattice that starts half a row before row 0.
-  const double earliest = first_chips_ + ms_ * gnss::kChipsPerMs + middle_ms * slip_chips_ - 0.5 +
-                          shape_->first_chips + (middle_rows - 0.5) * shape_->row_chips;
-  const int chip = static_cast<int>(earliest) + 1;
-  const double rows = (chip - earliest) / shape_->row_chips;
-  replica_.first_row = std::min(static_cast<int>(rows), lattice.phases - 1);
-  offset_ = rows - 0.5 - replica_.first_row;
-  chip_ = chip % code_->primary_chips();
-  enter_period(chip / code_->primary_chips() % code_->periods());
-
-  const double centre_chips = shape_->first_chips + (replica_.first_row + middle_rows) * shape_->row_chips +
-                              (kLanes * kLaneChips - 1) / 2.0;
-  phase_ = to_phase(first_cycles_ + carrier_hz_ * (ms_ * kFrameS + centre_chips * (1 / gnss::kChipRateHz)) +
-                    0.5 / kFramePhases);
-}
-
-void LaneBlock::add_lanes(int from, int to) {
-  if (frame_->noise.own <= 0) return;
-  replica_.code = code_->from(chip_, flips_);
-  const std::uint32_t phase = phase_ + (is_negated_ ? to_phase(0.5) : 0);
+inline void LaneBlock::add_lanes(int from, int to) {
+  const auto [own, shared] = frame_->noise;
+  if (own <= 0) return;
+  noise_ += static_cast<float>(to - from) * (own + code_->likeness() * shared);
+  lanes_ += to - from;
+  twice_places_ += (to - from) * (2 * kLanes * ms_ + from + to);
+  replica_.code = code_->from(chip_, ((negations_ ^ negations_ >> 1) & 2) != 0);
+  const std::uint32_t phase = phase_ + ((negations_ & 2) << 30);  // half a cycle negates
   replica_.phases = {static_cast<std::uint8_t>((phase - run_turn_) >> 24),
                      static_cast<std::uint8_t>((phase + run_turn_) >> 24)};
   replica_.from = from;
   replica_.to = to;
-  despread(shape_->lattice, frame_->rows, replica_, sums_);
-  noise_ += static_cast<float>(to - from) * (frame_->noise.own + code_->likeness() * frame_->noise.shared);
-  lanes_ += to - from;
-  twice_places_ += (to - from) * (2 * kLanes * ms_ + from + to);
+  despread_(frame_->rows, replica_, sums_);
 }
 
 void LaneBlock::finish_quarter() {
   constexpr double kMostOffset = 0.7;
   if (lanes_ > 0) {
     // A gap moves the middle of the signal, where the code has slipped a little more or less.
-    const int twice_middle = kLanes * hal::kMsPerQuarter * (2 * quarter_ + 1) + 2 * edge_;
+    const int twice_middle = kLanes * hal::kMsPerQuarter + 2 * edge_;
     if (twice_places_ != lanes_ * twice_middle) {
       const double moved_ms = (static_cast<double>(twice_places_) / lanes_ - twice_middle) / (2 * kLanes);
-      offset_ = std::clamp(offset_ - moved_ms * slip_chips_ / shape_->row_chips, -kMostOffset, kMostOffset);
+      offset_ = std::clamp(offset_ - moved_ms * slip_chips_ * shape_->chip_rows, -kMostOffset, kMostOffset);
     }
-    shape_->fill_quarter(*grid_, quarter_, take_taps(sums_), offset_, carrier_hz_, lanes_, noise_,
-                         code_->likeness());
+    const LaneQuarter quarter = shape_->quarter(offset_, carrier_hz_, lanes_, noise_, code_->likeness());
+    grid_->fill[quarter_] = quarter.fill;
+    // An overflowing lane still leaves a large sum, but not always in the tap that has the peak.
+    const float peak = take_cells(shape_->lattice, sums_, quarter, grid_->cells[quarter_]);
+    is_loud_ = is_loud_ || peak > kLoudPower * square(std::max(quarter.fill, kLeastLoudFill));
+  } else {
+    grid_->fill[quarter_] = 0;
+    grid_->cells[quarter_] = {};
   }
+  lead_chips_ -= hal::kMsPerQuarter * slip_chips_;
   noise_ = 0;
-  lanes_ = twice_places_ = 0;
+  ms_ = lanes_ = twice_places_ = 0;
   ++quarter_;
 }
 
 bool LaneBlock::add_frame() {
-  if (ms_ == quarter_ * hal::kMsPerQuarter + hal::kMsPerQuarter) {
+  if (ms_ == hal::kMsPerQuarter) {
     add_lanes(0, edge_);
     finish_quarter();
     if (quarter_ == hal::kQuarters) return false;
   }
-  const bool begins = ms_ == quarter_ * hal::kMsPerQuarter;
-  if (begins) begin_quarter();
-  add_lanes(begins ? edge_ : 0, kLanes);
-  phase_ += phase_step_;
-  if ((chip_ += gnss::kChipsPerMs) >= code_->primary_chips()) {
-    chip_ -= code_->primary_chips();
-    enter_period(period_ + 1);
+  if (ms_ == 0) {
+    begin_quarter();
+    add_lanes(edge_, kLanes);
+  } else {
+    add_lanes(0, kLanes);
   }
-  if (++ms_ == quarter_ * hal::kMsPerQuarter + hal::kMsPerQuarter && edge_ == 0) finish_quarter();
+  phase_ += frame_turn_;
+  // Without a branch, which the satellites' periods would make hard to predict.
+  const int wraps = chip_ + gnss::kChipsPerMs >= code_->primary_chips() ? 1 : 0;
+  chip_ += gnss::kChipsPerMs - wraps * code_->primary_chips();
+  negations_ >>= wraps;
+  if (++ms_ == hal::kMsPerQuarter && edge_ == 0) finish_quarter();
   return quarter_ < hal::kQuarters;
 }
 

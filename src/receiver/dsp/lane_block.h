@@ -20,43 +20,45 @@ class LaneBlock {
   bool add_frame();
 
   bool is_gps() const { return shape_->lattice.phases == kGpsLattice.phases; }
+  // Whether a quarter so far had enough power to overflow a lane.
+  bool is_loud() const { return is_loud_; }
 
  private:
   void begin_quarter();
-  void enter_period(int period);
   void add_lanes(int from, int to);
   void finish_quarter();
 
   LaneSums sums_;
   LaneReplica replica_;
+  Despread despread_ = nullptr;
   const LaneCode* code_ = nullptr;
   const LaneShape* shape_ = nullptr;
   const LaneFilter::Output* frame_ = nullptr;
   hal::BlockGrid* grid_ = nullptr;
-  int edge_ = 0;  // the lane that each quarter starts with
-  int ms_ = 0;    // frames since the first
-  int quarter_ = 0;
-
-  // As the first frame starts.
-  double first_chips_ = 0;
-  double first_cycles_ = 0;
   double slip_chips_ = 0;  // in a millisecond
   double carrier_hz_ = 0;  // in the filter's output
+  int edge_ = 0;           // the lane that each quarter starts with
+  int quarter_ = 0;
+  int ms_ = 0;  // frames since the quarter's first
+  bool is_loud_ = false;
 
   // In the present frame.
   int chip_ = 0;
-  int period_ = 0;
-  bool is_negated_ = false;
-  bool flips_ = false;       // the next period has the other sign
-  std::uint32_t phase_ = 0;  // of 2^32
-  std::uint32_t phase_step_ = 0;
-  std::uint32_t run_turn_ = 0;  // from the middle of a lane to that of its second run
+  unsigned negations_ = 0;   // bit 1 is for the period of that chip, and the higher bits for the next periods
+  std::uint32_t phase_ = 0;  // at the middle of the lattice, in 2^-32 cycles
+  // From one frame to the next, from one row to the next, and from a lane's middle to that of its second run.
+  std::uint32_t frame_turn_ = 0;
+  std::uint32_t row_turn_ = 0;
+  std::uint32_t run_turn_ = 0;
 
   // In the present quarter.
+  double lead_chips_ =
+      0;               // of that chip's middle, over that of a lattice that starts half a row before row 0
   double offset_ = 0;  // of the prompt from the lattice's middle, in rows
   float noise_ = 0;
-  int lanes_ = 0;         // that were delivered
-  int twice_places_ = 0;  // the sum of their middles, in half lanes from the first frame's start
+  int lanes_ = 0;  // that were delivered
+  int twice_places_ =
+      0;  // the sum of their middles, in half lanes from the start of the quarter's first frame
 };
 
 }  // namespace canopy::dsp

@@ -2,26 +2,36 @@
 
 namespace canopy::dsp {
 
-LaneCode::Table::Table(const gnss::Code& code, int first, int starts, bool flips)
-    : lanes_(starts / kLaneChips + kLanes + 1), bytes_(lanes_ * kLaneChips) {
-  constexpr int kAhead = kRunChips - 1;
-  unsigned byte = 0;
-  for (int chip = -kAhead; chip < std::ssize(bytes_); ++chip) {
-    const int last = first + chip + kAhead;
-    const bool is_negative = code.bit((last + code.size()) % code.size()) != (flips && last >= code.size());
-    byte = byte >> 1 | (is_negative ? 1U << kAhead : 0);
-    if (chip >= 0) bytes_[index(chip)] = static_cast<std::uint8_t>(byte);
-  }
-}
-
-LaneCode::LaneCode(const gnss::Code& primary, gnss::Code secondary)
+LaneCode::LaneCode(const gnss::Code& primary, const gnss::Code& secondary)
     : primary_chips_(primary.size()),
-      secondary_(std::move(secondary)),
-      plain_(primary, 0, primary_chips_ + kRunChips, false),
-      flipped_(primary, primary_chips_ - kFrameChips, kFrameChips + kRunChips, true) {
+      flipped_ahead_(secondary.size() > 0 ? 2 * kFrameChips : 0),
+      lanes_((primary_chips_ + flipped_ahead_ + kFrameChips) / kLaneChips + 1),
+      bytes_(std::size_t{lanes_} * kLaneChips),
+      negations_(std::max(secondary.size(), 1)) {
+  fill(primary, 0, primary_chips_ + kFrameChips, false);
+  if (secondary.size() > 0) {
+    fill(primary, primary_chips_ - kFrameChips, primary_chips_ + kFrameChips, true);
+    unsigned bits = 0;
+    for (int period = periods() + std::numeric_limits<std::uint16_t>::digits; period >= 0; --period) {
+      bits = bits << 1 | (secondary.bit(period % periods()) ? 1 : 0);
+      if (period < periods()) negations_[period] = static_cast<std::uint16_t>(bits);
+    }
+  }
   int sum = primary[primary_chips_ - 1] * primary[0];
   for (int chip = 1; chip < primary_chips_; ++chip) sum += primary[chip - 1] * primary[chip];
   likeness_ = static_cast<float>(sum) / static_cast<float>(primary_chips_);
+}
+
+void LaneCode::fill(const gnss::Code& code, int first, int end, bool flips) {
+  constexpr int kAhead = kRunChips - 1;
+  unsigned byte = 0;
+  for (int last = first, in_code = first; last < end + kAhead; ++last) {
+    const bool is_negative = code.bit(in_code) != (flips && last >= code.size());
+    if (++in_code == code.size()) in_code = 0;
+    byte = byte >> 1 | (is_negative ? 1U << kAhead : 0);
+    if (last >= first + kAhead)
+      bytes_[index(last - kAhead + (flips ? flipped_ahead_ : 0))] = static_cast<std::uint8_t>(byte);
+  }
 }
 
 }  // namespace canopy::dsp

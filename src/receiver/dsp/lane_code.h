@@ -8,45 +8,35 @@ namespace canopy::dsp {
 
 class LaneCode {
  public:
-  explicit LaneCode(const gnss::Code& primary, gnss::Code secondary = {});
+  explicit LaneCode(const gnss::Code& primary, const gnss::Code& secondary = {});
 
   int primary_chips() const { return primary_chips_; }
   // Those of the secondary code, or 1 without one.
-  int periods() const { return std::max(secondary_.size(), 1); }
-  bool is_negated(int period) const { return secondary_.size() > 0 && secondary_.bit(period); }
+  int periods() const { return static_cast<int>(negations_.size()); }
+  // Bit k is set if the secondary code negates period `period + k`. There are enough for a pilot's block.
+  unsigned negations_from(int period) const { return negations_[period]; }
   // The mean product of a chip and the next.
   float likeness() const { return likeness_; }
 
   // A frame's chips from this one of the primary code. `flips` negates those of the next period.
   std::array<const std::uint8_t*, kRuns> from(int chip, bool flips) const {
-    const int into_end = chip + kFrameChips - primary_chips_;
-    return flips && into_end > 0 ? flipped_.from(into_end) : plain_.from(chip);
+    const unsigned at = chip + (flips & (chip > primary_chips_ - kFrameChips)) * flipped_ahead_;
+    return {&bytes_[index(at)], &bytes_[index(at + kRunChips)]};
   }
 
  private:
   static constexpr int kFrameChips = kLanes * kLaneChips;
 
-  // For each chip, a byte of it and the seven after it. Chips that are a lane apart are neighbours.
-  class Table {
-   public:
-    // Frames may start at `starts` chips, from chip `first` of the code on.
-    Table(const gnss::Code& code, int first, int starts, bool flips);
-
-    std::array<const std::uint8_t*, kRuns> from(unsigned chip) const {
-      return {&bytes_[index(chip)], &bytes_[index(chip + kRunChips)]};
-    }
-
-   private:
-    std::size_t index(unsigned chip) const { return chip % kLaneChips * lanes_ + chip / kLaneChips; }
-
-    std::size_t lanes_;
-    std::vector<std::uint8_t> bytes_;
-  };
+  void fill(const gnss::Code& code, int first, int end, bool flips);
+  // Chips that are a lane apart are neighbours.
+  unsigned index(unsigned place) const { return place % kLaneChips * lanes_ + place / kLaneChips; }
 
   int primary_chips_;
-  gnss::Code secondary_;
-  Table plain_;
-  Table flipped_;  // from a frame before the period's end
+  // The period's last frame is held again so many places on, followed by the next period negated.
+  int flipped_ahead_;
+  unsigned lanes_;
+  std::vector<std::uint8_t> bytes_;  // for each chip, a byte of it and the seven after it
+  std::vector<std::uint16_t> negations_;
   float likeness_ = 0;
 };
 

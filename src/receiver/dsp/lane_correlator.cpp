@@ -8,24 +8,8 @@ namespace {
 constexpr double kMostCarrierHz = 10000;
 // Those that share a shift lie within this of one another.
 constexpr double kMostSpreadHz = 16000;
-// A quarter has this power at 53 dB-Hz. At the highest level of noise, lanes start to overflow at 54.
-constexpr float kLoudPower = 1000;
 // A search may have thousands of blocks under way, and a window has one for each satellite.
 constexpr std::size_t kKeptBlocks = 64;
-
-// An overflowing lane still leaves a large sum, but not always in the tap that has the peak.
-bool is_loud(const hal::BlockGrid& grid) {
-  // A quarter with a gap shows less of its signal. Below this fill, noise alone would pass the limit.
-  constexpr float kLeastFill = 0.2F;
-  for (int quarter = 0; quarter < hal::kQuarters; ++quarter) {
-    const Eigen::Map<const Eigen::Array<float, 2, hal::kTaps>> parts(
-        reinterpret_cast<const float*>(grid.cells[quarter].data()));
-    const float limit = kLoudPower * square(std::max(grid.fill[quarter], kLeastFill));
-    if (parts.reshaped().square().sum() > limit && parts.square().colwise().sum().maxCoeff() > limit)
-      return true;
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -77,7 +61,7 @@ void LaneCorrelator::correlate_around(int shift_khz, std::span<Job> jobs) {
   sweep({shift_khz, false}, jobs);
   std::vector<Job> loud_pilots;
   for (Job& job : jobs) {
-    if (!is_loud(*job.grid)) continue;
+    if (!job.is_loud) continue;
     job.is_left = job.replica->system == gnss::System::kGps;
     if (!job.is_left) loud_pilots.push_back(job);
   }
@@ -85,7 +69,7 @@ void LaneCorrelator::correlate_around(int shift_khz, std::span<Job> jobs) {
   if (blocks_.size() > kKeptBlocks) blocks_.resize(kKeptBlocks);
 }
 
-void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs) {
+void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<Job> jobs) {
   filter_.begin_pass(tuning);
   std::size_t active = 0;
   std::size_t gps = 0;
@@ -93,24 +77,22 @@ void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs)
   for (std::int64_t frame = 0; active > 0 || !jobs.empty(); ++frame) {
     if (active == 0) frame = jobs.front().first_frame;
     for (; !jobs.empty() && jobs.front().first_frame == frame; jobs = jobs.subspan(1)) {
-      const Job& job = jobs.front();
-      if (active == blocks_.size()) blocks_.push_back(std::make_unique<LaneBlock>());
-      LaneBlock& block = *blocks_[active++];
-      *job.grid = {};
+      Job& job = jobs.front();
+      if (active == blocks_.size()) blocks_.push_back({std::make_unique<LaneBlock>()});
+      blocks_[active].job = &job;
+      LaneBlock& block = *blocks_[active++].block;
       block.begin(*job.replica, code_of(*job.replica), filter_, band_, tuning.shift_khz, *job.grid);
       gps += block.is_gps() ? 1 : 0;
       end_frame = frame + hal::kMsPerBlock;
     }
     filter_.filter(frame, gps<active, gps> 0, frame + 1 < end_frame);
-    std::size_t kept = 0;
-    for (std::size_t b = 0; b < active; ++b) {
-      if (blocks_[b]->add_frame()) {
-        blocks_[kept++].swap(blocks_[b]);
-      } else {
-        gps -= blocks_[b]->is_gps() ? 1 : 0;
-      }
+    for (std::size_t b = active; b-- > 0;) {
+      LaneBlock& block = *blocks_[b].block;
+      if (block.add_frame()) continue;
+      gps -= block.is_gps() ? 1 : 0;
+      blocks_[b].job->is_loud = block.is_loud();
+      std::swap(blocks_[b], blocks_[--active]);
     }
-    active = kept;
   }
 }
 

@@ -23,19 +23,24 @@ class LaneCorrelator {
     const hal::Replica* replica = nullptr;
     hal::BlockGrid* grid = nullptr;
     std::int64_t first_frame = 0;
+    bool is_loud = false;
     bool is_left = false;  // to be folded
+  };
+  struct Worker {
+    std::unique_ptr<LaneBlock> block;
+    Job* job = nullptr;
   };
 
   const LaneCode& code_of(const hal::Replica& replica);
   void correlate_around(int shift_khz, std::span<Job> jobs);
-  void sweep(LaneFilter::Tuning tuning, std::span<const Job> jobs);
+  void sweep(LaneFilter::Tuning tuning, std::span<Job> jobs);
 
   LaneFilter filter_;
   hal::Band band_;
   gnss::CodeBook book_;
   // For each satellite, the tracked channel's and then the page sync's. They are made when first used.
   std::array<std::array<std::unique_ptr<LaneCode>, 2>, gnss::kSatelliteIndices> codes_;
-  std::vector<std::unique_ptr<LaneBlock>> blocks_;  // those under way, and then spare ones
+  std::vector<Worker> blocks_;  // those under way, and then spare ones
 };
 
 }  // namespace canopy::dsp

@@ -25,8 +25,9 @@ constexpr float kMostGain = 64;
 // Samples whose own level is this near the best are taken as they are again, once a burst is over.
 constexpr float kNearBest = 0.15F;
 
-// Averages round up. With a random sign in each lane that is a little noise, and otherwise it would be a
-// carrier at the centre of the band, which correlates with the lines of a C/A code.
+// The averages in the filters and in the lanes' totals round up. With a random sign in each lane that is a
+// little noise. Otherwise it would be a carrier at the centre of the band, which any replica near 0 Hz would
+// see.
 std::uint32_t random_lanes(std::int64_t frame) {
   const std::uint64_t bits = static_cast<std::uint64_t>(frame + 1) * 0x9E3779B97F4A7C15;
   return static_cast<std::uint32_t>((bits ^ bits >> 31) * 0xBF58476D1CE4E5B9 >> 32);
@@ -58,7 +59,7 @@ float LaneFilter::make_rows(std::int64_t index, std::span<const hal::Sample> sam
   } else {
     if (!chips_) chips_ = std::make_unique<ChipFrame>();
     filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_, upcoming);
-    transpose_chips(*chips_, pilots_.rows);
+    transpose_chips(*chips_, random_lanes(index), pilots_.rows);
   }
   const auto power = [](const LaneRows* rows) { return rows != nullptr ? rows->lags[0] : 0; };
   return std::sqrt(std::max(power(pilots), power(gps)) / 2);

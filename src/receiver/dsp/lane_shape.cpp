@@ -2,7 +2,6 @@
 
 #include "dsp/chip_filter.h"
 #include "dsp/kernels/float_kernels.h"
-#include "dsp/normalise.h"
 
 namespace canopy::dsp {
 namespace {
@@ -72,21 +71,37 @@ const LaneShape& LaneShape::of(Modulation modulation, hal::Band band) {
   return narrow;
 }
 
-LaneShape::LaneShape(Lattice of, const TapGeometry& geometry, double first, double peak_share)
-    : lattice(of),
-      row_chips(geometry.lattice_chips),
-      first_chips(first),
-      interpolator_(of.taps == kGpsLattice.taps ? decltype(interpolator_)(GpsInterpolator(geometry))
-                                                : PilotInterpolator(geometry)),
-      peak_share_(static_cast<float>(peak_share)),
-      lane_noise_(lane_noise()) {
-  for (int lag = 1 - lattice.taps; lag < lattice.taps; ++lag) {
-    const float weight =
-        lane_noise_ *
-        std::visit([&](const auto& each) { return each.lag_weight(std::abs(lag)); }, interpolator_);
+template <int Rows, int Taps>
+void LaneShape::take_weights(const TapInterpolator<Rows, Taps>& interpolate) {
+  for (int step = 0; step <= kSteps; ++step) {
+    for (int row = 0; row < Rows; ++row) {
+      std::array<std::complex<float>, Rows> alone{};
+      alone[row] = 1;
+      const auto taps = interpolate(alone, (2.0 * step / kSteps - 1) * kReach);
+      // Rows run with time, which is against the code's advance.
+      for (int tap = 0; tap < Taps; ++tap)
+        weights_[step].of[row][hal::kPromptTap + Taps / 2 - tap] = taps[tap].real();
+    }
+  }
+  for (int lag = 1 - Rows; lag < Rows; ++lag) {
+    const float weight = lane_noise_ * interpolate.lag_weight(std::abs(lag));
     if (std::abs(lag) < LaneRows::kLags) lag_weights_[std::abs(lag)].own += weight;
     const int chip_on = std::abs(lag + lattice.phases);
     if (chip_on < LaneRows::kLags) lag_weights_[chip_on].shared += 2 * weight;
+  }
+}
+
+LaneShape::LaneShape(Lattice of, const TapGeometry& geometry, double first, double peak_share)
+    : lattice(of),
+      row_chips(geometry.lattice_chips),
+      chip_rows(1 / row_chips),
+      first_chips(first),
+      peak_share_(static_cast<float>(peak_share)),
+      lane_noise_(lane_noise()) {
+  if (of.taps == kGpsLattice.taps) {
+    take_weights(TapInterpolator<kGpsLattice.taps, hal::kTaps>(geometry));
+  } else {
+    take_weights(TapInterpolator<kPilotLattice.taps, hal::kPilotTaps>(geometry));
   }
 }
 
@@ -103,24 +118,6 @@ LaneShape::Noise LaneShape::noise_of(const LaneRows& rows) const {
   noise.shared = std::clamp(noise.shared, -2 * noise.own, 2 * noise.own);
   noise.own += lag_weights_[0].own / (kLaneChips / 4.0F) * kTotalRounding;
   return noise;
-}
-
-void LaneShape::fill_quarter(hal::BlockGrid& grid, int quarter, LatticeTaps taps, double offset,
-                             double carrier_hz, int lanes, float noise, float likeness) const {
-  const auto row_rad = static_cast<float>(2 * kPi / gnss::kChipRateHz * row_chips * carrier_hz);
-  const auto fill = [&]<int Rows, int Taps>(const TapInterpolator<Rows, Taps>& interpolate) {
-    std::array<std::complex<float>, Rows> unturned;
-    for (int k = 0; k < Rows; ++k) {
-      const float rad = row_rad * (static_cast<float>(k) - (Rows - 1) / 2.0F);
-      unturned[k] = {taps[k].real() + rad * taps[k].imag(), taps[k].imag() - rad * taps[k].real()};
-    }
-    // Rows run with time, which is against the code's advance.
-    auto cells = interpolate(unturned, offset);
-    std::ranges::reverse(cells);
-    dsp::fill_quarter(grid, quarter, cells, static_cast<float>(lanes) / (kLanes * hal::kMsPerQuarter), noise,
-                      peak_share_ * (1 + likeness) / static_cast<float>(lanes * kLaneChips));
-  };
-  std::visit(fill, interpolator_);
 }
 
 }  // namespace canopy::dsp

@@ -28,8 +28,9 @@ struct SampleCorrelator::Stages {
         capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
         resampler(resampler_if_needed(source, capabilities.band)),
         clean(resampler ? *resampler : source),
-        scan_frames(clean),
-        folds(narrow(scan_frames)),
+        fold_frames(clean, hal::kViewedFrames),
+        scan_frames(clean, 2),
+        folds(narrow(fold_frames)),
         scanner(narrow(scan_frames)),
         pilots(clean, capabilities.band, codes),
         lanes(clean, capabilities.band, codes) {}
@@ -61,7 +62,8 @@ struct SampleCorrelator::Stages {
   hal::Capabilities capabilities;
   std::unique_ptr<Resampler> resampler;
   JammerFilter clean;
-  Decimator scan_frames;
+  Decimator fold_frames;
+  Decimator scan_frames;  // the scanner keeps its own copy of each pair
   GpsCorrelator folds;
   CodeScanner scanner;
   PilotCorrelator pilots;

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "dsp/conditioning/decimator.h"
+#include "dsp/frame_pairs.h"
 #include "hal/correlator.h"
 #include "hal/samples.h"
 
@@ -18,7 +18,7 @@ namespace {
 // A little less than a device with no peers takes, so that no run that would fit is refused.
 constexpr double kLeastDeviceBytes = 500e3;
 // A wide front end's latest frames are also held at the narrow rate, for GPS.
-constexpr double kNarrowedBytes = sizeof(hal::Sample) * hal::kSamplesPerMs * dsp::Decimator::kRingFrames;
+constexpr double kNarrowedBytes = sizeof(dsp::FramePair) * dsp::FramePairs::kHeldPairs;
 
 constexpr std::string_view kAdvice =
     "use fewer devices, or share a run in real time between machines with --hosts";

@@ -205,6 +205,35 @@ TEST(LanesFloor, WithNoDopplerShift) {
   EXPECT_NEAR(gps_floor(recording, kPrns, 1000, 0).mean(), 1, 0.01);
 }
 
+// Half of a lane's total rounds up whatever the code is, so that carrier would show at every code phase.
+TEST(LanesFloor, APilotWithNoDopplerShiftInEitherBand) {
+  constexpr int kPerBlock = 40;
+  constexpr int kBlocks = 50;
+  for (const int frame_size : {hal::kSamplesPerMs, kWide}) {
+    Recording recording(noise(kBlocks * hal::kMsPerBlock * frame_size, 8), frame_size);
+    dsp::SampleCorrelator correlator(recording);
+    correlator.end_sample();
+    std::vector<hal::Replica> replicas(kBlocks * kPerBlock, kPilot);
+    for (int k = 0; k < std::ssize(replicas); ++k) {
+      replicas[k].first_sample = std::int64_t{k / kPerBlock} * hal::kSamplesPerBlock;
+      replicas[k].code_phase_chips = 1234.567 * k;
+      replicas[k].doppler_hz = 0;
+    }
+    std::vector<hal::BlockGrid> grids(replicas.size());
+    correlator.correlate(replicas, grids);
+    double floor = 0;
+    for (const hal::BlockGrid& grid : grids) {
+      for (int tap = hal::kPromptTap - 2; tap <= hal::kPromptTap + 2; ++tap) {
+        std::complex<float> block;
+        for (const auto& cells : grid.cells) block += cells[tap];
+        floor += std::norm(block) / (hal::kQuarters * hal::kPilotTaps * kBlocks * kPerBlock);
+      }
+    }
+    // The sampling error is 0.013.
+    EXPECT_NEAR(floor, 1, 0.04) << frame_size;
+  }
+}
+
 TEST(LanesFloor, ColourLevelsPulsesAndGaps) {
   const Wave white = noise(101 * kWide, 7);
   for (const std::complex<double> echo : {std::complex(0.0, 0.0), {0.9, 0.0}, {-0.5, 0.0}, {0.2, 0.6}}) {

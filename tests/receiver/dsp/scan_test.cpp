@@ -170,12 +170,19 @@ TEST(Scan, KeepsASpectrumOnlyUntilNewSamplesAreTakenIn) {
     correlator.scan({&kTruth, 1}, profile);
     return profile;
   };
+  // The gap starts with the later frame of a pair, whose earlier one is then held already.
+  for (int frame = 11; frame < 23; ++frame) recording.lost.insert(frame);
   correlator.end_sample();
   const hal::LagProfile first = scanned();
-  for (int frame = 0; frame < 23; ++frame) recording.lost.insert(frame);
+  recording.lost.clear();
   EXPECT_EQ(scanned(), first);
   correlator.end_sample();
-  EXPECT_EQ(scanned(), hal::LagProfile());
+  dsp::SampleCorrelator fresh(recording);
+  fresh.end_sample();
+  hal::LagProfile whole{};
+  fresh.scan({&kTruth, 1}, whole);
+  EXPECT_NE(whole, first);
+  EXPECT_EQ(scanned(), whole);
 }
 
 }  // namespace

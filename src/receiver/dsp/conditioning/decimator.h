@@ -8,13 +8,8 @@ namespace canopy::dsp {
 // Frame m covers the same millisecond as the source's, with no delay. An old frame is filtered again.
 class Decimator final : public hal::SampleSource {
  public:
-  // A search reads all of a step's frames once for each guess and satellite. The step of a device that is
-  // late covers all that its source holds, and a ring that held less would filter them again each time.
-  static constexpr int kRingFrames = kHeldFrames + 2 * hal::kMsPerBlock;
-
   // The source's frames have kWideFrame samples. A view lasts for only `frames` more.
-  explicit Decimator(hal::SampleSource& source, int frames = kRingFrames)
-      : source_(source), ring_(frames, kFrame) {}
+  explicit Decimator(hal::SampleSource& source, int frames) : source_(source), ring_(frames, kFrame) {}
 
   int samples_per_frame() const override { return kFrame; }
   std::int64_t end_frame() override { return source_.end_frame(); }

@@ -9,12 +9,14 @@
 #include <hwy/highway.h>
 #include <sys/auxv.h>
 
+#include "base/dot_bytes-inl.h"
 #include "dsp/kernels/buffers.h"
 #include "hal/samples.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 namespace hn = hwy::HWY_NAMESPACE;
+using canopy::HWY_NAMESPACE::dot_bytes;
 
 using Shorts = hn::CappedTag<std::int16_t, kChunk>;
 using Chars = hn::Repartition<std::int8_t, Shorts>;
@@ -23,25 +25,6 @@ inline constexpr int kShorts = hn::MaxLanes(Shorts());
 
 // x86 multiplies unsigned bytes by signed ones, so there a sample has this added first.
 inline constexpr int kSampleBias = HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3 ? 128 : 0;
-
-// For each pair of bytes, the dot product of `a` with the signed `b`, which must fit 16 bits. `a` has biased
-// samples, or values from 0 to 127. Highway 1.0 lacks it.
-HWY_INLINE hn::Vec<Shorts> dot_bytes(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  return {_mm512_maddubs_epi16(a.raw, b.raw)};
-#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
-  return {_mm256_maddubs_epi16(a.raw, b.raw)};
-#elif HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
-  return {_mm_maddubs_epi16(a.raw, b.raw)};
-#elif HWY_ARCH_ARM_A64 && HWY_TARGET == HWY_NEON
-  const int8x16_t x = vreinterpretq_s8_s16(a.raw);
-  const int8x16_t y = vreinterpretq_s8_s16(b.raw);
-  return hn::Vec<Shorts>(vpaddq_s16(vmull_s8(vget_low_s8(x), vget_low_s8(y)), vmull_high_s8(x, y)));
-#else
-  const auto low = [](hn::Vec<Shorts> pair) { return hn::ShiftRight<8>(hn::ShiftLeft<8>(pair)); };
-  return hn::Add(hn::Mul(low(a), low(b)), hn::Mul(hn::ShiftRight<8>(a), hn::ShiftRight<8>(b)));
-#endif
-}
 
 HWY_INLINE hn::Vec<Shorts> byte_pairs(int low, int high) {
   return hn::Set(Shorts(), static_cast<std::int16_t>(high * 256 + (low & 255)));
@@ -124,16 +107,25 @@ struct LaneSum {
                                    : hn::Set(Shorts(), static_cast<std::int16_t>(start));
   }
 
+  // Puts two vectors in the order that add_arranged() takes.
+  static HWY_INLINE void arrange(hn::Vec<Shorts>& a, hn::Vec<Shorts>& b) {
+    if constexpr (Quads) {
+      const auto lower = hn::InterleaveLower(Shorts(), a, b);
+      b = hn::InterleaveUpper(Shorts(), a, b);
+      a = lower;
+    }
+  }
+
+  HWY_INLINE void add_arranged(hn::Vec<Shorts> a, hn::Vec<Shorts> b, const FourWeights& weights) {
+    const auto spread = [](std::int32_t bytes) { return hn::BitCast(Shorts(), hn::Set(Ints(), bytes)); };
+    low.add(a, spread(Quads ? weights.all : weights.first_twice));
+    (Quads ? high : low).add(b, spread(Quads ? weights.all : weights.last_twice));
+  }
+
   // The first two weights are for each pair of `a`, and the others for those of `b`.
   HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b, const FourWeights& weights) {
-    const auto spread = [](std::int32_t bytes) { return hn::BitCast(Shorts(), hn::Set(Ints(), bytes)); };
-    if constexpr (Quads) {
-      low.add(hn::InterleaveLower(Shorts(), a, b), spread(weights.all));
-      high.add(hn::InterleaveUpper(Shorts(), a, b), spread(weights.all));
-    } else {
-      low.add(a, spread(weights.first_twice));
-      low.add(b, spread(weights.last_twice));
-    }
+    arrange(a, b);
+    add_arranged(a, b, weights);
   }
 
   HWY_INLINE hn::Vec<Shorts> value() const {

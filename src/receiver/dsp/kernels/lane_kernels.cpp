@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "dsp/normalise.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/kernels/lane_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -277,16 +279,23 @@ class RowFilters {
   ByteVector chips_[kKept];  // the last two means of a chip
 };
 
+// All bits are set in the lanes of the pairs that are negated.
+HWY_INLINE ByteVector negated_from(int lane, std::uint32_t negated_pairs) {
+  std::array<std::uint8_t, 2 * sizeof negated_pairs> bits{};
+  for (std::size_t k = 0; k < sizeof negated_pairs; ++k)
+    bits[k] = static_cast<std::uint8_t>(negated_pairs >> lane / 2 >> 8 * k);
+  return hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
+}
+
 void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRows* pilots, LaneRows* gps,
                   const hal::Sample* upcoming) {
+  // In a ring, the frame after the upcoming one starts here. Its first sample is read before its turn, to see
+  // whether it is silent.
+  __builtin_prefetch(upcoming + kWideFrame, 0, 2);
   Pair pairs[kPairs];
   slide_pairs(frame, negated_pairs, pairs, std::make_integer_sequence<int, kSlides>());
-  std::array<std::uint8_t, 2 * sizeof negated_pairs> bits{};
   for (int lane = 0; lane < kLanes; lane += kWidth) {
-    for (std::size_t k = 0; k < sizeof negated_pairs; ++k)
-      bits[k] = static_cast<std::uint8_t>(negated_pairs >> lane / 2 >> 8 * k);
-    const auto negated =
-        hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
+    const auto negated = negated_from(lane, negated_pairs);
     RowFilters filters;
     for (int n = 0; n < (gps != nullptr ? kUsedSamples : kUsedSamples - kBlockSamples); n += kBlockSamples) {
       ByteVector rows[kBlock];
@@ -316,7 +325,7 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
   if (gps != nullptr) summarise<kGpsLattice>(*gps);
 }
 
-void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
+void transpose_chips(const ChipFrame& frame, std::uint32_t negated_pairs, LaneRows& pilots) {
   for (int phase = 0; phase < kChipPhases; ++phase) {
     for (int part = 0; part < 2; ++part) {
       const ChipFrame::Plane& chips = part == 0 ? frame.phases[phase].re : frame.phases[phase].im;
@@ -339,32 +348,66 @@ void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
       std::memcpy(&before[1], pilots.values[kChipPhases * kLaneChips + phase][part].data(), kLanes - 1);
     }
   }
-  pilots.half_turns = {};
+  for (int lane = 0; lane < kLanes; lane += kWidth) {
+    const auto negated = negated_from(lane, negated_pairs);
+    for (LaneRow& row : pilots.values) {
+      for (LaneBytes& part : row) store(hn::Sub(hn::Xor(load(part, lane), negated), negated), part, lane);
+    }
+    store(hn::And(negated, all(kLanePhases / 2)), pilots.half_turns, lane);
+  }
   summarise<kPilotLattice>(pilots);
 }
 
-// A table of 16 bytes holds every second lane phase of half a cycle. Element [p % 8][p / 8 + k] is the cosine
-// of frame phase p plus lane phase 2 k.
-struct Cosines {
-  static constexpr int kFine = kFramePhases / (2 * kBlock);
-  Cosines() {
-    for (int fine = 0; fine < kFine; ++fine) {
-      for (int k = 0; k < 3 * kBlock; ++k) {
-        const double rad = 2 * kPi * (fine + kFine * k) / kFramePhases;
+// Element [p % Fine][p / Fine + k] is the cosine of frame phase p plus k steps of Fine, for k under Steps.
+template <int Fine, int Steps>
+struct CosineTable {
+  CosineTable() {
+    for (int fine = 0; fine < Fine; ++fine) {
+      for (int k = 0; k < kFramePhases / Fine + Steps; ++k) {
+        const double rad = 2 * kPi * (fine + Fine * k) / kFramePhases;
         values[fine][k] = static_cast<std::uint8_t>(std::lround(kLaneCarrierScale * std::cos(rad)));
       }
     }
   }
-  std::uint8_t values[kFine][3 * kBlock]{};
+  const std::uint8_t* from(unsigned phase) const {
+    return &values[phase % Fine][phase % kFramePhases / Fine];
+  }
+
+  std::uint8_t values[Fine][kFramePhases / Fine + Steps]{};
 };
 
-HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, unsigned phase) {
-  const std::uint8_t* const from =
-      &cosines.values[phase % Cosines::kFine][phase % kFramePhases / Cosines::kFine];
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-  return hn::LoadDup128(Bytes(), from);
+#if HWY_TARGET == HWY_AVX3_DL
+// One instruction looks up a whole cycle of lane phases. Highway 1.0 lacks it.
+using Cosines = CosineTable<kFramePhases / kLanePhases, kLanePhases>;
+
+// The carrier of some lanes, at any phase of the frame. It is zero in the lanes that do not count.
+class LaneCarrier {
+ public:
+  HWY_INLINE LaneCarrier(const LaneRows& rows, const LaneReplica& replica, int lane)
+      : phases_(hn::Xor(load(replica.carrier, lane), load(rows.half_turns, lane))),
+        counted_(_bzhi_u64(~std::uint64_t{0} << replica.from, replica.to)) {}
+
+  HWY_INLINE ByteVector cosine(const Cosines& cosines, unsigned phase) const {
+    __m512i lanes;
+    asm("vpermb {%2, %1, %0%{%3%}%{z%}|%0%{%3%}%{z%}, %1, %2}"
+        : "=v"(lanes)
+        : "v"(phases_.raw), "v"(hn::LoadU(Bytes(), cosines.from(phase)).raw), "Yk"(counted_));
+    return {lanes};
+  }
+
+ private:
+  ByteVector phases_;
+  __mmask64 counted_;
+};
 #else
-  return hn::LoadU(Bytes(), from);
+// A table of 16 bytes holds every second lane phase of half a cycle.
+using Cosines = CosineTable<kFramePhases / (2 * kBlock), kBlock>;
+
+HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, unsigned phase) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  return hn::LoadDup128(Bytes(), cosines.from(phase));
+#else
+  return hn::LoadU(Bytes(), cosines.from(phase));
 #endif
 }
 
@@ -378,27 +421,6 @@ HWY_INLINE const std::uint8_t* skipped_lanes(const LaneReplica& replica) {
   return &kWindow[replica.from > 0 ? kLanes - replica.from : 2 * kLanes - replica.to];
 }
 
-// Half of a correlation is half of the total, less the values at the negative chips.
-template <Lattice Of, int Runs>
-HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
-                         ByteVector (&taps)[2 * Of.taps]) {
-  const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
-#pragma GCC unroll 12
-  for (int k = 0; k < 2 * Of.taps; ++k) {
-    const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
-    taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
-  }
-#pragma GCC unroll 16
-  for (int chip = 0; chip < Runs * kRunChips; ++chip) {
-    const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
-    const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
-#pragma GCC unroll 12
-    for (int k = 0; k < 2 * Of.taps; ++k)
-      subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
-  }
-}
-
-// The carrier of some lanes, at any phase of the frame.
 class LaneCarrier {
  public:
   HWY_INLINE LaneCarrier(const LaneRows& rows, const LaneReplica& replica, int lane) {
@@ -422,6 +444,27 @@ class LaneCarrier {
   ByteVector sign_;
   hn::Mask<Bytes> is_odd_;
 };
+#endif
+
+// Half of a correlation is half of the total, less the values at the negative chips.
+template <Lattice Of, int Runs>
+HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
+                         ByteVector (&taps)[2 * Of.taps]) {
+  const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
+#pragma GCC unroll 12
+  for (int k = 0; k < 2 * Of.taps; ++k) {
+    const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
+    taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
+  }
+#pragma GCC unroll 16
+  for (int chip = 0; chip < Runs * kRunChips; ++chip) {
+    const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
+    const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
+#pragma GCC unroll 12
+    for (int k = 0; k < 2 * Of.taps; ++k)
+      subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
+  }
+}
 
 template <int Taps, bool Quads>
 HWY_INLINE void add_unturned(const ByteVector (&taps)[2 * Taps], ByteVector cos, ByteVector sin,
@@ -463,20 +506,20 @@ HWY_NOINLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replic
   }
 }
 
-template <Lattice Of>
-HWY_INLINE void despread_lattice(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
+void choose_despread(Lattice lattice, bool is_fast, Despread& chosen) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
-    if (replica.phases[0] == replica.phases[1]) return despread_lanes<Of, kRuns, Quads>(rows, replica, sums);
-    despread_lanes<Of, 1, Quads>(rows, replica, sums);
+    if (lattice.phases == kGpsLattice.phases) {
+      chosen = is_fast ? despread_lanes<kGpsLattice, 1, Quads> : despread_lanes<kGpsLattice, kRuns, Quads>;
+    } else {
+      chosen =
+          is_fast ? despread_lanes<kPilotLattice, 1, Quads> : despread_lanes<kPilotLattice, kRuns, Quads>;
+    }
   });
 }
 
-void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  if (lattice.phases == kGpsLattice.phases) return despread_lattice<kGpsLattice>(rows, replica, sums);
-  despread_lattice<kPilotLattice>(rows, replica, sums);
-}
-
-void take_taps(LaneSums& sums, float* out) {
+// I and Q of each tap in turn, less the carrier's turn from the middle tap, to first order.
+template <int Taps>
+HWY_INLINE void take_taps(LaneSums& sums, float row_rad, float* out) {
   const hn::FixedTag<float, 4> four;
   const auto take = [&](int tap, int part) {
     const auto sum = hn::Load(Ints(), sums.of[tap][part]);
@@ -487,11 +530,60 @@ void take_taps(LaneSums& sums, float* out) {
   const auto sin = take(kMostLatticeTaps, 1);
   const auto re_bias = hn::Add(cos, sin);
   const auto im_bias = hn::Sub(cos, sin);
-  for (int k = 0; k < kMostLatticeTaps; k += 2) {
-    const auto totals = four_totals(Ints(), hn::Sub(take(k, 0), re_bias), hn::Sub(take(k, 1), im_bias),
-                                    hn::Sub(take(k + 1, 0), re_bias), hn::Sub(take(k + 1, 1), im_bias));
-    hn::StoreU(hn::ConvertTo(four, totals), four, out + 2 * k);
+#pragma GCC unroll 3
+  for (int k = 0; k < Taps; k += 2) {
+    const auto re = hn::Sub(take(k, 0), re_bias);
+    const auto im = hn::Sub(take(k, 1), im_bias);
+    const auto totals =
+        hn::ConvertTo(four, k + 1 < Taps ? four_totals(Ints(), re, im, hn::Sub(take(k + 1, 0), re_bias),
+                                                       hn::Sub(take(k + 1, 1), im_bias))
+                                         : four_totals(Ints(), re, im, re, im));
+    const float rows = static_cast<float>(k) - (Taps - 1) / 2.0F;
+    const float turns[] = {rows, -rows, rows + 1, -rows - 1};
+    const auto rad = hn::Mul(hn::LoadU(four, turns), hn::Set(four, row_rad));
+    hn::StoreU(hn::MulAdd(hn::Reverse2(four, totals), rad, totals), four, out + 2 * k);
   }
+}
+
+template <int Taps>
+HWY_INLINE float fill_cells(LaneSums& sums, const LaneQuarter& quarter, float* cells) {
+  const hn::CappedTag<float, 16> d;
+  constexpr int kFloats = hn::MaxLanes(d);
+  constexpr int kVectors = (hal::kTaps + kFloats - 1) / kFloats;
+  float taps[2 * kMostLatticeTaps];
+  take_taps<Taps>(sums, quarter.row_rad, taps);
+  // A load spreads a value over a vector for nothing, where a register would need a shuffle.
+  asm("" : "+m"(taps));
+  hn::Vec<decltype(d)> re[kVectors];
+  hn::Vec<decltype(d)> im[kVectors];
+  auto highest = hn::Zero(d);
+#pragma GCC unroll 3
+  for (int v = 0; v < kVectors; ++v) {
+    re[v] = im[v] = hn::Zero(d);
+#pragma GCC unroll 6
+    for (int k = 0; k < Taps; ++k) {
+      const auto first = hn::Load(d, &quarter.weights[0].of[k][v * kFloats]);
+      const auto next = hn::Load(d, &quarter.weights[1].of[k][v * kFloats]);
+      const auto weights = hn::MulAdd(hn::Sub(next, first), hn::Set(d, quarter.towards_next), first);
+      re[v] = hn::MulAdd(weights, hn::Set(d, taps[2 * k]), re[v]);
+      im[v] = hn::MulAdd(weights, hn::Set(d, taps[2 * k + 1]), im[v]);
+    }
+    highest = hn::Max(highest, hn::MulAdd(re[v], re[v], hn::Mul(im[v], im[v])));
+  }
+  const float peak = hn::GetLane(hn::MaxOfLanes(d, highest));
+  const float gain = quarter.fill / noise_without_peak(quarter.noise, peak, quarter.peak_share);
+  const auto scale = hn::Set(d, std::sqrt(gain));
+  float both[2 * kVectors * kFloats];
+#pragma GCC unroll 3
+  for (int v = 0; v < kVectors; ++v)
+    hn::StoreInterleaved2(hn::Mul(re[v], scale), hn::Mul(im[v], scale), d, &both[2 * v * kFloats]);
+  std::memcpy(cells, both, sizeof(float) * 2 * hal::kTaps);
+  return peak * gain;
+}
+
+void take_cells(Lattice lattice, LaneSums& sums, const LaneQuarter& quarter, float* cells, float& peak) {
+  peak = lattice.taps == kGpsLattice.taps ? fill_cells<kGpsLattice.taps>(sums, quarter, cells)
+                                          : fill_cells<kPilotLattice.taps>(sums, quarter, cells);
 }
 
 }  // namespace canopy::dsp::HWY_NAMESPACE
@@ -502,8 +594,8 @@ namespace canopy::dsp {
 
 HWY_EXPORT(filter_lanes);
 HWY_EXPORT(transpose_chips);
-HWY_EXPORT(despread);
-HWY_EXPORT(take_taps);
+HWY_EXPORT(choose_despread);
+HWY_EXPORT(take_cells);
 
 void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
                   LaneRows* gps, std::span<const hal::Sample> upcoming) {
@@ -511,18 +603,21 @@ void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t 
   (frame.data(), negated, pilots, gps, upcoming.size() == frame.size() ? upcoming.data() : frame.data());
 }
 
-void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
-  HWY_DYNAMIC_DISPATCH(transpose_chips)(frame, pilots);
+void transpose_chips(const ChipFrame& frame, std::uint32_t negated, LaneRows& pilots) {
+  HWY_DYNAMIC_DISPATCH(transpose_chips)(frame, negated, pilots);
 }
 
-void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  HWY_DYNAMIC_DISPATCH(despread)(lattice, rows, replica, sums);
+Despread despread_for(Lattice lattice, bool is_fast) {
+  Despread chosen = nullptr;
+  HWY_DYNAMIC_DISPATCH(choose_despread)(lattice, is_fast, chosen);
+  return chosen;
 }
 
-LatticeTaps take_taps(LaneSums& sums) {
-  LatticeTaps taps;
-  HWY_DYNAMIC_DISPATCH(take_taps)(sums, reinterpret_cast<float*>(taps.data()));
-  return taps;
+float take_cells(Lattice lattice, LaneSums& sums, const LaneQuarter& quarter,
+                 std::span<std::complex<float>, hal::kTaps> cells) {
+  float peak = 0;
+  HWY_DYNAMIC_DISPATCH(take_cells)(lattice, sums, quarter, reinterpret_cast<float*>(cells.data()), peak);
+  return peak;
 }
 
 }  // namespace canopy::dsp

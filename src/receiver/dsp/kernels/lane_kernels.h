@@ -71,8 +71,8 @@ inline constexpr std::array<std::array<int, 3>, 8> kSlideWeights = {
 void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
                   LaneRows* gps, std::span<const hal::Sample> upcoming = {});
 
-// Row r is the frame's quarter chip r - kChipPhases.
-void transpose_chips(const ChipFrame& frame, LaneRows& pilots);
+// Row r is the frame's quarter chip r - kChipPhases. Lanes are negated as above.
+void transpose_chips(const ChipFrame& frame, std::uint32_t negated, LaneRows& pilots);
 
 // Running sums, in an order that depends on the instruction set.
 struct LaneSums {
@@ -85,7 +85,7 @@ struct LaneReplica {
   // For each run, bit j of byte l is set if its chip j in lane l is negative.
   std::array<const std::uint8_t*, kRuns> code{};
   int first_row = 0;
-  std::array<std::uint8_t, kRuns> phases{};  // of the frame, for each run. Equal ones are quicker
+  std::array<std::uint8_t, kRuns> phases{};  // of the frame, for each run
   // The lanes that count. They start with the first, or end with the last.
   int from = 0;
   int to = kLanes;
@@ -93,10 +93,30 @@ struct LaneReplica {
 
 // Adds to each tap half the sum of its rows' values times the code and kLaneCarrierScale times the carrier's
 // conjugate. Half of each lane's sum, and each total of 4 rows, must fit a byte.
-void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums);
+using Despread = void (*)(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums);
+// A block chooses its kernel once. That for a slow carrier is quicker, and takes the first phase for both
+// runs.
+Despread despread_for(Lattice lattice, bool is_fast);
 
-// Leaves the sums at zero. Taps beyond the lattice's mean nothing.
-using LatticeTaps = std::array<std::complex<float>, kMostLatticeTaps>;
-LatticeTaps take_taps(LaneSums& sums);
+// For each of the lattice's taps, its weight in each of a quarter's cells. The rest is padding.
+struct alignas(64) CellWeights {
+  std::array<std::array<float, 16>, kMostLatticeTaps> of{};
+};
+
+// How a quarter's sums become its cells.
+struct LaneQuarter {
+  // The weights lie this share of the way from those pointed to, to the next.
+  const CellWeights* weights = nullptr;
+  float towards_next = 0;
+  float row_rad = 0;  // the carrier's turn from one tap to the next, which is undone about the middle one
+  // As fill_quarter() takes them.
+  float fill = 0;
+  float noise = 0;
+  float peak_share = 0;
+};
+
+// Leaves the sums at zero. Returns the highest power of the cells.
+float take_cells(Lattice lattice, LaneSums& sums, const LaneQuarter& quarter,
+                 std::span<std::complex<float>, hal::kTaps> cells);
 
 }  // namespace canopy::dsp

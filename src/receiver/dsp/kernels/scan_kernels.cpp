@@ -297,31 +297,30 @@ HWY_INLINE hn::Vec<Floats> power_at(const WrappedFrame& lags, int lag) {
 
 // The sums start at minus what the samples' bias adds.
 template <bool Quads>
-HWY_INLINE float fold_pairs(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to,
-                            ShortFrame& out) {
-  constexpr std::size_t kPairs = hal::kMsPerBlock / 2;
+HWY_INLINE float fold_pairs(const BlockTerms& terms, int from, int to, ShortFrame& out) {
+  constexpr std::size_t kPairs = std::tuple_size_v<BlockTerms>;
   std::array<FourWeights, kPairs> re_weights;
   std::array<FourWeights, kPairs> im_weights;
   int re_start = 0;
   int im_start = 0;
   for (std::size_t pair = 0; pair < kPairs; ++pair) {
-    const BlockTerm& a = terms[2 * pair];
-    const BlockTerm& b = terms[2 * pair + 1];
-    re_weights[pair] = {a.cos, a.sin, b.cos, b.sin};
-    im_weights[pair] = {-a.sin, a.cos, -b.sin, b.cos};
-    re_start -= kSampleBias * (a.cos + a.sin + b.cos + b.sin);
-    im_start -= kSampleBias * (a.cos - a.sin + b.cos - b.sin);
+    const auto& [frames, cos, sin] = terms[pair];
+    re_weights[pair] = {cos[0], sin[0], cos[1], sin[1]};
+    im_weights[pair] = {-sin[0], cos[0], -sin[1], cos[1]};
+    re_start -= kSampleBias * (cos[0] + sin[0] + cos[1] + sin[1]);
+    im_start -= kSampleBias * (cos[0] - sin[0] + cos[1] - sin[1]);
   }
   auto energy = hn::Zero(Floats());
   for (int at = from; at < to; at += kShorts) {
     LaneSum<Quads> re(re_start);
     LaneSum<Quads> im(im_start);
-#pragma GCC unroll 10
+#pragma GCC unroll 11
     for (std::size_t pair = 0; pair < kPairs; ++pair) {
-      const Short a = load_biased(terms[2 * pair].frame + at);
-      const Short b = load_biased(terms[2 * pair + 1].frame + at);
-      re.add(a, b, re_weights[pair]);
-      im.add(a, b, im_weights[pair]);
+      const std::int16_t* const both = &terms[pair].frames->samples[std::size_t{2} * at];
+      const Short a = load_once(both);
+      const Short b = load_once(both + kShorts);
+      re.add_arranged(a, b, re_weights[pair]);
+      im.add_arranged(a, b, im_weights[pair]);
     }
     const Fixed sum{re.value(), im.value()};
     store(sum, out, at);
@@ -332,11 +331,21 @@ HWY_INLINE float fold_pairs(std::span<const BlockTerm, hal::kMsPerBlock> terms, 
 
 }  // namespace
 
-void fold_block(const BlockTerm* terms, int from, int to, ShortFrame& out, float& energy) {
+void pair_frames(const hal::Sample* earlier, const hal::Sample* later, FramePair& out) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
-    energy = fold_pairs<Quads>(std::span<const BlockTerm, hal::kMsPerBlock>(terms, hal::kMsPerBlock), from,
-                               to, out);
+    for (std::size_t at = 0; at < kFrame; at += kShorts) {
+      Short a = load_biased(earlier + at);
+      Short b = load_biased(later + at);
+      LaneSum<Quads>::arrange(a, b);
+      hn::Store(a, Shorts(), &out.samples[2 * at]);
+      hn::Store(b, Shorts(), &out.samples[2 * at + kShorts]);
+    }
   });
+}
+
+void fold_block(const BlockTerms& terms, int from, int to, ShortFrame& out, float& energy) {
+  with_quads(
+      [&]<bool Quads>(std::bool_constant<Quads>) { energy = fold_pairs<Quads>(terms, from, to, out); });
 }
 
 // Each step doubles the rows that are done.
@@ -433,6 +442,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace canopy::dsp {
 
+HWY_EXPORT(pair_frames);
 HWY_EXPORT(fold_block);
 HWY_EXPORT(fill_carrier);
 HWY_EXPORT(fill_spectrum);
@@ -442,9 +452,14 @@ HWY_EXPORT(spread_product);
 HWY_EXPORT(transform_product);
 HWY_EXPORT(add_larger_power);
 
-float fold_block(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to, ShortFrame& out) {
+void pair_frames(std::span<const hal::Sample, kFrame> earlier, std::span<const hal::Sample, kFrame> later,
+                 FramePair& out) {
+  HWY_DYNAMIC_DISPATCH(pair_frames)(earlier.data(), later.data(), out);
+}
+
+float fold_block(const BlockTerms& terms, int from, int to, ShortFrame& out) {
   float energy = 0;
-  HWY_DYNAMIC_DISPATCH(fold_block)(terms.data(), from, to, out, energy);
+  HWY_DYNAMIC_DISPATCH(fold_block)(terms, from, to, out, energy);
   return energy;
 }
 

@@ -18,15 +18,27 @@ using ShortFrame = Planes<std::int16_t>;
 // Each end has a copy of the other end beside it, so that a shifted read needs no wrap.
 using WrappedFrame = Planes<std::int16_t, kFrame + 2 * kMostBinShift>;
 
-struct BlockTerm {
-  const hal::Sample* frame = nullptr;
-  int cos = 0;  // times kBlockPhasorScale
-  int sin = 0;
+// Two frames, in an order and with an offset that depend on the instruction set.
+struct alignas(64) FramePair {
+  std::array<std::int16_t, std::size_t{2} * kFrame> samples;
+  // A fold reads eleven pairs in step. A multiple of 4 KiB apart, they would evict each other from the cache.
+  std::array<char, 320> stagger;
 };
+void pair_frames(std::span<const hal::Sample, kFrame> earlier, std::span<const hal::Sample, kFrame> later,
+                 FramePair& out);
+
+struct PairTerm {
+  const FramePair* frames = nullptr;
+  // For each of the two, times kBlockPhasorScale.
+  std::array<int, 2> cos{};
+  std::array<int, 2> sin{};
+};
+// A block may start with the later frame of a pair.
+using BlockTerms = std::array<PairTerm, hal::kMsPerBlock / 2 + 1>;
 
 // out[n] = the sum of frame[n] * (cos - i sin), for n in [from, to). Both are multiples of kChunk. Returns
 // the energy of those values.
-float fold_block(std::span<const BlockTerm, hal::kMsPerBlock> terms, int from, int to, ShortFrame& out);
+float fold_block(const BlockTerms& terms, int from, int to, ShortFrame& out);
 
 // out[n] = phasor(n * step_cycles), in fractions, and a hundredth short so that rounding cannot overflow.
 void fill_carrier(double step_cycles, ShortFrame& out);

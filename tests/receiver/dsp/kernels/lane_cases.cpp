@@ -114,9 +114,11 @@ class TransposeChips final : public KernelCase {
       }
     }
   }
-  void run() override { dsp::transpose_chips(chips_, rows_); }
+  void run() override { dsp::transpose_chips(chips_, 0x9E3779B9, rows_); }
   Values result() const override {
-    return values(kCount, [&](int n) { return at(rows_.values[n / kLanes], n % kLanes); });
+    return values(kCount, [&](int n) {
+      return at(rows_.values[n / kLanes], n % kLanes) * (rows_.half_turns[n % kLanes] != 0 ? -1.0 : 1.0);
+    });
   }
   Values plain() const override {
     return values(kCount, [&](int n) {
@@ -133,7 +135,7 @@ class TransposeChips final : public KernelCase {
   LaneRows rows_;
 };
 
-class Despread final : public FilterLanes {
+class Despread : public FilterLanes {
  public:
   Despread(bool is_gps, int from, int to, std::uint8_t turn) : FilterLanes(is_gps) {
     FilterLanes::run();
@@ -146,11 +148,14 @@ class Despread final : public FilterLanes {
     replica_.from = from;
     replica_.to = to;
   }
-  void run() override { dsp::despread(lattice(), rows(), replica_, sums_); }
+  void run() override {
+    dsp::despread_for(lattice(), replica_.phases[0] != replica_.phases[1])(rows(), replica_, sums_);
+  }
+  // Each cell is one tap, as it is.
   Values result() const override {
-    dsp::LaneSums sums = sums_;
-    const dsp::LatticeTaps taps = dsp::take_taps(sums);
-    return {taps.begin(), taps.begin() + lattice().taps};
+    std::array<dsp::CellWeights, 2> weights;
+    for (int tap = 0; tap < lattice().taps; ++tap) weights[0].of[tap][tap] = 1;
+    return first_cells(lattice().taps, {.weights = weights.data(), .fill = 1, .noise = 1});
   }
   Values plain() const override {
     return values(lattice().taps, [&](int tap) {
@@ -175,10 +180,46 @@ class Despread final : public FilterLanes {
     });
   }
 
+ protected:
+  Values first_cells(int count, const dsp::LaneQuarter& quarter) const {
+    dsp::LaneSums sums = sums_;
+    std::array<std::complex<float>, hal::kTaps> cells;
+    dsp::take_cells(lattice(), sums, quarter, cells);
+    return {cells.begin(), cells.begin() + count};
+  }
+
  private:
   dsp::LaneReplica replica_;
   dsp::LaneSums sums_;
   std::array<std::uint8_t, 1 + 2 * kLanes> code_{};
+};
+
+class TakeCells final : public Despread {
+ public:
+  explicit TakeCells(bool is_gps) : Despread(is_gps, 0, kLanes, 0) {
+    for (dsp::CellWeights& weights : weights_) {
+      for (auto& tap : weights.of)
+        std::generate_n(tap.begin(), hal::kTaps, [&] { return static_cast<float>(normal()); });
+    }
+  }
+  Values result() const override { return first_cells(hal::kTaps, quarter_); }
+  Values plain() const override {
+    const Values taps = Despread::plain();
+    return values(hal::kTaps, [&](int cell) {
+      std::complex<double> sum;
+      for (int k = 0; k < lattice().taps; ++k) {
+        const double weight =
+            std::lerp(weights_[0].of[k][cell], weights_[1].of[k][cell], quarter_.towards_next);
+        sum += weight * taps[k] * std::complex(1.0, -quarter_.row_rad * (k - (lattice().taps - 1) / 2.0));
+      }
+      return sum * std::sqrt(double{quarter_.fill} / quarter_.noise);
+    });
+  }
+
+ private:
+  std::array<dsp::CellWeights, 2> weights_;
+  dsp::LaneQuarter quarter_{
+      .weights = weights_.data(), .towards_next = 0.3F, .row_rad = 0.02F, .fill = 0.8F, .noise = 1e7};
 };
 
 }  // namespace
@@ -196,7 +237,9 @@ std::vector<Kernel> lane_kernels() {
           kernel<Despread>("despread_fast_pilot", 0, false, 0, kLanes, 9),
           kernel<Despread>("despread_gps", 0, true, 0, kLanes, 0),
           kernel<Despread>("despread_gps_before_edge", 0, true, 0, 37, 0),
-          kernel<Despread>("despread_fast_gps_after_edge", 0, true, 37, kLanes, 9)};
+          kernel<Despread>("despread_fast_gps_after_edge", 0, true, 37, kLanes, 9),
+          kernel<TakeCells>("despread_pilot_to_cells", 1e-5, false),
+          kernel<TakeCells>("despread_gps_to_cells", 1e-5, true)};
 }
 
 }  // namespace canopy::synthetic
