@@ -9,7 +9,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x
   target_compile_definitions(canopy_dsp PUBLIC "HWY_DISABLED_TARGETS=(HWY_AVX3|HWY_AVX3_DL)")
 endif()
 # With sanitizers the lanes' unrolled loops take over seven minutes to compile. Rolled up, they take 25 times as long to
-# run, and daemons would miss their deadlines. So this one file goes without: see journal/signal/lanes.md.
+# run, and daemons would miss their deadlines. So this one file goes without, but for the tests of dsp.
 if(CANOPY_INSTRUMENT)
   set_property(SOURCE kernels/lane_kernels.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
 endif()

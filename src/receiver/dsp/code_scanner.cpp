@@ -64,6 +64,7 @@ float CodeScanner::fold(Block& block) {
     delivered |= view.delivered << 2 * pair;
   }
   const auto weigh = [&](int ms, std::complex<double> weight) {
+    if ((delivered >> (ms + skipped) & 1) == 0) return;
     PairTerm& term = terms[(ms + skipped) / 2];
     term.cos[(ms + skipped) % 2] = nearest(weight.real());
     term.sin[(ms + skipped) % 2] = nearest(weight.imag());

@@ -14,8 +14,8 @@ class FramePairs {
   static constexpr int kHeldPairs = kHeldFrames / 2 + hal::kMsPerBlock;
 
   struct View {
-    const FramePair* samples = nullptr;
-    unsigned delivered = 0;  // bit 0 for the earlier frame, and bit 1 for the later
+    const FramePair* samples = nullptr;  // those of a frame that was not delivered mean nothing
+    unsigned delivered = 0;              // bit 0 for the earlier frame, and bit 1 for the later
   };
 
   // The source's frames have kFrame samples.
@@ -25,7 +25,7 @@ class FramePairs {
   View at(std::int64_t index, unsigned wanted) {
     const std::size_t slot = static_cast<std::uint64_t>(index) % kHeldPairs;
     if (held_[slot].index != index || (wanted & ~held_[slot].delivered) != 0) fetch(index, slot);
-    return {&pairs_[slot], held_[slot].delivered};
+    return {&pairs_[slot], held_[slot].index == index ? held_[slot].delivered : 0};
   }
   // Call this when the source has other samples under the same indices.
   void forget() { held_ = {}; }

@@ -36,10 +36,14 @@ std::int64_t LaneBlock::first_lane(const hal::Replica& replica) {
   return ((replica.first_sample + kLaneSamples / 2) & -kLaneSamples) / kLaneSamples;
 }
 
+inline void LaneBlock::find_chips() {
+  replica_.code = code_.from(chip_, ((negations_ ^ negations_ >> 1) & 2) != 0);
+}
+
 void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const LaneFilter& filter,
                       hal::Band band, int shift_khz, hal::BlockGrid& grid) {
   const gnss::Modulation modulation = gnss::signal_of(replica.system).modulation;
-  code_ = &code;
+  code_ = code.view();
   shape_ = &LaneShape::of(modulation, band);
   frame_ = &filter.output(modulation);
   grid_ = &grid;
@@ -51,7 +55,7 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
   const double start_ms = static_cast<double>((lane - edge_) * kLaneSamples - replica.first_sample) / kFrame;
   const double middle_ms = hal::kMsPerQuarter / 2.0 + static_cast<double>(edge_) / kLanes;
   const double middle_rows = (shape_->lattice.taps - 1) / 2.0;
-  const double tiered_chips = code.periods() * code.primary_chips();
+  const double tiered_chips = code.periods() * code_.primary_chips();
   slip_chips_ = replica.doppler_hz * (gnss::kChipsPerMs / gnss::kCarrierHz);
   // The code's phase, less half a chip, at the middle of a lattice that starts half a row before row 0. It is
   // three periods on, so that it stays positive.
@@ -62,8 +66,8 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
                           (middle_rows - 0.5) * shape_->row_chips;
   const int chip = static_cast<int>(earliest) + 1;
   lead_chips_ = chip - earliest;
-  chip_ = chip % code.primary_chips();
-  negations_ = code.negations_from((chip / code.primary_chips() - 1) % code.periods());
+  chip_ = chip % code_.primary_chips();
+  negations_ = code.negations_from((chip / code_.primary_chips() - 1) % code.periods());
 
   carrier_hz_ = replica.doppler_hz - shift_khz / kFrameS;
   const double chip_cycles = carrier_hz_ * (1 / gnss::kChipRateHz);
@@ -77,6 +81,7 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
   run_turn_ = is_fast ? to_phase(chip_cycles * (kRunChips / 2.0)) : 0;
   despread_ = despread_for(shape_->lattice, is_fast);
   replica_.first_row = 0;
+  find_chips();
   fill_carrier(carrier_hz_, replica_.carrier);
 }
 
@@ -84,14 +89,18 @@ void LaneBlock::begin(const hal::Replica& replica, const LaneCode& code, const L
 // with one of the first rows.
 inline void LaneBlock::begin_quarter() {
   for (; lead_chips_ <= 0; ++lead_chips_) {
-    if (++chip_ < code_->primary_chips()) continue;
-    chip_ = 0;
-    negations_ >>= 1;
+    if (++chip_ == code_.primary_chips()) {
+      chip_ = 0;
+      negations_ >>= 1;
+    }
+    find_chips();
   }
   for (; lead_chips_ > 1; --lead_chips_) {
-    if (--chip_ >= 0) continue;
-    chip_ += code_->primary_chips();
-    negations_ <<= 1;
+    if (--chip_ < 0) {
+      chip_ += code_.primary_chips();
+      negations_ <<= 1;
+    }
+    find_chips();
   }
   const double rows = lead_chips_ * shape_->chip_rows;
   const int first_row = std::min(static_cast<int>(rows), shape_->lattice.phases - 1);
@@ -103,10 +112,9 @@ inline void LaneBlock::begin_quarter() {
 inline void LaneBlock::add_lanes(int from, int to) {
   const auto [own, shared] = frame_->noise;
   if (own <= 0) return;
-  noise_ += static_cast<float>(to - from) * (own + code_->likeness() * shared);
+  noise_ += static_cast<float>(to - from) * (own + code_.likeness() * shared);
   lanes_ += to - from;
   twice_places_ += (to - from) * (2 * kLanes * ms_ + from + to);
-  replica_.code = code_->from(chip_, ((negations_ ^ negations_ >> 1) & 2) != 0);
   const std::uint32_t phase = phase_ + ((negations_ & 2) << 30);  // half a cycle negates
   replica_.phases = {static_cast<std::uint8_t>((phase - run_turn_) >> 24),
                      static_cast<std::uint8_t>((phase + run_turn_) >> 24)};
@@ -124,7 +132,7 @@ void LaneBlock::finish_quarter() {
       const double moved_ms = (static_cast<double>(twice_places_) / lanes_ - twice_middle) / (2 * kLanes);
       offset_ = std::clamp(offset_ - moved_ms * slip_chips_ * shape_->chip_rows, -kMostOffset, kMostOffset);
     }
-    const LaneQuarter quarter = shape_->quarter(offset_, carrier_hz_, lanes_, noise_, code_->likeness());
+    const LaneQuarter quarter = shape_->quarter(offset_, carrier_hz_, lanes_, noise_, code_.likeness());
     grid_->fill[quarter_] = quarter.fill;
     // An overflowing lane still leaves a large sum, but not always in the tap that has the peak.
     const float peak = take_cells(shape_->lattice, sums_, quarter, grid_->cells[quarter_]);
@@ -153,9 +161,10 @@ bool LaneBlock::add_frame() {
   }
   phase_ += frame_turn_;
   // Without a branch, which the satellites' periods would make hard to predict.
-  const int wraps = chip_ + gnss::kChipsPerMs >= code_->primary_chips() ? 1 : 0;
-  chip_ += gnss::kChipsPerMs - wraps * code_->primary_chips();
+  const int wraps = chip_ + gnss::kChipsPerMs >= code_.primary_chips() ? 1 : 0;
+  chip_ += gnss::kChipsPerMs - wraps * code_.primary_chips();
   negations_ >>= wraps;
+  find_chips();
   if (++ms_ == hal::kMsPerQuarter && edge_ == 0) finish_quarter();
   return quarter_ < hal::kQuarters;
 }

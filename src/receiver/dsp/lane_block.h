@@ -18,6 +18,17 @@ class LaneBlock {
              int shift_khz, hal::BlockGrid& grid);
   // Takes the filter's output as the next frame. False if that was the last.
   bool add_frame();
+  // Fetches the next frame's chips into the cache. A frame's rows and the other blocks' sums have evicted
+  // them.
+  void prefetch() const {
+    for (const std::uint8_t* const chips : replica_.code) {
+      __builtin_prefetch(chips);
+      __builtin_prefetch(chips + kLanes - 1);
+    }
+    __builtin_prefetch(&replica_.carrier);
+    __builtin_prefetch(&code_);
+    __builtin_prefetch(&twice_places_);
+  }
 
   bool is_gps() const { return shape_->lattice.phases == kGpsLattice.phases; }
   // Whether a quarter so far had enough power to overflow a lane.
@@ -25,13 +36,14 @@ class LaneBlock {
 
  private:
   void begin_quarter();
+  void find_chips();
   void add_lanes(int from, int to);
   void finish_quarter();
 
   LaneSums sums_;
   LaneReplica replica_;
   Despread despread_ = nullptr;
-  const LaneCode* code_ = nullptr;
+  LaneCode::View code_;
   const LaneShape* shape_ = nullptr;
   const LaneFilter::Output* frame_ = nullptr;
   hal::BlockGrid* grid_ = nullptr;

@@ -3,23 +3,23 @@
 namespace canopy::dsp {
 
 LaneCode::LaneCode(const gnss::Code& primary, const gnss::Code& secondary)
-    : primary_chips_(primary.size()),
-      flipped_ahead_(secondary.size() > 0 ? 2 * kFrameChips : 0),
-      lanes_((primary_chips_ + flipped_ahead_ + kFrameChips) / kLaneChips + 1),
-      bytes_(std::size_t{lanes_} * kLaneChips),
-      negations_(std::max(secondary.size(), 1)) {
-  fill(primary, 0, primary_chips_ + kFrameChips, false);
+    : negations_(std::max(secondary.size(), 1)) {
+  const int chips = view_.primary_chips_ = primary.size();
+  view_.lanes_ = (chips + (secondary.size() > 0 ? kFlippedAhead : 0) + kFrameChips) / kLaneChips + 1;
+  bytes_.resize(std::size_t{view_.lanes_} * kLaneChips);
+  view_.bytes_ = bytes_.data();
+  fill(primary, 0, chips + kFrameChips, false);
   if (secondary.size() > 0) {
-    fill(primary, primary_chips_ - kFrameChips, primary_chips_ + kFrameChips, true);
+    fill(primary, chips - kFrameChips, chips + kFrameChips, true);
     unsigned bits = 0;
     for (int period = periods() + std::numeric_limits<std::uint16_t>::digits; period >= 0; --period) {
       bits = bits << 1 | (secondary.bit(period % periods()) ? 1 : 0);
       if (period < periods()) negations_[period] = static_cast<std::uint16_t>(bits);
     }
   }
-  int sum = primary[primary_chips_ - 1] * primary[0];
-  for (int chip = 1; chip < primary_chips_; ++chip) sum += primary[chip - 1] * primary[chip];
-  likeness_ = static_cast<float>(sum) / static_cast<float>(primary_chips_);
+  int sum = primary[chips - 1] * primary[0];
+  for (int chip = 1; chip < chips; ++chip) sum += primary[chip - 1] * primary[chip];
+  view_.likeness_ = static_cast<float>(sum) / static_cast<float>(chips);
 }
 
 void LaneCode::fill(const gnss::Code& code, int first, int end, bool flips) {
@@ -30,7 +30,7 @@ void LaneCode::fill(const gnss::Code& code, int first, int end, bool flips) {
     if (++in_code == code.size()) in_code = 0;
     byte = byte >> 1 | (is_negative ? 1U << kAhead : 0);
     if (last >= first + kAhead)
-      bytes_[index(last - kAhead + (flips ? flipped_ahead_ : 0))] = static_cast<std::uint8_t>(byte);
+      bytes_[view_.index(last - kAhead + (flips ? kFlippedAhead : 0))] = static_cast<std::uint8_t>(byte);
   }
 }
 

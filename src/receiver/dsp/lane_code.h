@@ -8,36 +8,51 @@ namespace canopy::dsp {
 
 class LaneCode {
  public:
-  explicit LaneCode(const gnss::Code& primary, const gnss::Code& secondary = {});
+  // What is needed for each frame. A block keeps a copy, and so reads no other memory to find its chips.
+  class View {
+   public:
+    int primary_chips() const { return primary_chips_; }
+    // The mean product of a chip and the next.
+    float likeness() const { return likeness_; }
 
-  int primary_chips() const { return primary_chips_; }
+    // A frame's chips from this one of the primary code. `flips` negates those of the next period.
+    std::array<const std::uint8_t*, kRuns> from(int chip, bool flips) const {
+      const unsigned at = chip + (flips & (chip > primary_chips_ - kFrameChips)) * kFlippedAhead;
+      return {&bytes_[index(at)], &bytes_[index(at + kRunChips)]};
+    }
+
+   private:
+    friend LaneCode;
+
+    // Chips that are a lane apart are neighbours.
+    unsigned index(unsigned place) const { return place % kLaneChips * lanes_ + place / kLaneChips; }
+
+    const std::uint8_t* bytes_ = nullptr;
+    int primary_chips_ = 0;
+    unsigned lanes_ = 0;
+    float likeness_ = 0;
+  };
+
+  explicit LaneCode(const gnss::Code& primary, const gnss::Code& secondary = {});
+  LaneCode(const LaneCode&) = delete;
+  LaneCode& operator=(const LaneCode&) = delete;
+
+  const View& view() const { return view_; }
   // Those of the secondary code, or 1 without one.
   int periods() const { return static_cast<int>(negations_.size()); }
   // Bit k is set if the secondary code negates period `period + k`. There are enough for a pilot's block.
   unsigned negations_from(int period) const { return negations_[period]; }
-  // The mean product of a chip and the next.
-  float likeness() const { return likeness_; }
-
-  // A frame's chips from this one of the primary code. `flips` negates those of the next period.
-  std::array<const std::uint8_t*, kRuns> from(int chip, bool flips) const {
-    const unsigned at = chip + (flips & (chip > primary_chips_ - kFrameChips)) * flipped_ahead_;
-    return {&bytes_[index(at)], &bytes_[index(at + kRunChips)]};
-  }
 
  private:
   static constexpr int kFrameChips = kLanes * kLaneChips;
+  // A pilot's last frame is held again so many places on, followed by the next period negated.
+  static constexpr int kFlippedAhead = 2 * kFrameChips;
 
   void fill(const gnss::Code& code, int first, int end, bool flips);
-  // Chips that are a lane apart are neighbours.
-  unsigned index(unsigned place) const { return place % kLaneChips * lanes_ + place / kLaneChips; }
 
-  int primary_chips_;
-  // The period's last frame is held again so many places on, followed by the next period negated.
-  int flipped_ahead_;
-  unsigned lanes_;
+  View view_;
   std::vector<std::uint8_t> bytes_;  // for each chip, a byte of it and the seven after it
   std::vector<std::uint16_t> negations_;
-  float likeness_ = 0;
 };
 
 }  // namespace canopy::dsp

@@ -87,6 +87,7 @@ void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<Job> jobs) {
     }
     filter_.filter(frame, gps<active, gps> 0, frame + 1 < end_frame);
     for (std::size_t b = active; b-- > 0;) {
+      if (b > 0) blocks_[b - 1].block->prefetch();
       LaneBlock& block = *blocks_[b].block;
       if (block.add_frame()) continue;
       gps -= block.is_gps() ? 1 : 0;

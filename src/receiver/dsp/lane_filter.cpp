@@ -3,7 +3,8 @@
 #include <utility>
 
 #include "dsp/chip_filter.h"
-#include "dsp/kernels/float_kernels.h"
+#include "dsp/kernels/integer_kernels.h"
+#include "dsp/kernels/scan_kernels.h"
 
 namespace canopy::dsp {
 namespace {
@@ -22,6 +23,8 @@ constexpr Levels kQuiet{4, 5, 6};
 // A frame that is clipped, or under a step of the converter, misleads the first guess of its gain.
 constexpr int kMostTries = 3;
 constexpr float kMostGain = 64;
+// The mixer's phasors are a little short of one, so that rounding cannot overflow them.
+constexpr float kTurnSize = 0.99F;
 // Samples whose own level is this near the best are taken as they are again, once a burst is over.
 constexpr float kNearBest = 0.15F;
 
@@ -41,13 +44,15 @@ std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samp
   if (!mixer_) mixer_ = std::make_unique<Mixer>();
   const bool is_tuned = std::exchange(mixer_->shift_khz, shift_khz) == shift_khz;
   const double step_cycles = -shift_khz / static_cast<double>(samples.size());
-  FloatFrame values;
   for (std::size_t at = 0; at < samples.size(); at += kFrame) {
-    FloatFrame& unturn = mixer_->unturn[at / kFrame];
-    if (!is_tuned) fill_phasors(static_cast<double>(at) * step_cycles, step_cycles, unturn);
-    to_floats(samples.subspan(at).first<kFrame>(), values);
-    if (shift_khz != 0) multiply(values, unturn);
-    to_samples(values, gain_, std::span(mixer_->samples).subspan(at).first<kFrame>());
+    Planes<std::int16_t>& unturn = mixer_->unturn[at / kFrame];
+    if (!is_tuned) {
+      FloatFrame phasors;
+      fill_phasors(static_cast<double>(at) * step_cycles, step_cycles, phasors);
+      to_fractions(phasors, kTurnSize, unturn);
+    }
+    mix_samples(samples.subspan(at).first<kFrame>(), unturn, gain_ / kTurnSize,
+                std::span(mixer_->samples).subspan(at).first<kFrame>());
   }
   return std::span(mixer_->samples).first(samples.size());
 }

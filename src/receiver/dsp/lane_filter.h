@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "dsp/lane_shape.h"
 
@@ -36,8 +37,8 @@ class LaneFilter {
  private:
   // Only a front end that is off its level or its frequency needs this.
   struct Mixer {
-    int shift_khz = 0;
-    std::array<FloatFrame, kWideFrame / kFrame> unturn;
+    std::optional<int> shift_khz;
+    std::array<Planes<std::int16_t>, kWideFrame / kFrame> unturn;
     std::array<hal::Sample, kWideFrame> samples;
   };
 

@@ -7,11 +7,13 @@
 
 namespace canopy::dsp {
 
+// No peak of noise is this many times its mean.
+inline constexpr float kNoisePeak = 16;
+
 // The noise is measured in the very signal that is correlated, which follows gain, gaps, colour and other
 // satellites. A strong peak adds `peak_share` of its power to that measure, and is taken out again as far as
 // it exceeds any noise peak.
 inline float noise_without_peak(float measured, float peak, float peak_share) {
-  constexpr float kNoisePeak = 16;
   constexpr float kLeastShare = 0.05F;
   const float excess = std::max(0.0F, peak - kNoisePeak * measured);
   return std::max(measured - peak_share * excess, kLeastShare * measured);

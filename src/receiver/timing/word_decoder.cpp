@@ -1,5 +1,7 @@
 #include "timing/word_decoder.h"
 
+#include "base/statistics.h"
+
 namespace canopy::device {
 namespace {
 
@@ -36,11 +38,15 @@ void WordDecoder::add(std::span<const Block> blocks, int first_bit, double level
 
 // A beam search. The signal does not show the word's polarity, so the bit before it is taken to be zero.
 void WordDecoder::decode(std::uint32_t given, std::uint32_t given_mask) {
+  // For each bit, what it scores as a zero after each pattern of earlier bits. A one scores the opposite.
+  constexpr int kPatterns = 1 << kLags;
+  static const auto kSigns =
+      Eigen::Matrix<float, kPatterns, kLags>::NullaryExpr([](Eigen::Index earlier, Eigen::Index lag) {
+        return (earlier >> lag & 1) == 0 ? 1.0F : -1.0F;
+      }).eval();
+  const Eigen::Matrix<float, kPatterns, gnss::kLnavWordBits> scores = kSigns.lazyProduct(sums_.matrix());
   const auto extend = [&](Guess guess, int bit, std::uint32_t value) {
-    for (int lag = 0; lag < kLags; ++lag)
-      guess.score += (guess.sent >> lag & 1U) == value ? sums_(lag, bit) : -sums_(lag, bit);
-    guess.sent = guess.sent << 1U | value;
-    return guess;
+    return Guess{guess.sent << 1U | value, guess.score + scores((guess.sent ^ -value) % kPatterns, bit)};
   };
   std::vector<Guess> beam{{0b00}, {0b10}};
   beam.reserve(2 * kBeam);
@@ -52,7 +58,7 @@ void WordDecoder::decode(std::uint32_t given, std::uint32_t given_mask) {
       beam[k] = extend(beam[k], bit, is_given ? given >> place & 1U : 0);
     }
     if (beam.size() <= kBeam) continue;
-    std::ranges::nth_element(beam, beam.begin() + kBeam, std::greater{}, &Guess::score);
+    select_rank(std::span(beam), kBeam, [](const Guess& guess) { return -guess.score; });
     beam.resize(kBeam);
   }
   constexpr std::uint32_t kDataMask = (1U << gnss::kLnavDataBits) - 1;

@@ -209,7 +209,8 @@ void take_rows(const std::uint16_t* random, CombSums& sums, CombRows& rows) {
 #pragma GCC unroll 8
         for (int k = 0; k < kSide; ++k)
           hn::Store(square[k], d,
-                    reinterpret_cast<std::uint16_t*>(&rows.samples[half][k][chunk * kChunkSamples + lane]));
+                    reinterpret_cast<std::uint16_t*>(
+                        &rows.halves[half][k * kCombRows + chunk * kChunkSamples + lane]));
       }
     }
   }
@@ -300,19 +301,29 @@ void SparseFrame::reserve(std::size_t samples) {
   lines_.resize(std::max(lines_.size(), 2 + (samples + kSignedBytes) / kChunkSamples));
 }
 
-void SparseFrame::set_rows(const CombRows* rows, int first, int stride, std::size_t size) {
-  constexpr std::size_t kHalfBytes = CombRows::kSide * sizeof(hal::Sample);
-  auto* const frame = reinterpret_cast<std::byte*>(&lines_[1]);
-  for (int row = std::max(0, (stride - first - kSparseCombs) / stride);
-       first + row * stride < std::int64_t(size); ++row) {
-    std::byte* const to = frame + (first + row * stride) * std::ptrdiff_t{sizeof(hal::Sample)};
-    if (rows == nullptr) {
-      std::memset(to, 0, 2 * kHalfBytes);
-    } else {
-      std::memcpy(to, rows->half(row, 0), kHalfBytes);
-      std::memcpy(to + kHalfBytes, rows->half(row, 1), kHalfBytes);
-    }
-  }
+template <typename Visit>
+void SparseFrame::for_each_row(int first, int stride, int size, const Visit& visit) {
+  int row = std::max(0, (stride - first - kSparseCombs) / stride);
+  auto* to = reinterpret_cast<hal::Sample*>(lines_.data()) + kChunkSamples + (first + row * stride);
+  for (const int end = (size - first + stride - 1) / stride; row < end; ++row, to += stride) visit(row, to);
+}
+
+void SparseFrame::set_rows(const CombRows& rows, int first, int stride, int size) {
+  static constexpr auto kPlaces = [] {
+    std::array<std::uint16_t, kCombRows> places{};
+    for (int row = 0; row < kCombRows; ++row) places[row] = static_cast<std::uint16_t>(CombRows::place(row));
+    return places;
+  }();
+  for_each_row(first, stride, size, [&](int row, hal::Sample* to) {
+    const std::size_t place = kPlaces[row];
+    std::memcpy(to, &rows.halves[0][place], CombRows::kSide * sizeof(hal::Sample));
+    std::memcpy(to + CombRows::kSide, &rows.halves[1][place], CombRows::kSide * sizeof(hal::Sample));
+  });
+}
+
+void SparseFrame::clear_rows(int first, int stride, int size) {
+  for_each_row(first, stride, size,
+               [](int /*row*/, void* to) { std::memset(to, 0, kSparseCombs * sizeof(hal::Sample)); });
 }
 
 void add_byte_noise(const std::int8_t* magnitudes, const std::uint64_t* signs, const hal::Sample* signal,

@@ -60,11 +60,9 @@ void add_waveforms(std::span<const PackedWaveform> waveforms, CombSums& sums);
 struct CombRows {
   static constexpr int kSide = 8;
 
-  const hal::Sample* half(int row, int which) const {
-    return &samples[which][row % kSide][place_of_row(row - row % kSide)];
-  }
+  static constexpr int place(int row) { return row % kSide * kCombRows + place_of_row(row - row % kSide); }
 
-  alignas(64) hal::Sample samples[kSparseCombs / kSide][kSide][kCombRows];
+  alignas(64) hal::Sample halves[kSparseCombs / kSide][kSide * kCombRows];
 };
 
 // Rounds the sums to bytes, which they must fit, and leaves them at zero. A dither keeps each one's mean.
@@ -77,15 +75,18 @@ inline constexpr std::size_t kSignedBytes = 512;
 class SparseFrame {
  public:
   void reserve(std::size_t samples);
-  // Puts row r at the samples from first + r * stride on, as far as those are among the first `size`. Without
-  // `rows`, it clears those samples again.
-  void set_rows(const CombRows* rows, int first, int stride, std::size_t size);
+  // Puts row r at the samples from first + r * stride on, as far as those are among the first `size`.
+  void set_rows(const CombRows& rows, int first, int stride, int size);
+  void clear_rows(int first, int stride, int size);
   const hal::Sample* samples() const { return lines_[1].samples.data(); }
 
  private:
   struct alignas(64) Line {
     std::array<hal::Sample, kChunkSamples> samples;
   };
+
+  template <typename Visit>
+  void for_each_row(int first, int stride, int size, const Visit& visit);
 
   std::vector<Line> lines_;  // with room at each end for a row that reaches out of the frame
 };

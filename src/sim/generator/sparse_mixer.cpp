@@ -71,10 +71,11 @@ void SparseMixer::enter_burst(std::int64_t index, world::Key key) {
 void SparseMixer::fill(int frame_of_burst, std::span<hal::Sample> out, Write write) const {
   thread_local SparseFrame signal;
   signal.reserve(out.size());
-  const int first = first_ - frame_of_burst * static_cast<int>(out.size());
-  if (has_signal_) signal.set_rows(&rows_, first, stride_, out.size());
+  const auto size = static_cast<int>(out.size());
+  const int first = first_ - frame_of_burst * size;
+  if (has_signal_) signal.set_rows(rows_, first, stride_, size);
   add_thermal_noise(key_.with("frame").with(frame_of_burst), signal.samples(), out, write);
-  if (has_signal_) signal.set_rows(nullptr, first, stride_, out.size());
+  if (has_signal_) signal.clear_rows(first, stride_, size);
 }
 
 }  // namespace canopy::generator

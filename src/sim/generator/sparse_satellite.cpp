@@ -16,8 +16,17 @@ float coarsely_up(float value) {
   return std::bit_cast<float>((std::bit_cast<std::uint32_t>(value) + kDropped) & ~kDropped);
 }
 
-// The nearest whole number, in the low byte. Unlike std::lrint, this is vectorised.
-std::uint32_t to_byte(float value) { return std::bit_cast<std::uint32_t>(value + 0x1.8p23F) & 0xFF; }
+// A value for each ray.
+using Floats = float __attribute__((vector_size(kRays * sizeof(float))));
+using Words = std::uint32_t __attribute__((vector_size(kRays * sizeof(float))));
+
+// The nearest whole numbers, as PackedWaveform has its weights. Adding so much leaves no bits for a fraction.
+std::array<std::uint32_t, kRays> packed(Floats data, Floats pilot) {
+  constexpr float kWhole = 0x1.8p23F;
+  const Words both =
+      (std::bit_cast<Words>(data + kWhole) & 0xFF) | (std::bit_cast<Words>(pilot + kWhole) & 0xFF) << 8;
+  return std::bit_cast<std::array<std::uint32_t, kRays>>(both | both << 16);
+}
 
 }  // namespace
 
@@ -90,27 +99,14 @@ void SparseSatellite::enter_slot(const Arrival& arrival, double unit) {
 
 void SparseSatellite::draw(const RayPaths::Burst& burst, int first, PackedWaveform& waveform) const {
   const RayPaths::Start start = paths_.start(code_.layout(), burst, first);
-  std::array<float, kRays> cos{};
-  std::array<float, kRays> sin{};
-  for (int k = 0; k < kRays; ++k) {
-    waveform.codes[k] = code_.at(start.places[k]);
-    const Complex turn = kPhasors[phasor_index(start.phases[k])];
-    cos[k] = turn.real();
-    sin[k] = turn.imag();
-  }
+  for (int k = 0; k < kRays; ++k) waveform.codes[k] = code_.at(start.places[k]);
+  const auto turn = [&](int ray) { return kPhasors[phasor_index(start.phases[ray])]; };
+  const auto amplitudes = std::bit_cast<Floats>(amplitudes_);
+  const Floats x = amplitudes * Floats{turn(0).real(), turn(1).real(), turn(2).real(), turn(3).real()};
+  const Floats y = amplitudes * Floats{turn(0).imag(), turn(1).imag(), turn(2).imag(), turn(3).imag()};
   const auto [data, pilot] = weights_;
-  std::array<std::uint32_t, kRays> re{};
-  std::array<std::uint32_t, kRays> im{};
-  for (int k = 0; k < kRays; ++k) {
-    const float x = amplitudes_[k] * cos[k];
-    const float y = amplitudes_[k] * sin[k];
-    re[k] = to_byte(x * data.real() - y * data.imag()) | to_byte(x * pilot.real() - y * pilot.imag()) << 8;
-    im[k] = to_byte(x * data.imag() + y * data.real()) | to_byte(x * pilot.imag() + y * pilot.real()) << 8;
-  }
-  for (int k = 0; k < kRays; ++k) {
-    waveform.re_weights[k] = re[k] | re[k] << 16;
-    waveform.im_weights[k] = im[k] | im[k] << 16;
-  }
+  waveform.re_weights = packed(x * data.real() - y * data.imag(), x * pilot.real() - y * pilot.imag());
+  waveform.im_weights = packed(x * data.imag() + y * data.real(), x * pilot.imag() + y * pilot.real());
   waveform.carrier = &carrier_;
   waveform.has_pilot = sources_.size() > 1;
   std::copy_n(&flips_[start.symbol], waveform.flips.size(), waveform.flips.begin());

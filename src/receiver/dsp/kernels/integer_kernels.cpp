@@ -120,12 +120,33 @@ void round_plane(const float* plane, std::int16_t* out) {
   }
 }
 
+// Products are taken at 128 times the samples' scale, which leaves room for their sum.
+void mix_samples(const hal::Sample* samples, const Planes<std::int16_t>& turns, float gain,
+                 hal::Sample* out) {
+  const Shorts d;
+  const auto scale = hn::Set(d, static_cast<std::int16_t>(std::lrint(256 * gain)));
+  for (int n = 0; n < kFrame; n += kShorts) {
+    const auto both = load_bytes(reinterpret_cast<const std::int8_t*>(samples + n));
+    const auto i = hn::ShiftRight<1>(hn::ShiftLeft<8>(both));
+    const auto q = hn::ShiftLeft<7>(hn::ShiftRight<8>(both));
+    const auto cos = hn::Load(d, &turns.re[n]);
+    const auto sin = hn::Load(d, &turns.im[n]);
+    const auto re =
+        hn::MulFixedPoint15(hn::Sub(hn::MulFixedPoint15(i, cos), hn::MulFixedPoint15(q, sin)), scale);
+    const auto im =
+        hn::MulFixedPoint15(hn::Add(hn::MulFixedPoint15(i, sin), hn::MulFixedPoint15(q, cos)), scale);
+    hn::StoreU(narrowed_blocks(hn::InterleaveLower(d, re, im), hn::InterleaveUpper(d, re, im)), Chars(),
+               reinterpret_cast<std::int8_t*>(out + n));
+  }
+}
+
 }  // namespace canopy::dsp::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace canopy::dsp {
 
+HWY_EXPORT(mix_samples);
 HWY_EXPORT(fold);
 HWY_EXPORT(wipe);
 HWY_EXPORT(correlate_taps);
@@ -156,6 +177,11 @@ std::array<float, kNoiseLags> autocorrelate(const Folded& signal) {
 void to_carrier(const FloatFrame& phasors, Carrier& out) {
   HWY_DYNAMIC_DISPATCH(round_plane)(phasors.re.data(), out.re.data());
   HWY_DYNAMIC_DISPATCH(round_plane)(phasors.im.data(), out.im.data());
+}
+
+void mix_samples(std::span<const hal::Sample, kFrame> samples, const Planes<std::int16_t>& turns, float gain,
+                 std::span<hal::Sample, kFrame> out) {
+  HWY_DYNAMIC_DISPATCH(mix_samples)(samples.data(), turns, gain, out.data());
 }
 
 }  // namespace canopy::dsp

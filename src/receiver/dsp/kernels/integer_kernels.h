@@ -45,4 +45,9 @@ std::array<float, kNoiseLags> autocorrelate(const Folded& signal);
 // Rounds each value times kCarrierScale.
 void to_carrier(const FloatFrame& phasors, Carrier& out);
 
+// out[n] = gain * samples[n] * turns[n], rounded and clipped. The turns are fractions of 32768, and the gain
+// is under 128.
+void mix_samples(std::span<const hal::Sample, kFrame> samples, const Planes<std::int16_t>& turns, float gain,
+                 std::span<hal::Sample, kFrame> out);
+
 }  // namespace canopy::dsp

@@ -5,6 +5,13 @@
 
 #include "dsp/normalise.h"
 
+// With sanitizers the unrolled loops take over seven minutes to compile, so their test rolls them up.
+#ifdef CANOPY_ROLLED_LANES
+#define CANOPY_UNROLL(count)
+#else
+#define CANOPY_UNROLL(count) HWY_PRAGMA(GCC unroll count)
+#endif
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/kernels/lane_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -82,15 +89,15 @@ HWY_INLINE hn::Vec<Tag> load_blocks(Tag d, const From& from, int first = 0) {
 
 // In each block, byte k of vector n becomes byte n of vector k.
 HWY_INLINE void transpose(ByteVector (&rows)[kBlock]) {
-#pragma GCC unroll 4
+  CANOPY_UNROLL(4)
   for (int round = 0; round < 4; ++round) {
     ByteVector mixed[kBlock];
-#pragma GCC unroll 8
+    CANOPY_UNROLL(8)
     for (int k = 0; k < kBlock / 2; ++k) {
       mixed[2 * k] = hn::InterleaveLower(Bytes(), rows[k], rows[k + kBlock / 2]);
       mixed[2 * k + 1] = hn::InterleaveUpper(Bytes(), rows[k], rows[k + kBlock / 2]);
     }
-#pragma GCC unroll 16
+    CANOPY_UNROLL(16)
     for (int k = 0; k < kBlock; ++k) rows[k] = mixed[k];
   }
 }
@@ -102,17 +109,17 @@ HWY_INLINE void add_up_rows(LaneRows& rows) {
   constexpr int kStarts = Of.starts();
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (int part = 0; part < 2; ++part) {
-#pragma GCC unroll 4
+      CANOPY_UNROLL(4)
       for (int phase = 0; phase < Of.phases; ++phase) {
         const auto row = [&](int chip) { return load(rows.values[chip * Of.phases + phase][part], lane); };
         ByteVector fours[2 * kRuns] = {all(kMiddle), all(kMiddle), all(kMiddle), all(kMiddle)};
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int chip = 0; chip < kLaneChips; ++chip) fours[chip / 4] = hn::Add(fours[chip / 4], row(chip));
         ByteVector halves[kRuns] = {hn::AverageRound(fours[0], fours[1]),
                                     hn::AverageRound(fours[2], fours[3])};
-#pragma GCC unroll 4
+        CANOPY_UNROLL(4)
         for (int start = phase; start < kStarts; start += Of.phases) {
-#pragma GCC unroll 2
+          CANOPY_UNROLL(2)
           for (int run = 0; run < kRuns; ++run) {
             if (const int gone = run * kRunChips + start / Of.phases - 1; start > phase) {
               const auto change = hn::Xor(hn::Sub(row(gone + kRunChips), row(gone)), all(kMiddle));
@@ -143,7 +150,7 @@ HWY_INLINE void measure_rows(LaneRows& rows) {
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (int part = 0; part < 2; ++part) {
       const auto row = [&](int r) { return load(rows.values[r][part], lane); };
-#pragma GCC unroll 16
+      CANOPY_UNROLL(16)
       for (int chip = 0; chip < kLaneChips; ++chip) {
         // The size of -128 does not fit a byte.
         const auto value =
@@ -151,7 +158,7 @@ HWY_INLINE void measure_rows(LaneRows& rows) {
         add_square(hn::BitCast(Bytes(), value), squares[0]);
         if (chip % (kLaneChips / kColourRows) != 0) continue;
         const int first = chip * Of.phases + chip / kColourRows % Of.phases;
-#pragma GCC unroll 4
+        CANOPY_UNROLL(4)
         for (int lag = 1; lag < LaneRows::kLags; ++lag)
           add_square(hn::Sub(row(first + lag), row(first)), squares[lag]);
       }
@@ -201,15 +208,20 @@ constexpr std::array<int, 5> inputs_of(std::array<int, 3> weights) {
 template <int Slide>
 HWY_INLINE void slide_pair(const hal::Sample* from, bool is_negated, Pair& pair) {
   constexpr std::array<int, 5> kInputs = inputs_of(kSlideWeights[Slide]);
+  // The average of a sample and itself is left out.
+  constexpr int kMixedInputs = kInputs[3] != kInputs[4]   ? 4
+                               : kInputs[2] != kInputs[4] ? 3
+                               : kInputs[1] != kInputs[4] ? 2
+                                                          : 1;
   const auto flip = all(is_negated ? kMiddle - 1 : kMiddle);
-#pragma GCC unroll 6
+  CANOPY_UNROLL(6)
   for (int n = 0; n < kPairSamples; n += kVectorSamples) {
     ByteVector samples[3];
     for (int k = 0; k < 3; ++k)
       samples[k] = hn::Xor(hn::LoadU(Bytes(), reinterpret_cast<const std::uint8_t*>(from + n + k)), flip);
     auto mean = samples[kInputs[4]];
-#pragma GCC unroll 4
-    for (int k = 3; k >= 0; --k) mean = hn::AverageRound(mean, samples[kInputs[k]]);
+    CANOPY_UNROLL(4)
+    for (int k = kMixedInputs - 1; k >= 0; --k) mean = hn::AverageRound(mean, samples[kInputs[k]]);
     hn::Store(mean, Bytes(), &pair.bytes[n * sizeof(hal::Sample)]);
   }
 }
@@ -240,13 +252,13 @@ class RowFilters {
 
   // The last two samples of the block before stay in front of the new ones.
   HWY_INLINE void take(const ByteVector (&block)[kBlock]) {
-#pragma GCC unroll 20
+    CANOPY_UNROLL(20)
     for (int k = 0; k < kKept + kBlock; ++k)
       samples_[k] = k < kKept ? samples_[kBlock + k] : block[k - kKept];
   }
 
   HWY_INLINE void for_pilots(int first_sample, int lane, LaneRows& rows) const {
-#pragma GCC unroll 16
+    CANOPY_UNROLL(16)
     for (int k = 0; k < kBlock; ++k) {
       const int row = first_sample + k / 2 - 2;
       if (k < kKept ? first_sample == 0 : k >= kBlock - kKept && row >= kPilotLattice.rows()) continue;
@@ -258,7 +270,7 @@ class RowFilters {
   // The averages round up, by 1.3 in all. Plain lanes give 1 of that back, as negated lanes already have.
   HWY_INLINE void for_gps(int first_sample, int lane, ByteVector negated, LaneRows& rows) {
     const auto middle = hn::Add(all(kMiddle + 1), negated);
-#pragma GCC unroll 16
+    CANOPY_UNROLL(16)
     for (int k = 0; k < kBlock; ++k) {
       const auto chip = hn::AverageRound(samples_[k], samples_[k + kKept]);
       const auto earlier = chips_[k % kKept];
@@ -299,7 +311,7 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
     RowFilters filters;
     for (int n = 0; n < (gps != nullptr ? kUsedSamples : kUsedSamples - kBlockSamples); n += kBlockSamples) {
       ByteVector rows[kBlock];
-#pragma GCC unroll 16
+      CANOPY_UNROLL(16)
       for (int k = 0; k < kBlock; ++k) {
         rows[k] = load_blocks(Bytes(), [&](int block) {
           return &pairs[lane / 2 + (kBlock * block + k) / 2]
@@ -308,7 +320,7 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
       }
       if (n < kLaneSamples) {
         constexpr int kLineSamples = 64 / sizeof(hal::Sample);
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int at = 0; at < kWidth * kBlockSamples; at += kLineSamples)
           __builtin_prefetch(upcoming + lane * kLaneSamples + n * kWidth + at, 0, 2);
       }
@@ -331,14 +343,14 @@ void transpose_chips(const ChipFrame& frame, std::uint32_t negated_pairs, LaneRo
       const ChipFrame::Plane& chips = part == 0 ? frame.phases[phase].re : frame.phases[phase].im;
       for (int lane = 0; lane < kLanes; lane += kWidth) {
         ByteVector rows[kBlock];
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int k = 0; k < kBlock; ++k) {
           rows[k] = load_blocks(Bytes(), [&](int block) {
             return &chips[ChipFrame::kMargin + kLaneChips * (lane + kBlock * block + k)];
           });
         }
         transpose(rows);
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int k = 0; k < kBlock; ++k)
           store(rows[k], pilots.values[kChipPhases * (k + 1) + phase][part], lane);
       }
@@ -451,16 +463,16 @@ template <Lattice Of, int Runs>
 HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
                          ByteVector (&taps)[2 * Of.taps]) {
   const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
-#pragma GCC unroll 12
+  CANOPY_UNROLL(12)
   for (int k = 0; k < 2 * Of.taps; ++k) {
     const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
     taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
   }
-#pragma GCC unroll 16
+  CANOPY_UNROLL(16)
   for (int chip = 0; chip < Runs * kRunChips; ++chip) {
     const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
     const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
-#pragma GCC unroll 12
+    CANOPY_UNROLL(12)
     for (int k = 0; k < 2 * Of.taps; ++k)
       subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
   }
@@ -470,7 +482,7 @@ template <int Taps, bool Quads>
 HWY_INLINE void add_unturned(const ByteVector (&taps)[2 * Taps], ByteVector cos, ByteVector sin,
                              LaneSums& sums) {
   const auto minus_sin = hn::Sub(hn::Zero(Bytes()), sin);
-#pragma GCC unroll 6
+  CANOPY_UNROLL(6)
   for (int k = 0; k < Taps; ++k) {
     auto re = hn::Load(Ints(), sums.of[k][0]);
     auto im = hn::Load(Ints(), sums.of[k][1]);
@@ -493,7 +505,7 @@ template <Lattice Of, int Runs, bool Quads>
 HWY_NOINLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
   static const Cosines cosines;
   for (int lane = kWidth == kLanes ? 0 : replica.from / kWidth * kWidth; lane < replica.to; lane += kWidth) {
-#pragma GCC unroll 1
+    CANOPY_UNROLL(1)
     for (int run = 0; run < kRuns; run += Runs) {
       ByteVector taps[2 * Of.taps];
       sum_runs<Of, Runs>(rows, replica, run, lane, taps);
@@ -530,7 +542,7 @@ HWY_INLINE void take_taps(LaneSums& sums, float row_rad, float* out) {
   const auto sin = take(kMostLatticeTaps, 1);
   const auto re_bias = hn::Add(cos, sin);
   const auto im_bias = hn::Sub(cos, sin);
-#pragma GCC unroll 3
+  CANOPY_UNROLL(3)
   for (int k = 0; k < Taps; k += 2) {
     const auto re = hn::Sub(take(k, 0), re_bias);
     const auto im = hn::Sub(take(k, 1), im_bias);
@@ -557,10 +569,10 @@ HWY_INLINE float fill_cells(LaneSums& sums, const LaneQuarter& quarter, float* c
   hn::Vec<decltype(d)> re[kVectors];
   hn::Vec<decltype(d)> im[kVectors];
   auto highest = hn::Zero(d);
-#pragma GCC unroll 3
+  CANOPY_UNROLL(3)
   for (int v = 0; v < kVectors; ++v) {
     re[v] = im[v] = hn::Zero(d);
-#pragma GCC unroll 6
+    CANOPY_UNROLL(6)
     for (int k = 0; k < Taps; ++k) {
       const auto first = hn::Load(d, &quarter.weights[0].of[k][v * kFloats]);
       const auto next = hn::Load(d, &quarter.weights[1].of[k][v * kFloats]);
@@ -570,11 +582,17 @@ HWY_INLINE float fill_cells(LaneSums& sums, const LaneQuarter& quarter, float* c
     }
     highest = hn::Max(highest, hn::MulAdd(re[v], re[v], hn::Mul(im[v], im[v])));
   }
-  const float peak = hn::GetLane(hn::MaxOfLanes(d, highest));
-  const float gain = quarter.fill / noise_without_peak(quarter.noise, peak, quarter.peak_share);
+  // Without a peak, the scale need not wait for the cells.
+  float peak = 0;
+  float noise = quarter.noise;
+  if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Gt(highest, hn::Set(d, kNoisePeak * noise))))) {
+    peak = hn::GetLane(hn::MaxOfLanes(d, highest));
+    noise = noise_without_peak(noise, peak, quarter.peak_share);
+  }
+  const float gain = quarter.fill / noise;
   const auto scale = hn::Set(d, std::sqrt(gain));
   float both[2 * kVectors * kFloats];
-#pragma GCC unroll 3
+  CANOPY_UNROLL(3)
   for (int v = 0; v < kVectors; ++v)
     hn::StoreInterleaved2(hn::Mul(re[v], scale), hn::Mul(im[v], scale), d, &both[2 * v * kFloats]);
   std::memcpy(cells, both, sizeof(float) * 2 * hal::kTaps);

@@ -115,7 +115,7 @@ struct LaneQuarter {
   float peak_share = 0;
 };
 
-// Leaves the sums at zero. Returns the highest power of the cells.
+// Leaves the sums at zero. Returns the highest power of the cells, or zero if noise could give it.
 float take_cells(Lattice lattice, LaneSums& sums, const LaneQuarter& quarter,
                  std::span<std::complex<float>, hal::kTaps> cells);
 

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <cstring>
-#include <deque>
 
 namespace canopy::realtime {
 namespace {
@@ -98,17 +97,18 @@ std::span<const Incoming> Receiver::receive(const os::Descriptor& socket) {
 }
 
 void send_all(const os::Descriptor& socket, std::vector<Outgoing>& datagrams) {
-  std::vector<iovec> pieces(datagrams.size());
-  std::vector<mmsghdr> messages(datagrams.size());
-  struct Source {
+  struct Room {
+    iovec piece;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control;
   };
-  std::deque<Source> sources;
+  thread_local std::vector<Room> rooms;
+  thread_local std::vector<mmsghdr> messages;
+  rooms.resize(datagrams.size());
+  messages.resize(datagrams.size());
   for (std::size_t k = 0; k < datagrams.size(); ++k) {
-    pieces[k] = {datagrams[k].bytes.data(), datagrams[k].bytes.size()};
-    messages[k].msg_hdr = {&datagrams[k].to, sizeof(sockaddr_in), &pieces[k], 1, nullptr, 0, 0};
-    if (datagrams[k].from_ip != 0)
-      set_source(messages[k].msg_hdr, sources.emplace_back().control, datagrams[k].from_ip);
+    rooms[k].piece = {datagrams[k].bytes.data(), datagrams[k].bytes.size()};
+    messages[k].msg_hdr = {&datagrams[k].to, sizeof(sockaddr_in), &rooms[k].piece, 1, nullptr, 0, 0};
+    if (datagrams[k].from_ip != 0) set_source(messages[k].msg_hdr, rooms[k].control, datagrams[k].from_ip);
   }
   for (std::size_t done = 0; done < messages.size();) {
     done += std::max(1, sendmmsg(socket.get(), &messages[done], messages.size() - done, 0));

@@ -226,11 +226,40 @@ class Rescale final : public KernelCase {
   std::array<hal::Sample, kFrame> out_;
 };
 
+class MixSamples final : public KernelCase {
+ public:
+  explicit MixSamples(float gain) : gain_(gain) {
+    for (int n = 0; n < dsp::kFrame; ++n) {
+      turns_.re[n] = static_cast<std::int16_t>(32000 * std::cos(0.37 * n));
+      turns_.im[n] = static_cast<std::int16_t>(32000 * std::sin(0.37 * n));
+    }
+    std::fill_n(frame_.begin(), 20, hal::Sample{-128, -128});
+  }
+  void run() override { dsp::mix_samples(std::span(frame_).first<dsp::kFrame>(), turns_, gain_, out_); }
+  Values result() const override {
+    return values(dsp::kFrame, [&](int n) { return at(out_, n); });
+  }
+  Values plain() const override {
+    return values(dsp::kFrame, [&](int n) {
+      const std::complex<double> value = at(frame_, n) * at(turns_, n) * (gain_ / 32768.0);
+      return std::complex(std::clamp(value.real(), -128.0, 127.0), std::clamp(value.imag(), -128.0, 127.0));
+    });
+  }
+
+ private:
+  dsp::Planes<std::int16_t> turns_;
+  std::vector<hal::Sample> frame_ = samples(dsp::kFrame);
+  std::array<hal::Sample, dsp::kFrame> out_{};
+  float gain_;
+};
+
 }  // namespace
 
 // Where a tolerance is over 1e-5, it is for the rounding of the result.
 std::vector<Kernel> integer_kernels() {
-  return {kernel<Fold>("fold", 0),
+  return {kernel<MixSamples>("mix_samples", 0.035, 1.0F),
+          kernel<MixSamples>("mix_samples_and_clip", 0.01, 5.25F),
+          kernel<Fold>("fold", 0),
           kernel<Wipe>("wipe", 0.015),
           kernel<CorrelateTaps>("correlate_taps", 1e-5),
           kernel<Autocorrelate>("autocorrelate", 1e-5),
