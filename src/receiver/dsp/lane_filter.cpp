@@ -3,7 +3,8 @@
 #include <utility>
 
 #include "dsp/chip_filter.h"
-#include "dsp/kernels/float_kernels.h"
+#include "dsp/kernels/integer_kernels.h"
+#include "dsp/kernels/scan_kernels.h"
 
 namespace canopy::dsp {
 namespace {
@@ -22,11 +23,14 @@ constexpr Levels kQuiet{4, 5, 6};
 // A frame that is clipped, or under a step of the converter, misleads the first guess of its gain.
 constexpr int kMostTries = 3;
 constexpr float kMostGain = 64;
+// The mixer's phasors are a little short of one, so that rounding cannot overflow them.
+constexpr float kTurnSize = 0.99F;
 // Samples whose own level is this near the best are taken as they are again, once a burst is over.
 constexpr float kNearBest = 0.15F;
 
-// Averages round up. With a random sign in each lane that is a little noise, and otherwise it would be a
-// carrier at the centre of the band, which correlates with the lines of a C/A code.
+// The averages in the filters and in the lanes' totals round up. With a random sign in each lane that is a
+// little noise. Otherwise it would be a carrier at the centre of the band, which any replica near 0 Hz would
+// see.
 std::uint32_t random_lanes(std::int64_t frame) {
   const std::uint64_t bits = static_cast<std::uint64_t>(frame + 1) * 0x9E3779B97F4A7C15;
   return static_cast<std::uint32_t>((bits ^ bits >> 31) * 0xBF58476D1CE4E5B9 >> 32);
@@ -40,13 +44,15 @@ std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samp
   if (!mixer_) mixer_ = std::make_unique<Mixer>();
   const bool is_tuned = std::exchange(mixer_->shift_khz, shift_khz) == shift_khz;
   const double step_cycles = -shift_khz / static_cast<double>(samples.size());
-  FloatFrame values;
   for (std::size_t at = 0; at < samples.size(); at += kFrame) {
-    FloatFrame& unturn = mixer_->unturn[at / kFrame];
-    if (!is_tuned) fill_phasors(static_cast<double>(at) * step_cycles, step_cycles, unturn);
-    to_floats(samples.subspan(at).first<kFrame>(), values);
-    if (shift_khz != 0) multiply(values, unturn);
-    to_samples(values, gain_, std::span(mixer_->samples).subspan(at).first<kFrame>());
+    Planes<std::int16_t>& unturn = mixer_->unturn[at / kFrame];
+    if (!is_tuned) {
+      FloatFrame phasors;
+      fill_phasors(static_cast<double>(at) * step_cycles, step_cycles, phasors);
+      to_fractions(phasors, kTurnSize, unturn);
+    }
+    mix_samples(samples.subspan(at).first<kFrame>(), unturn, gain_ / kTurnSize,
+                std::span(mixer_->samples).subspan(at).first<kFrame>());
   }
   return std::span(mixer_->samples).first(samples.size());
 }
@@ -58,7 +64,7 @@ float LaneFilter::make_rows(std::int64_t index, std::span<const hal::Sample> sam
   } else {
     if (!chips_) chips_ = std::make_unique<ChipFrame>();
     filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_, upcoming);
-    transpose_chips(*chips_, pilots_.rows);
+    transpose_chips(*chips_, random_lanes(index), pilots_.rows);
   }
   const auto power = [](const LaneRows* rows) { return rows != nullptr ? rows->lags[0] : 0; };
   return std::sqrt(std::max(power(pilots), power(gps)) / 2);

@@ -3,6 +3,15 @@
 #include <algorithm>
 #include <cstring>
 
+#include "dsp/normalise.h"
+
+// With sanitizers the unrolled loops take over seven minutes to compile, so their test rolls them up.
+#ifdef CANOPY_ROLLED_LANES
+#define CANOPY_UNROLL(count)
+#else
+#define CANOPY_UNROLL(count) HWY_PRAGMA(GCC unroll count)
+#endif
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/kernels/lane_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -80,15 +89,15 @@ HWY_INLINE hn::Vec<Tag> load_blocks(Tag d, const From& from, int first = 0) {
 
 // In each block, byte k of vector n becomes byte n of vector k.
 HWY_INLINE void transpose(ByteVector (&rows)[kBlock]) {
-#pragma GCC unroll 4
+  CANOPY_UNROLL(4)
   for (int round = 0; round < 4; ++round) {
     ByteVector mixed[kBlock];
-#pragma GCC unroll 8
+    CANOPY_UNROLL(8)
     for (int k = 0; k < kBlock / 2; ++k) {
       mixed[2 * k] = hn::InterleaveLower(Bytes(), rows[k], rows[k + kBlock / 2]);
       mixed[2 * k + 1] = hn::InterleaveUpper(Bytes(), rows[k], rows[k + kBlock / 2]);
     }
-#pragma GCC unroll 16
+    CANOPY_UNROLL(16)
     for (int k = 0; k < kBlock; ++k) rows[k] = mixed[k];
   }
 }
@@ -100,17 +109,17 @@ HWY_INLINE void add_up_rows(LaneRows& rows) {
   constexpr int kStarts = Of.starts();
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (int part = 0; part < 2; ++part) {
-#pragma GCC unroll 4
+      CANOPY_UNROLL(4)
       for (int phase = 0; phase < Of.phases; ++phase) {
         const auto row = [&](int chip) { return load(rows.values[chip * Of.phases + phase][part], lane); };
         ByteVector fours[2 * kRuns] = {all(kMiddle), all(kMiddle), all(kMiddle), all(kMiddle)};
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int chip = 0; chip < kLaneChips; ++chip) fours[chip / 4] = hn::Add(fours[chip / 4], row(chip));
         ByteVector halves[kRuns] = {hn::AverageRound(fours[0], fours[1]),
                                     hn::AverageRound(fours[2], fours[3])};
-#pragma GCC unroll 4
+        CANOPY_UNROLL(4)
         for (int start = phase; start < kStarts; start += Of.phases) {
-#pragma GCC unroll 2
+          CANOPY_UNROLL(2)
           for (int run = 0; run < kRuns; ++run) {
             if (const int gone = run * kRunChips + start / Of.phases - 1; start > phase) {
               const auto change = hn::Xor(hn::Sub(row(gone + kRunChips), row(gone)), all(kMiddle));
@@ -141,7 +150,7 @@ HWY_INLINE void measure_rows(LaneRows& rows) {
   for (int lane = 0; lane < kLanes; lane += kWidth) {
     for (int part = 0; part < 2; ++part) {
       const auto row = [&](int r) { return load(rows.values[r][part], lane); };
-#pragma GCC unroll 16
+      CANOPY_UNROLL(16)
       for (int chip = 0; chip < kLaneChips; ++chip) {
         // The size of -128 does not fit a byte.
         const auto value =
@@ -149,7 +158,7 @@ HWY_INLINE void measure_rows(LaneRows& rows) {
         add_square(hn::BitCast(Bytes(), value), squares[0]);
         if (chip % (kLaneChips / kColourRows) != 0) continue;
         const int first = chip * Of.phases + chip / kColourRows % Of.phases;
-#pragma GCC unroll 4
+        CANOPY_UNROLL(4)
         for (int lag = 1; lag < LaneRows::kLags; ++lag)
           add_square(hn::Sub(row(first + lag), row(first)), squares[lag]);
       }
@@ -199,15 +208,20 @@ constexpr std::array<int, 5> inputs_of(std::array<int, 3> weights) {
 template <int Slide>
 HWY_INLINE void slide_pair(const hal::Sample* from, bool is_negated, Pair& pair) {
   constexpr std::array<int, 5> kInputs = inputs_of(kSlideWeights[Slide]);
+  // The average of a sample and itself is left out.
+  constexpr int kMixedInputs = kInputs[3] != kInputs[4]   ? 4
+                               : kInputs[2] != kInputs[4] ? 3
+                               : kInputs[1] != kInputs[4] ? 2
+                                                          : 1;
   const auto flip = all(is_negated ? kMiddle - 1 : kMiddle);
-#pragma GCC unroll 6
+  CANOPY_UNROLL(6)
   for (int n = 0; n < kPairSamples; n += kVectorSamples) {
     ByteVector samples[3];
     for (int k = 0; k < 3; ++k)
       samples[k] = hn::Xor(hn::LoadU(Bytes(), reinterpret_cast<const std::uint8_t*>(from + n + k)), flip);
     auto mean = samples[kInputs[4]];
-#pragma GCC unroll 4
-    for (int k = 3; k >= 0; --k) mean = hn::AverageRound(mean, samples[kInputs[k]]);
+    CANOPY_UNROLL(4)
+    for (int k = kMixedInputs - 1; k >= 0; --k) mean = hn::AverageRound(mean, samples[kInputs[k]]);
     hn::Store(mean, Bytes(), &pair.bytes[n * sizeof(hal::Sample)]);
   }
 }
@@ -238,13 +252,13 @@ class RowFilters {
 
   // The last two samples of the block before stay in front of the new ones.
   HWY_INLINE void take(const ByteVector (&block)[kBlock]) {
-#pragma GCC unroll 20
+    CANOPY_UNROLL(20)
     for (int k = 0; k < kKept + kBlock; ++k)
       samples_[k] = k < kKept ? samples_[kBlock + k] : block[k - kKept];
   }
 
   HWY_INLINE void for_pilots(int first_sample, int lane, LaneRows& rows) const {
-#pragma GCC unroll 16
+    CANOPY_UNROLL(16)
     for (int k = 0; k < kBlock; ++k) {
       const int row = first_sample + k / 2 - 2;
       if (k < kKept ? first_sample == 0 : k >= kBlock - kKept && row >= kPilotLattice.rows()) continue;
@@ -256,7 +270,7 @@ class RowFilters {
   // The averages round up, by 1.3 in all. Plain lanes give 1 of that back, as negated lanes already have.
   HWY_INLINE void for_gps(int first_sample, int lane, ByteVector negated, LaneRows& rows) {
     const auto middle = hn::Add(all(kMiddle + 1), negated);
-#pragma GCC unroll 16
+    CANOPY_UNROLL(16)
     for (int k = 0; k < kBlock; ++k) {
       const auto chip = hn::AverageRound(samples_[k], samples_[k + kKept]);
       const auto earlier = chips_[k % kKept];
@@ -277,20 +291,27 @@ class RowFilters {
   ByteVector chips_[kKept];  // the last two means of a chip
 };
 
+// All bits are set in the lanes of the pairs that are negated.
+HWY_INLINE ByteVector negated_from(int lane, std::uint32_t negated_pairs) {
+  std::array<std::uint8_t, 2 * sizeof negated_pairs> bits{};
+  for (std::size_t k = 0; k < sizeof negated_pairs; ++k)
+    bits[k] = static_cast<std::uint8_t>(negated_pairs >> lane / 2 >> 8 * k);
+  return hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
+}
+
 void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRows* pilots, LaneRows* gps,
                   const hal::Sample* upcoming) {
+  // In a ring, the frame after the upcoming one starts here. Its first sample is read before its turn, to see
+  // whether it is silent.
+  __builtin_prefetch(upcoming + kWideFrame, 0, 2);
   Pair pairs[kPairs];
   slide_pairs(frame, negated_pairs, pairs, std::make_integer_sequence<int, kSlides>());
-  std::array<std::uint8_t, 2 * sizeof negated_pairs> bits{};
   for (int lane = 0; lane < kLanes; lane += kWidth) {
-    for (std::size_t k = 0; k < sizeof negated_pairs; ++k)
-      bits[k] = static_cast<std::uint8_t>(negated_pairs >> lane / 2 >> 8 * k);
-    const auto negated =
-        hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
+    const auto negated = negated_from(lane, negated_pairs);
     RowFilters filters;
     for (int n = 0; n < (gps != nullptr ? kUsedSamples : kUsedSamples - kBlockSamples); n += kBlockSamples) {
       ByteVector rows[kBlock];
-#pragma GCC unroll 16
+      CANOPY_UNROLL(16)
       for (int k = 0; k < kBlock; ++k) {
         rows[k] = load_blocks(Bytes(), [&](int block) {
           return &pairs[lane / 2 + (kBlock * block + k) / 2]
@@ -299,7 +320,7 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
       }
       if (n < kLaneSamples) {
         constexpr int kLineSamples = 64 / sizeof(hal::Sample);
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int at = 0; at < kWidth * kBlockSamples; at += kLineSamples)
           __builtin_prefetch(upcoming + lane * kLaneSamples + n * kWidth + at, 0, 2);
       }
@@ -316,20 +337,20 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
   if (gps != nullptr) summarise<kGpsLattice>(*gps);
 }
 
-void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
+void transpose_chips(const ChipFrame& frame, std::uint32_t negated_pairs, LaneRows& pilots) {
   for (int phase = 0; phase < kChipPhases; ++phase) {
     for (int part = 0; part < 2; ++part) {
       const ChipFrame::Plane& chips = part == 0 ? frame.phases[phase].re : frame.phases[phase].im;
       for (int lane = 0; lane < kLanes; lane += kWidth) {
         ByteVector rows[kBlock];
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int k = 0; k < kBlock; ++k) {
           rows[k] = load_blocks(Bytes(), [&](int block) {
             return &chips[ChipFrame::kMargin + kLaneChips * (lane + kBlock * block + k)];
           });
         }
         transpose(rows);
-#pragma GCC unroll 16
+        CANOPY_UNROLL(16)
         for (int k = 0; k < kBlock; ++k)
           store(rows[k], pilots.values[kChipPhases * (k + 1) + phase][part], lane);
       }
@@ -339,32 +360,66 @@ void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
       std::memcpy(&before[1], pilots.values[kChipPhases * kLaneChips + phase][part].data(), kLanes - 1);
     }
   }
-  pilots.half_turns = {};
+  for (int lane = 0; lane < kLanes; lane += kWidth) {
+    const auto negated = negated_from(lane, negated_pairs);
+    for (LaneRow& row : pilots.values) {
+      for (LaneBytes& part : row) store(hn::Sub(hn::Xor(load(part, lane), negated), negated), part, lane);
+    }
+    store(hn::And(negated, all(kLanePhases / 2)), pilots.half_turns, lane);
+  }
   summarise<kPilotLattice>(pilots);
 }
 
-// A table of 16 bytes holds every second lane phase of half a cycle. Element [p % 8][p / 8 + k] is the cosine
-// of frame phase p plus lane phase 2 k.
-struct Cosines {
-  static constexpr int kFine = kFramePhases / (2 * kBlock);
-  Cosines() {
-    for (int fine = 0; fine < kFine; ++fine) {
-      for (int k = 0; k < 3 * kBlock; ++k) {
-        const double rad = 2 * kPi * (fine + kFine * k) / kFramePhases;
+// Element [p % Fine][p / Fine + k] is the cosine of frame phase p plus k steps of Fine, for k under Steps.
+template <int Fine, int Steps>
+struct CosineTable {
+  CosineTable() {
+    for (int fine = 0; fine < Fine; ++fine) {
+      for (int k = 0; k < kFramePhases / Fine + Steps; ++k) {
+        const double rad = 2 * kPi * (fine + Fine * k) / kFramePhases;
         values[fine][k] = static_cast<std::uint8_t>(std::lround(kLaneCarrierScale * std::cos(rad)));
       }
     }
   }
-  std::uint8_t values[kFine][3 * kBlock]{};
+  const std::uint8_t* from(unsigned phase) const {
+    return &values[phase % Fine][phase % kFramePhases / Fine];
+  }
+
+  std::uint8_t values[Fine][kFramePhases / Fine + Steps]{};
 };
 
-HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, unsigned phase) {
-  const std::uint8_t* const from =
-      &cosines.values[phase % Cosines::kFine][phase % kFramePhases / Cosines::kFine];
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-  return hn::LoadDup128(Bytes(), from);
+#if HWY_TARGET == HWY_AVX3_DL
+// One instruction looks up a whole cycle of lane phases. Highway 1.0 lacks it.
+using Cosines = CosineTable<kFramePhases / kLanePhases, kLanePhases>;
+
+// The carrier of some lanes, at any phase of the frame. It is zero in the lanes that do not count.
+class LaneCarrier {
+ public:
+  HWY_INLINE LaneCarrier(const LaneRows& rows, const LaneReplica& replica, int lane)
+      : phases_(hn::Xor(load(replica.carrier, lane), load(rows.half_turns, lane))),
+        counted_(_bzhi_u64(~std::uint64_t{0} << replica.from, replica.to)) {}
+
+  HWY_INLINE ByteVector cosine(const Cosines& cosines, unsigned phase) const {
+    __m512i lanes;
+    asm("vpermb {%2, %1, %0%{%3%}%{z%}|%0%{%3%}%{z%}, %1, %2}"
+        : "=v"(lanes)
+        : "v"(phases_.raw), "v"(hn::LoadU(Bytes(), cosines.from(phase)).raw), "Yk"(counted_));
+    return {lanes};
+  }
+
+ private:
+  ByteVector phases_;
+  __mmask64 counted_;
+};
 #else
-  return hn::LoadU(Bytes(), from);
+// A table of 16 bytes holds every second lane phase of half a cycle.
+using Cosines = CosineTable<kFramePhases / (2 * kBlock), kBlock>;
+
+HWY_INLINE ByteVector half_cycle_from(const Cosines& cosines, unsigned phase) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  return hn::LoadDup128(Bytes(), cosines.from(phase));
+#else
+  return hn::LoadU(Bytes(), cosines.from(phase));
 #endif
 }
 
@@ -378,27 +433,6 @@ HWY_INLINE const std::uint8_t* skipped_lanes(const LaneReplica& replica) {
   return &kWindow[replica.from > 0 ? kLanes - replica.from : 2 * kLanes - replica.to];
 }
 
-// Half of a correlation is half of the total, less the values at the negative chips.
-template <Lattice Of, int Runs>
-HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
-                         ByteVector (&taps)[2 * Of.taps]) {
-  const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
-#pragma GCC unroll 12
-  for (int k = 0; k < 2 * Of.taps; ++k) {
-    const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
-    taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
-  }
-#pragma GCC unroll 16
-  for (int chip = 0; chip < Runs * kRunChips; ++chip) {
-    const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
-    const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
-#pragma GCC unroll 12
-    for (int k = 0; k < 2 * Of.taps; ++k)
-      subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
-  }
-}
-
-// The carrier of some lanes, at any phase of the frame.
 class LaneCarrier {
  public:
   HWY_INLINE LaneCarrier(const LaneRows& rows, const LaneReplica& replica, int lane) {
@@ -422,12 +456,33 @@ class LaneCarrier {
   ByteVector sign_;
   hn::Mask<Bytes> is_odd_;
 };
+#endif
+
+// Half of a correlation is half of the total, less the values at the negative chips.
+template <Lattice Of, int Runs>
+HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
+                         ByteVector (&taps)[2 * Of.taps]) {
+  const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
+  CANOPY_UNROLL(12)
+  for (int k = 0; k < 2 * Of.taps; ++k) {
+    const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
+    taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
+  }
+  CANOPY_UNROLL(16)
+  for (int chip = 0; chip < Runs * kRunChips; ++chip) {
+    const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
+    const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
+    CANOPY_UNROLL(12)
+    for (int k = 0; k < 2 * Of.taps; ++k)
+      subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
+  }
+}
 
 template <int Taps, bool Quads>
 HWY_INLINE void add_unturned(const ByteVector (&taps)[2 * Taps], ByteVector cos, ByteVector sin,
                              LaneSums& sums) {
   const auto minus_sin = hn::Sub(hn::Zero(Bytes()), sin);
-#pragma GCC unroll 6
+  CANOPY_UNROLL(6)
   for (int k = 0; k < Taps; ++k) {
     auto re = hn::Load(Ints(), sums.of[k][0]);
     auto im = hn::Load(Ints(), sums.of[k][1]);
@@ -450,7 +505,7 @@ template <Lattice Of, int Runs, bool Quads>
 HWY_NOINLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
   static const Cosines cosines;
   for (int lane = kWidth == kLanes ? 0 : replica.from / kWidth * kWidth; lane < replica.to; lane += kWidth) {
-#pragma GCC unroll 1
+    CANOPY_UNROLL(1)
     for (int run = 0; run < kRuns; run += Runs) {
       ByteVector taps[2 * Of.taps];
       sum_runs<Of, Runs>(rows, replica, run, lane, taps);
@@ -463,20 +518,20 @@ HWY_NOINLINE void despread_lanes(const LaneRows& rows, const LaneReplica& replic
   }
 }
 
-template <Lattice Of>
-HWY_INLINE void despread_lattice(const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
+void choose_despread(Lattice lattice, bool is_fast, Despread& chosen) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
-    if (replica.phases[0] == replica.phases[1]) return despread_lanes<Of, kRuns, Quads>(rows, replica, sums);
-    despread_lanes<Of, 1, Quads>(rows, replica, sums);
+    if (lattice.phases == kGpsLattice.phases) {
+      chosen = is_fast ? despread_lanes<kGpsLattice, 1, Quads> : despread_lanes<kGpsLattice, kRuns, Quads>;
+    } else {
+      chosen =
+          is_fast ? despread_lanes<kPilotLattice, 1, Quads> : despread_lanes<kPilotLattice, kRuns, Quads>;
+    }
   });
 }
 
-void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  if (lattice.phases == kGpsLattice.phases) return despread_lattice<kGpsLattice>(rows, replica, sums);
-  despread_lattice<kPilotLattice>(rows, replica, sums);
-}
-
-void take_taps(LaneSums& sums, float* out) {
+// I and Q of each tap in turn, less the carrier's turn from the middle tap, to first order.
+template <int Taps>
+HWY_INLINE void take_taps(LaneSums& sums, float row_rad, float* out) {
   const hn::FixedTag<float, 4> four;
   const auto take = [&](int tap, int part) {
     const auto sum = hn::Load(Ints(), sums.of[tap][part]);
@@ -487,11 +542,66 @@ void take_taps(LaneSums& sums, float* out) {
   const auto sin = take(kMostLatticeTaps, 1);
   const auto re_bias = hn::Add(cos, sin);
   const auto im_bias = hn::Sub(cos, sin);
-  for (int k = 0; k < kMostLatticeTaps; k += 2) {
-    const auto totals = four_totals(Ints(), hn::Sub(take(k, 0), re_bias), hn::Sub(take(k, 1), im_bias),
-                                    hn::Sub(take(k + 1, 0), re_bias), hn::Sub(take(k + 1, 1), im_bias));
-    hn::StoreU(hn::ConvertTo(four, totals), four, out + 2 * k);
+  CANOPY_UNROLL(3)
+  for (int k = 0; k < Taps; k += 2) {
+    const auto re = hn::Sub(take(k, 0), re_bias);
+    const auto im = hn::Sub(take(k, 1), im_bias);
+    const auto totals =
+        hn::ConvertTo(four, k + 1 < Taps ? four_totals(Ints(), re, im, hn::Sub(take(k + 1, 0), re_bias),
+                                                       hn::Sub(take(k + 1, 1), im_bias))
+                                         : four_totals(Ints(), re, im, re, im));
+    const float rows = static_cast<float>(k) - (Taps - 1) / 2.0F;
+    const float turns[] = {rows, -rows, rows + 1, -rows - 1};
+    const auto rad = hn::Mul(hn::LoadU(four, turns), hn::Set(four, row_rad));
+    hn::StoreU(hn::MulAdd(hn::Reverse2(four, totals), rad, totals), four, out + 2 * k);
   }
+}
+
+template <int Taps>
+HWY_INLINE float fill_cells(LaneSums& sums, const LaneQuarter& quarter, float* cells) {
+  const hn::CappedTag<float, 16> d;
+  constexpr int kFloats = hn::MaxLanes(d);
+  constexpr int kVectors = (hal::kTaps + kFloats - 1) / kFloats;
+  float taps[2 * kMostLatticeTaps];
+  take_taps<Taps>(sums, quarter.row_rad, taps);
+  // A load spreads a value over a vector for nothing, where a register would need a shuffle.
+  asm("" : "+m"(taps));
+  hn::Vec<decltype(d)> re[kVectors];
+  hn::Vec<decltype(d)> im[kVectors];
+  auto highest = hn::Zero(d);
+  CANOPY_UNROLL(3)
+  for (int v = 0; v < kVectors; ++v) {
+    re[v] = im[v] = hn::Zero(d);
+    CANOPY_UNROLL(6)
+    for (int k = 0; k < Taps; ++k) {
+      const auto first = hn::Load(d, &quarter.weights[0].of[k][v * kFloats]);
+      const auto next = hn::Load(d, &quarter.weights[1].of[k][v * kFloats]);
+      const auto weights = hn::MulAdd(hn::Sub(next, first), hn::Set(d, quarter.towards_next), first);
+      re[v] = hn::MulAdd(weights, hn::Set(d, taps[2 * k]), re[v]);
+      im[v] = hn::MulAdd(weights, hn::Set(d, taps[2 * k + 1]), im[v]);
+    }
+    highest = hn::Max(highest, hn::MulAdd(re[v], re[v], hn::Mul(im[v], im[v])));
+  }
+  // Without a peak, the scale need not wait for the cells.
+  float peak = 0;
+  float noise = quarter.noise;
+  if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Gt(highest, hn::Set(d, kNoisePeak * noise))))) {
+    peak = hn::GetLane(hn::MaxOfLanes(d, highest));
+    noise = noise_without_peak(noise, peak, quarter.peak_share);
+  }
+  const float gain = quarter.fill / noise;
+  const auto scale = hn::Set(d, std::sqrt(gain));
+  float both[2 * kVectors * kFloats];
+  CANOPY_UNROLL(3)
+  for (int v = 0; v < kVectors; ++v)
+    hn::StoreInterleaved2(hn::Mul(re[v], scale), hn::Mul(im[v], scale), d, &both[2 * v * kFloats]);
+  std::memcpy(cells, both, sizeof(float) * 2 * hal::kTaps);
+  return peak * gain;
+}
+
+void take_cells(Lattice lattice, LaneSums& sums, const LaneQuarter& quarter, float* cells, float& peak) {
+  peak = lattice.taps == kGpsLattice.taps ? fill_cells<kGpsLattice.taps>(sums, quarter, cells)
+                                          : fill_cells<kPilotLattice.taps>(sums, quarter, cells);
 }
 
 }  // namespace canopy::dsp::HWY_NAMESPACE
@@ -502,8 +612,8 @@ namespace canopy::dsp {
 
 HWY_EXPORT(filter_lanes);
 HWY_EXPORT(transpose_chips);
-HWY_EXPORT(despread);
-HWY_EXPORT(take_taps);
+HWY_EXPORT(choose_despread);
+HWY_EXPORT(take_cells);
 
 void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
                   LaneRows* gps, std::span<const hal::Sample> upcoming) {
@@ -511,18 +621,21 @@ void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t 
   (frame.data(), negated, pilots, gps, upcoming.size() == frame.size() ? upcoming.data() : frame.data());
 }
 
-void transpose_chips(const ChipFrame& frame, LaneRows& pilots) {
-  HWY_DYNAMIC_DISPATCH(transpose_chips)(frame, pilots);
+void transpose_chips(const ChipFrame& frame, std::uint32_t negated, LaneRows& pilots) {
+  HWY_DYNAMIC_DISPATCH(transpose_chips)(frame, negated, pilots);
 }
 
-void despread(Lattice lattice, const LaneRows& rows, const LaneReplica& replica, LaneSums& sums) {
-  HWY_DYNAMIC_DISPATCH(despread)(lattice, rows, replica, sums);
+Despread despread_for(Lattice lattice, bool is_fast) {
+  Despread chosen = nullptr;
+  HWY_DYNAMIC_DISPATCH(choose_despread)(lattice, is_fast, chosen);
+  return chosen;
 }
 
-LatticeTaps take_taps(LaneSums& sums) {
-  LatticeTaps taps;
-  HWY_DYNAMIC_DISPATCH(take_taps)(sums, reinterpret_cast<float*>(taps.data()));
-  return taps;
+float take_cells(Lattice lattice, LaneSums& sums, const LaneQuarter& quarter,
+                 std::span<std::complex<float>, hal::kTaps> cells) {
+  float peak = 0;
+  HWY_DYNAMIC_DISPATCH(take_cells)(lattice, sums, quarter, reinterpret_cast<float*>(cells.data()), peak);
+  return peak;
 }
 
 }  // namespace canopy::dsp
