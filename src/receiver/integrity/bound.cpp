@@ -110,6 +110,18 @@ ProtectionLevels named_for(Threat peers, const ProtectionLevels& levels, const P
   return {named(levels.horizontal, all.horizontal), named(levels.vertical, all.vertical)};
 }
 
+// The lower rungs mostly set the levels. One separation can then show that they hold several higher ones: it
+// leaves out as many peers as the last of those, and keeps the least risk that any has.
+bool holds_rungs(const Source& pool, std::span<const Margin> rungs, const Evidence& evidence,
+                 Suspects suspects, const Separation& held) {
+  if (rungs.size() < 2) return false;
+  SeparationInput question = question_for(pool, rungs.back(), evidence);
+  for (const Margin& rung : rungs)
+    question.risk_factor = std::min(question.risk_factor, rung.wrong.share / rung.wrong.chance);
+  suspects.peers = std::max(suspects.peers, rungs.back().wrong.count);
+  return are_peers_within(pool.ranges, evidence.influence, suspects, question, held);
+}
+
 // By the pool, whichever of the suspects are wrong. They are at least as many as each rung says. `all` is
 // with none wrong.
 Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Suspects suspects) {
@@ -123,6 +135,7 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
     const bool is_first = &margin == &pool.margins.front();
     SeparationInput question = question_for(pool, margin, evidence);
     if (!is_first) question.centre_m = worst.centre_m;
+    if (!is_first && holds_rungs(pool, {&margin, &pool.margins.back() + 1}, evidence, suspects, worst)) break;
     const Separation rest = separate_peers(pool.ranges, evidence.influence, suspects, question);
     worst.centre_m = rest.centre_m;
     worst.about_centre.cover(rest.about_centre);

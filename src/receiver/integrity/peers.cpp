@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/statistics.h"
+#include "base/work.h"
 #include "gnss/signal.h"
 #include "integrity/dense.h"
 #include "integrity/subsets.h"
@@ -124,6 +125,24 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
   return kept;
 }
 
+// Covers one set of suspects after another, until the levels so far are `hopeless`.
+template <typename Hopeless>
+Separation separate_sets(std::span<const Pseudorange> ranges, const Influence& influence,
+                         const Suspects& suspects, const SeparationInput& question,
+                         const Hopeless& hopeless) {
+  Separator separator(question);
+  std::vector<Eigen::VectorXd> tried;
+  for (const Eigen::VectorXd& harm : harms_of(ranges, influence, suspects, question.time_limit_s)) {
+    const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
+    if (std::ranges::find(tried, kept) != tried.end()) continue;
+    tried.push_back(kept);
+    work::count_us(1 + 0.015 * static_cast<double>(kept.size()), ranges.size());
+    separator.add(views_by(ranges, influence, kept, question.wrong_satellites));
+    if (hopeless(separator.result())) break;
+  }
+  return separator.result();
+}
+
 }  // namespace
 
 Views views_by(std::span<const Pseudorange> ranges, const Influence& influence, const Eigen::VectorXd& kept,
@@ -234,20 +253,28 @@ double peers_response(std::span<const Pseudorange> ranges, const Eigen::ArrayXd&
 
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
                           const Suspects& suspects, const SeparationInput& question) {
-  Separator separator(question);
-  std::vector<Eigen::VectorXd> tried;
-  for (const Eigen::VectorXd& harm : harms_of(ranges, influence, suspects, question.time_limit_s)) {
-    const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
-    if (std::ranges::find(tried, kept) != tried.end()) continue;
-    tried.push_back(kept);
-    separator.add(views_by(ranges, influence, kept, question.wrong_satellites));
-    if (!separator.result().levels.is_bounded()) break;
-  }
-  Separation worst = separator.result();
+  Separation worst = separate_sets(ranges, influence, suspects, question,
+                                   [](const Separation& so_far) { return !so_far.levels.is_bounded(); });
   for (ProtectionLevel* level : {&worst.levels.horizontal, &worst.levels.vertical}) {
     if (level->set_by != Threat::kIonosphere) level->set_by = suspects.threat();
   }
   return worst;
+}
+
+bool are_peers_within(std::span<const Pseudorange> ranges, const Influence& influence,
+                      const Suspects& suspects, SeparationInput question, const Separation& held) {
+  // The sets that are tried only come near the worst one, so fewer suspects can give a level that is wider by
+  // a few percent.
+  constexpr double kRoom = 1.05;
+  const auto is_within = [](const ProtectionLevels& levels, const ProtectionLevels& limits) {
+    return kRoom * levels.horizontal.metres < limits.horizontal.metres &&
+           kRoom * levels.vertical.metres < limits.vertical.metres;
+  };
+  const auto passes = [&](const Separation& so_far) {
+    return !is_within(so_far.levels, held.levels) || !is_within(so_far.about_centre, held.about_centre);
+  };
+  question.centre_m = held.centre_m;
+  return !passes(separate_sets(ranges, influence, suspects, question, passes));
 }
 
 }  // namespace canopy::integrity

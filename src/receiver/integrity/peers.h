@@ -45,6 +45,11 @@ struct Suspects {
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
                           const Suspects& suspects, const SeparationInput& question);
 
+// Whether those levels, about the fix and about the centre of `held`, lie well within its own. The first set
+// that passes them ends the work.
+bool are_peers_within(std::span<const Pseudorange> ranges, const Influence& influence,
+                      const Suspects& suspects, SeparationInput question, const Separation& held);
+
 // The horizontal covariance that the devices' pulls show beyond what their ranges' variances explain. A peer
 // that is misplaced, or has another place's signal, errs alike on all satellites, which no residual shows.
 Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s,

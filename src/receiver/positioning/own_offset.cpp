@@ -339,7 +339,7 @@ std::optional<OwnOffset> OwnPower::offset() const {
   // Fewer sound ones fit a place and a clock anywhere.
   constexpr int kLeastProfiles = 4;
   if (std::ssize(profiles_) < kLeastProfiles + wrong_satellites_) return std::nullopt;
-  work::count_us(1.2, profiles_.size());
+  work::count_us(2, profiles_.size());
   const std::vector<Profile> profiles = levelled(profiles_);
   const Map map(profiles);
   const RingCells cells = search(map);
