@@ -145,6 +145,11 @@ void add_run_command(CLI::App& app) {
           "--stagger", arguments->options.stagger,
           "Venues that never meet begin their seconds at different instants, so a machine carries more")
       ->excludes(virtual_time);
+  command
+      ->add_option("--devices-per-core", arguments->options.devices_per_core,
+                   "Devices share simulated machines of two cores, and wait for them")
+      ->check(CLI::Range(0.5, 1000.0))
+      ->needs(virtual_time);
   add_share_options(*command, arguments->share, virtual_time);
   command->add_option("-j,--jobs", arguments->jobs, "Threads for the world; default: one for each core")
       ->check(CLI::Range(1, 1024));

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/calendar.h"
-#include "device/schedule.h"
+#include "device/timetable.h"
 
 namespace canopy::pool {
 namespace {

@@ -1,6 +1,6 @@
 #include "pool/results.h"
 
-#include "device/schedule.h"
+#include "device/timetable.h"
 
 namespace canopy::pool {
 namespace {

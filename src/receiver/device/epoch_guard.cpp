@@ -2,7 +2,7 @@
 
 #include "base/invariant.h"
 #include "base/safeguard.h"
-#include "device/schedule.h"
+#include "device/timetable.h"
 
 namespace canopy::device {
 namespace {

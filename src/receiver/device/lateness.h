@@ -13,10 +13,8 @@ class Lateness {
   explicit Lateness(bool is_guest) : memory_(is_guest ? kShortMemory : kMemory) {}
 
   // The share of its lateness that a device remembers from one epoch to the next. A slow processor's lasts.
-  // On a crowded core, a device that forgot the queue's length would join the others in the last slot. Once
-  // the core is free, a margin costs grids for nothing.
+  // After a passing delay, a margin costs grids for nothing.
   static constexpr double kMemory = 0.97;
-  static constexpr double kCrowdedMemory = 0.95;
   static constexpr double kFreeMemory = 0.88;
 
   // Once an epoch.

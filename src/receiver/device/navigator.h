@@ -6,9 +6,9 @@
 #include "correlation/main_peaks.h"
 #include "device/anchoring.h"
 #include "device/device.h"
-#include "device/duty_cycle.h"
+#include "device/epoch_plan.h"
 #include "device/own_parts.h"
-#include "device/schedule.h"
+#include "device/signal_needs.h"
 #include "steering/glance.h"
 #include "steering/own_velocity.h"
 #include "steering/steering.h"
@@ -29,10 +29,10 @@ class Navigator {
   // Any message from a peer.
   void hear(const link::Received& received) {
     monitor_.hear(received);
-    duty_cycle_.hear(received.message.requests);
+    needs_.hear(received.message.requests);
   }
   // What this device asks of its peers.
-  unsigned wanted_blocks() const { return steering_.is_waiting() ? 0 : duty_cycle_.request(); }
+  unsigned wanted_blocks() const { return steering_.is_waiting() ? 0 : needs_.request(); }
   bool has_new_find() const { return steering_.has_new_find(); }
   // What the monitor and the searches must remember across a restart.
   Bytes state() const {
@@ -52,6 +52,9 @@ class Navigator {
   bool has_witnesses() const { return has_witnesses_; }
   // Whether it has lately had signal to spare.
   bool sleeps() const { return sleepy_epochs_ > 0; }
+  std::optional<EnoughSignal> enough_signal() const { return needs_.enough(steering_.is_waiting()); }
+  // Whether it has lost the signal together with its peers, and searches in turns with them.
+  bool is_waiting() const { return steering_.is_waiting(); }
   bool is_searching() const { return steering_.is_searching(); }
   std::uint64_t grids_gated() const { return grids_gated_; }
   std::string_view repeater_test() const { return name_of(monitor_.repeater()); }
@@ -68,8 +71,7 @@ class Navigator {
   }
 
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
-  void begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
-             const hal::Capabilities& capabilities);
+  void begin(Epoch epoch, const EpochPlan& plan, bool is_too_late, const hal::Capabilities& capabilities);
   void advance(hal::Correlator& for_window, hal::Correlator& for_searches, bool may_wait);
   // For the open epoch, and for the start of the next, which has passed by the time that one opens.
   hal::SleepPlan sleep_plan() const;
@@ -117,7 +119,7 @@ class Navigator {
  private:
   void read_data(std::span<const BlockSeries> tracks, const Grid& grid);
   FusionInput input() const;
-  void choose_gap(const Timetable& timetable, double slept_s);
+  void choose_gap(const EpochPlan& plan, double slept_s);
   void open_window(const Reference& reference);
   bool glance_shows_signal(hal::Correlator& correlator);
   void open_late_window(hal::Correlator& correlator);
@@ -151,7 +153,7 @@ class Navigator {
   MessageMemory message_;
   Monitor monitor_;
   integrity::Accelerometer accelerometer_;
-  DutyCycle duty_cycle_;
+  SignalNeeds needs_;
   Anchoring anchors_{settings_.solo};
 
   // Of the open epoch.

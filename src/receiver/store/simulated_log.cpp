@@ -13,8 +13,10 @@ std::vector<hal::GridRecord> SimulatedLog::advance(std::int64_t now_ns) {
     queue_.settle(batch_, synced);
     if (synced) durable = std::move(batch_.records);
     std::erase_if(durable, [](const hal::GridRecord& grid) { return grid.part == hal::kProvisionalPart; });
+    ended_at_ns_ = *done_at_ns_;
     done_at_ns_.reset();
   }
+  idle_ns_ = now_ns - ended_at_ns_;
   if (!done_at_ns_ && !queue_.empty()) {
     batch_ = queue_.take();
     written_ = writer_.write(batch_.records, batch_.state);

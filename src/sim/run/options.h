@@ -29,6 +29,10 @@ struct Options {
   // measurement of the daemon. Turn it on to fit a metro on fewer machines. See
   // journal/system/runner-placement.md.
   bool stagger = false;
+  // In virtual time, about so many devices share each core of machines with two, and computing takes time. It
+  // shows what load costs at a fraction of a real run's CPU. It is off because its costs are a model. Turn it
+  // on to try a change of the timetable or of shedding. See journal/system/levelling-off.md.
+  double devices_per_core = 0;
   // `covered` follows world::covered_by_twin_rule, which has shown four wrong fixes outside the envelope. It
   // is off because it judges more than is promised. Turn it on for regression scenarios. See
   // journal/position/own-signal-latch.md.

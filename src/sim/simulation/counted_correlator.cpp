@@ -22,7 +22,7 @@ constexpr double kScanShiftUs = 70;
 
 void CountedCorrelator::begin(double each_us, std::size_t items) {
   catch_up_();
-  work::count_us(each_us, items);
+  work::count_us(weight_ * each_us, items);
 }
 
 std::int64_t CountedCorrelator::end_sample() {

@@ -10,8 +10,8 @@ namespace canopy::simulation {
 class CountedCorrelator final : public hal::Correlator {
  public:
   // `catch_up` is called before each look at the samples, so that earlier work can age them.
-  CountedCorrelator(hal::Correlator& inner, std::function<void()> catch_up)
-      : inner_(inner), catch_up_(std::move(catch_up)) {}
+  CountedCorrelator(hal::Correlator& inner, std::function<void()> catch_up, double weight = 1)
+      : inner_(inner), catch_up_(std::move(catch_up)), weight_(weight) {}
 
   hal::Capabilities capabilities() const override { return inner_.capabilities(); }
   std::int64_t end_sample() override;
@@ -27,6 +27,7 @@ class CountedCorrelator final : public hal::Correlator {
 
   hal::Correlator& inner_;
   std::function<void()> catch_up_;
+  double weight_;                      // of all its counts
   std::vector<hal::Replica> spectra_;  // the blocks whose spectra a real correlator would still hold
 };
 

@@ -34,7 +34,9 @@ double just_after(std::int64_t time_ns) { return static_cast<double>(time_ns) * 
 
 Handset::Process::Process(Handset& handset, const device::Settings& settings)
     : signal(make_signal(handset.world_, settings.id, handset.options_.signal)),
-      correlator(signal->correlator(), [&handset] { handset.catch_up(); }),
+      correlator(
+          signal->correlator(), [&handset] { handset.catch_up(); },
+          handset.machine_ != nullptr ? SharedMachine::kSignalWeight : 1),
       log(handset.disk_, settings.id),
       core(settings, {handset, correlator, handset, log, handset}),
       socket_s(handset.now_s_),
@@ -63,7 +65,8 @@ double Handset::find_next_s() const {
   double next_s = plan_[next_action_].at_s;
   if (const auto deadline_ns = client_.next_deadline_ns())
     next_s = std::min(next_s, just_after(*deadline_ns));
-  if (process_ && !process_->paused) next_s = std::min(next_s, process_->step_s);
+  if (process_ && !process_->paused)
+    next_s = std::min(next_s, std::max(process_->step_s, process_->core_free_s));
   return std::max(next_s, now_s_);
 }
 
@@ -97,18 +100,28 @@ hal::Readings Handset::poll() {
 }
 
 void Handset::advance(double until_s) {
-  while (next_s_ < until_s) {
-    const double began_s = now_s_ = next_s_;
-    deliver_arrivals(now_s_);
-    while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
-    if (next_action_ < plan_.size()) {
-      if (process_ && !process_->paused && process_->step_s <= now_s_) step(*process_);
-      client_.advance(to_ns(now_s_));
-      write_truth(began_s - kTruthDelayS);
-    }
-    next_s_ = find_next_s();
-  }
+  while (next_s_ < until_s) advance_once();
   keeper_->tidy();
+}
+
+void Handset::advance_once() {
+  const double began_s = now_s_ = next_s_;
+  deliver_arrivals(now_s_);
+  while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
+  if (next_action_ < plan_.size()) {
+    if (process_ && !process_->paused && process_->step_s <= now_s_) step_if_core_is_free(*process_);
+    client_.advance(to_ns(now_s_));
+    write_truth(began_s - kTruthDelayS);
+  }
+  next_s_ = find_next_s();
+}
+
+void Handset::step_if_core_is_free(Process& process) {
+  if (machine_ == nullptr) return step(process);
+  process.core_free_s = machine_->free_s();
+  if (process.core_free_s > now_s_) return;
+  step(process);
+  machine_->occupy(now_s_);
 }
 
 void Handset::watch_call(double time_s) {
@@ -186,6 +199,7 @@ void Handset::start() {
                                   .systems = world_.scenario().systems,
                                   .guest = truth_.member().guest};
   process_ = std::make_unique<Process>(*this, settings);
+  if (machine_ != nullptr) process_->log.tell_idle_time();
   process_->core.recall_bulletins(bulletin_heads_);
   process_->core.offer_bulletin(disk_.read(bulletin::kKeptFileName));
   client_.set_connected(true);
@@ -273,7 +287,9 @@ void Handset::step(Process& process) {
   computed_s_ += kWakeUpS;
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   show_time(process);
-  if (cpu_factor_) slow_step_ = {*cpu_factor_, work::counted_ns()};
+  if (cpu_factor_ || machine_ != nullptr)
+    slow_step_ = {cpu_factor_.value_or(1) * (machine_ != nullptr ? machine_->slowdown() : 1),
+                  work::counted_ns()};
   work::count_us(kStepUs);
   if (bulletins_ != nullptr && process.edition != bulletins_->edition(now_s_)) {
     process.edition = bulletins_->edition(now_s_);
@@ -353,7 +369,7 @@ ByteView Handset::receive() {
     process_->call.note_all_read(process_->socket_s);
     return {};
   }
-  work::count_us(kReceiveUs);
+  work::count_us(kReceiveUs + (machine_ != nullptr ? SharedMachine::kSignatureUs : 0));
   received_ = std::move(process_->socket.front());
   process_->socket.pop_front();
   return received_.datagram;

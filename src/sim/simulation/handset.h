@@ -14,6 +14,7 @@
 #include "run/radio.h"
 #include "simulation/counted_correlator.h"
 #include "simulation/keeper.h"
+#include "simulation/shared_machine.h"
 #include "simulation/signal.h"
 #include "store/simulated_log.h"
 #include "world/truth.h"
@@ -31,6 +32,13 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double next_s() const { return next_s_; }
   // Does all that falls before `until_s`. It must have been handed every datagram that arrives before then.
   void advance(double until_s);
+  // Does only what falls at next_s().
+  void advance_once();
+  // Before it enters: its steps wait for that machine's cores. The machine must outlive it.
+  void run_on(SharedMachine& machine) { machine_ = &machine; }
+  SharedMachine* machine() const { return machine_; }
+  // Since when its next step has wanted a core.
+  double queued_s() const { return process_ ? process_->step_s : 0; }
   // What a daemon's second thread does for a process that is busy, at a time up to which all have advanced.
   void watch_call(double time_s);
   // Before it enters: its disk holds what this one does.
@@ -60,6 +68,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     hal::CallGuard call;
     bool paused = false;
     double step_s = 0;
+    double core_free_s = 0;               // its step waits until then
     std::optional<std::int64_t> edition;  // of the last bulletin that it was handed
     std::uint64_t kept_edition = 0;       // of its shelf, when that was last written to the disk
   };
@@ -88,6 +97,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void start();
   void damage(int event);
   void set_disk();
+  void step_if_core_is_free(Process& process);
   void step(Process& process);
   void show_time(Process& process);
   void catch_up();
@@ -112,13 +122,14 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double now_s_ = 0;
   double next_s_ = 0;
   double audited_s_ = 0;  // audit records must not go back in time
-  // During a step under `slow_cpu`.
+  // During a step under `slow_cpu`, or on a shared machine.
   struct SlowStep {
     double factor;
     std::int64_t counted_ns;  // the thread's count of work, as far as simulated time has passed for it
   };
   std::optional<SlowStep> slow_step_;
   std::optional<double> cpu_factor_;
+  SharedMachine* machine_ = nullptr;
   frontend::ClockReading reading_{};
   frontend::TimeKeeper clock_;              // of the process
   std::int64_t wall_clock_at_zero_ns_ = 0;  // likewise

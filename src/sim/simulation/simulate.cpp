@@ -1,6 +1,7 @@
 #include "simulation/simulate.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "simulation/handset.h"
@@ -22,6 +23,14 @@ std::vector<DeviceId> all_devices(const world::World& world) {
   return ids;
 }
 
+// By the devices that are there at the start.
+std::size_t machines_for(const world::World& world, const run::Options& options) {
+  if (options.devices_per_core <= 0) return 0;
+  const auto devices = static_cast<double>(std::ranges::count_if(
+      world.population().members, [](const world::Member& member) { return member.enter_s <= 0; }));
+  return std::max(std::lround(devices / (options.devices_per_core * SharedMachine::kCores)), 1L);
+}
+
 // Time moves in rounds no longer than the least link delay. Nothing sent in a round can arrive in it, so its
 // devices are independent, and their datagrams change hands between rounds, in a fixed order.
 class Simulation {
@@ -34,6 +43,7 @@ class Simulation {
         waiting_(all_devices(world)),
         members_(run::member_list_for(world, waiting_)),
         used_disks_(used_disks(world, waiting_, threads)),
+        machines_(machines_for(world, options)),
         handsets_(world.device_count()),
         workers_(threads) {
     std::ranges::stable_sort(waiting_, std::greater(), [&](DeviceId id) { return world.member(id).enter_s; });
@@ -52,12 +62,17 @@ class Simulation {
 
     busy_.clear();
     std::ranges::copy_if(present_, std::back_inserter(busy_), [&](auto* h) { return h->next_s() < now_s_; });
-    workers_.for_each(busy_.size(), [&](std::size_t k) { busy_[k]->advance(now_s_); });
+    if (machines_.empty()) {
+      workers_.for_each(busy_.size(), [&](std::size_t k) { busy_[k]->advance(now_s_); });
+    } else {
+      workers_.for_each(machines_.size(), [&](std::size_t k) { machines_[k].advance(now_s_); });
+    }
     for (Handset* handset : busy_) route(handset->outbox());
     for (Handset* handset : present_) handset->watch_call(now_s_);
 
     std::erase_if(present_, [&](const Handset* handset) {
       if (handset->next_s() != kNever) return false;
+      if (handset->machine() != nullptr) handset->machine()->remove(*handset);
       handset_of(handset->id()).reset();
       return true;
     });
@@ -77,8 +92,16 @@ class Simulation {
       handset_of(id) = std::make_unique<Handset>(world_, id, options_, members_, make_keeper_(id));
       if (const auto used = used_disks_.extract(id)) handset_of(id)->start_from(used.mapped());
       if (bulletins_.reach(id)) handset_of(id)->subscribe(bulletins_);
+      if (!machines_.empty()) place(*handset_of(id));
       present_.push_back(handset_of(id).get());
     }
+  }
+
+  // Neighbours enter one after another, so they go to different machines.
+  void place(Handset& handset) {
+    SharedMachine& machine = *std::ranges::min_element(machines_, {}, &SharedMachine::size);
+    machine.add(handset);
+    handset.run_on(machine);
   }
 
   void route(std::vector<run::Transmission>& outbox) {
@@ -112,6 +135,7 @@ class Simulation {
   const link::MemberList members_;
   const run::Bulletins bulletins_{world_, roof_statements(world_)};
   Disks used_disks_;                                // of those who have yet to enter
+  std::vector<SharedMachine> machines_;             // none if computing takes no time
   std::vector<std::unique_ptr<Handset>> handsets_;  // as the members
   std::vector<Handset*> present_;
   std::vector<Handset*> busy_;

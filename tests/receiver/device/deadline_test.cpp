@@ -7,7 +7,7 @@
 
 #include "device/epoch_guard.h"
 #include "device/ranging_pace.h"
-#include "device/schedule.h"
+#include "device/timetable.h"
 #include "support/expected_failure.h"
 
 namespace canopy::device {
@@ -418,7 +418,7 @@ TEST_F(DeviceBesideAPeerThatMayLead, LosesNothingIfTheAssistanceAllowsItsTime) {
 TEST_F(DeviceBesideAPeerThatMayLead, AnswersAfterItsWindowThoughTheLeadIsWithinItsAssistancesLimit) {
   join_ahead_by(0.2, {-0.2, -0.1});
   run(2);
-  const double fuse_s = Schedule().plan({.lead_s = guard_.lead_s()}).fuse_s;
+  const double fuse_s = make_timetable({.lead_s = guard_.lead_s()}, {}).fuse_s;
   const LocalNs answered_at = tracker_.clock(epoch()).local_at(fuse_s);
   EXPECT_GE(answered_at, local_at(second_ + 1));
   const LocalNs due = guard_.due(epoch(), answered_at).value_or(0);

@@ -1,8 +1,8 @@
-#include "device/duty_cycle.h"
-
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
+#include "device/epoch_plan.h"
+#include "device/signal_needs.h"
 #include "support/expected_failure.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
@@ -31,10 +31,13 @@ class Sleep : public ::testing::Test {
     }
     return gap_s();
   }
-  double gap_s(bool waits_for_signal = false) const { return cycle_.gap_s(first_part_s_, waits_for_signal); }
+  double gap_s(bool waits_for_signal = false) const {
+    const HeadStarts head_starts{.own_s = kSendByS - first_part_s_};
+    return plan_epoch({.head_starts = head_starts, .enough = cycle_.enough(waits_for_signal)}, {}).gap_s;
+  }
 
   static constexpr double kLongestGapS = 0.66;
-  DutyCycle cycle_;
+  SignalNeeds cycle_;
   Fusion fusion_;
   NamedGrid peer_;
   Grid own_;

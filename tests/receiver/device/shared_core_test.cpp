@@ -5,8 +5,8 @@
 #include <cmath>
 #include <numeric>
 
-#include "device/load_shedder.h"
-#include "device/schedule.h"
+#include "device/cpu_meter.h"
+#include "device/epoch_plan.h"
 
 namespace canopy::device {
 namespace {
@@ -15,92 +15,126 @@ constexpr LocalNs kAnswerNs = 8 * kNsPerMs;
 // At a device's other steps, for each device on its core.
 constexpr LocalNs kOtherWaitNs = 4 * kNsPerMs;
 
-void close_epoch(LoadShedder& shedder, LocalNs wanted_ms, LocalNs computed_ms, bool has_searched = false) {
-  for (int step = 0; step < 10; ++step) shedder.note_step(wanted_ms * kNsPerMs / 10);
-  shedder.note_computing(computed_ms * kNsPerMs);
-  shedder.close_epoch(has_searched, false);
+void close_epoch(CpuMeter& meter, LocalNs wanted_ms, LocalNs computed_ms, bool has_searched = false) {
+  for (int step = 0; step < 10; ++step) meter.note_step(wanted_ms * kNsPerMs / 10);
+  meter.note_computing(computed_ms * kNsPerMs);
+  meter.close_epoch(has_searched, false);
+}
+
+// The answer computes for kAnswerNs, and waits for the rest of its time.
+void run(CpuMeter& meter, int epochs, int answer_ms, bool is_late, int wanted_ms) {
+  for (int epoch = 0; epoch < epochs; ++epoch) {
+    meter.note_answer({.worked_ns = answer_ms * kNsPerMs, .is_late = is_late, .computed_ns = kAnswerNs});
+    close_epoch(meter, wanted_ms, 30);
+  }
 }
 
 TEST(SharedCore, CallsForNoHasteAndCostsNoSignalWhileTheAnswersAreInTime) {
-  LoadShedder waiting(1);
-  LoadShedder slow(1);
+  CpuMeter waiting(1);
+  CpuMeter slow(1);
   for (int epoch = 0; epoch < 20; ++epoch) {
-    for (LoadShedder* shedder : {&waiting, &slow}) {
-      shedder->note_answer(0, 140 * kNsPerMs, epoch % 10 == 0);
-      close_epoch(*shedder, 850, shedder == &slow ? 850 : 30);
+    for (CpuMeter* meter : {&waiting, &slow}) {
+      meter->note_answer({0, 140 * kNsPerMs, epoch % 10 == 0});
+      close_epoch(*meter, 850, meter == &slow ? 850 : 30);
     }
   }
-  EXPECT_TRUE(waiting.is_short() && waiting.shedding().fine_bounds);
-  EXPECT_FALSE(waiting.is_hurried() || waiting.shedding().signal || waiting.shedding().most_peers);
-  EXPECT_TRUE(slow.is_hurried() && slow.shedding().signal);
+  EXPECT_TRUE(waiting.is_short() && waiting.budget().shedding.fine_bounds);
+  EXPECT_FALSE(waiting.is_hurried() || waiting.budget().shedding.signal ||
+               waiting.budget().shedding.most_peers);
+  EXPECT_TRUE(slow.is_hurried() && slow.budget().shedding.signal);
   EXPECT_FALSE(slow.should_rest(0));
-  EXPECT_EQ(slow.slot(), 0);
+  EXPECT_FALSE(slow.budget().slot);
 }
 
-TEST(SharedCore, HurriesADeviceThatGoesOnMissingUntilItsAnswersFitAgain) {
-  LoadShedder shedder(1);
-  const auto run = [&](int epochs, int answer_ms, bool is_late, int wanted_ms) {
-    for (int epoch = 0; epoch < epochs; ++epoch) {
-      shedder.note_answer(0, answer_ms * kNsPerMs, is_late);
-      close_epoch(shedder, wanted_ms, 30);
+TEST(SharedCore, ADeviceThatGoesOnMissingAnswersEarlyAndAsksNothingOfItsPeers) {
+  CpuMeter meter(1);
+  run(meter, 60, 250, true, 500);
+  EXPECT_FALSE(meter.is_hurried());
+  const Timetable table = plan_epoch({}, meter.budget()).table;
+  EXPECT_LT(table.fuse_s, 0.95);
+  EXPECT_GE(table.sent_s.back(), 0.76);
+  EXPECT_DOUBLE_EQ(table.grids_by_s, 1.18);
+  run(meter, 5, 10, false, 35);
+  const Timetable after = plan_epoch({}, meter.budget()).table;
+  EXPECT_GT(after.fuse_s, 1.16);
+  EXPECT_DOUBLE_EQ(after.sent_s.back(), 0.86);
+}
+
+TEST(SharedCore, CostsTheOwnPartOnlyWhereThePoolCarriesTheFixAndRangesLimitTheRide) {
+  const auto keeps_own_part = [](int peers, bool needs_ranges) {
+    CpuMeter meter(1);
+    for (int epoch = 0; epoch < 20; ++epoch) {
+      meter.note_fix(peers, 40);
+      run(meter, 1, 60, false, 150);
     }
-    return shedder.is_hurried();
+    Budget budget = meter.budget();
+    budget.slot.value().place = 1;
+    return plan_epoch({.needs_ranges = needs_ranges}, budget).table.logs_own_part;
   };
-  EXPECT_FALSE(run(3, 250, true, 500));
-  EXPECT_TRUE(run(1, 250, true, 500));
-  EXPECT_TRUE(run(60, 250, false, 500));
-  EXPECT_FALSE(run(4, 10, false, 40));
+  EXPECT_FALSE(keeps_own_part(30, true));
+  EXPECT_TRUE(keeps_own_part(5, true));
+  EXPECT_TRUE(keeps_own_part(30, false));
 }
 
 TEST(SharedCore, MissesCostALargePoolOnlyThePeersThatItsBoundCanSpare) {
-  const auto run = [](LoadShedder& shedder, int epochs, double sound_bound_m, bool is_late) {
+  const auto peers_after = [](CpuMeter& meter, int epochs, double sound_bound_m, bool is_late) {
     for (int epoch = 0; epoch < epochs; ++epoch) {
-      shedder.note_answer(0, is_late ? 150 * kNsPerMs : kAnswerNs, is_late);
-      shedder.note_fix(static_cast<int>(shedder.shedding().most_peers.value_or(100)), sound_bound_m);
-      close_epoch(shedder, is_late ? 300 : 40, 30);
+      meter.note_answer(
+          {.worked_ns = is_late ? 150 * kNsPerMs : kAnswerNs, .is_late = is_late, .computed_ns = kAnswerNs});
+      meter.note_fix(static_cast<int>(meter.budget().shedding.most_peers.value_or(100)), sound_bound_m);
+      close_epoch(meter, is_late ? 300 : 40, 30);
     }
-    return shedder.shedding().most_peers;
+    return meter.budget().shedding.most_peers;
   };
-  LoadShedder strong(1);
-  LoadShedder faint(1);
-  EXPECT_EQ(run(strong, 5, 38, false), std::nullopt);
-  EXPECT_EQ(run(strong, 3, 38, true), 64U);
-  EXPECT_EQ(run(faint, 3, 65, true), std::nullopt);
-  EXPECT_EQ(run(strong, 33, 38, false), std::nullopt);
+  CpuMeter strong(1);
+  CpuMeter faint(1);
+  EXPECT_EQ(peers_after(strong, 5, 38, false), std::nullopt);
+  EXPECT_EQ(peers_after(strong, 3, 38, true), 64U);
+  EXPECT_EQ(peers_after(faint, 3, 65, true), std::nullopt);
+  EXPECT_EQ(peers_after(strong, 33, 38, false), std::nullopt);
 }
 
 TEST(SharedCore, AColdStartsSearchesLeaveNoHasteBehind) {
-  LoadShedder shedder(1);
-  shedder.note_answer(0, kAnswerNs, false);
-  close_epoch(shedder, 900, 800, true);
-  EXPECT_TRUE(shedder.is_short());
-  EXPECT_FALSE(shedder.is_hurried());
+  CpuMeter meter(1);
+  meter.note_answer({0, kAnswerNs, false});
+  close_epoch(meter, 900, 800, true);
+  EXPECT_TRUE(meter.is_short());
+  EXPECT_FALSE(meter.is_hurried());
 }
 
 TEST(SharedCore, AnEarlyAnswerLeavesThePeersTimetableAlone) {
-  Schedule schedule;
-  schedule.close(0.2);
-  const Timetable usual = Schedule().plan({.needs_ranges = true});
-  const Timetable first = schedule.plan({.needs_ranges = true});
-  EXPECT_LT(first.fuse_s, 1.06);
-  EXPECT_EQ(first.sent_s, usual.sent_s);
-  EXPECT_EQ(first.ranging_s, usual.ranging_s);
-  EXPECT_DOUBLE_EQ(first.grids_by_s, usual.fuse_s);
-  EXPECT_DOUBLE_EQ(schedule.plan({.slot = 1}).fuse_s, usual.fuse_s);
+  const EpochPlan usual = plan_epoch({.needs_ranges = true}, {});
+  const auto at = [](double place) {
+    return plan_epoch({.needs_ranges = true}, {.slot = {{0.13, place, 0.04}}});
+  };
+  EXPECT_LT(at(0).table.fuse_s, 1.06);
+  EXPECT_EQ(at(0).table.sent_s, usual.table.sent_s);
+  EXPECT_EQ(at(0).ranging.at_s, usual.ranging.at_s);
+  EXPECT_DOUBLE_EQ(at(0).table.grids_by_s, usual.table.fuse_s);
+  EXPECT_DOUBLE_EQ(at(1).table.fuse_s, usual.table.fuse_s);
+}
+
+TEST(SharedCore, ADeviceWithoutAFixKeepsALateSlotAndSteersAtOnce) {
+  const Budget budget{.slot = {{0.2, 0}}};
+  EXPECT_TRUE(plan_epoch({}, budget).closes_after_deadline);
+  for (const State state : {State::kCold, State::kTiming, State::kLost, State::kTunnel, State::kRegaining}) {
+    EXPECT_GT(plan_epoch({.state = state}, budget).table.fuse_s, 1.09);
+    EXPECT_FALSE(plan_epoch({.state = state}, budget).closes_after_deadline);
+  }
 }
 
 TEST(SharedCore, ItsMarginEndsSoonAfterTheWaitsDo) {
-  Schedule schedule;
-  for (int epoch = 0; epoch < 10; ++epoch) schedule.close(0.3);
-  for (int epoch = 0; epoch < 7; ++epoch) schedule.close(0.008);
-  EXPECT_GT(schedule.plan({}).fuse_s, 1.13);
+  CpuMeter meter(1);
+  run(meter, 10, 300, true, 500);
+  run(meter, 7, 8, false, 35);
+  EXPECT_GT(plan_epoch({}, meter.budget()).table.fuse_s, 1.13);
 }
 
 // One core that serves the answers in the order of their slots.
 class Queue {
  public:
   explicit Queue(std::size_t size) {
-    for (std::size_t k = 0; k < size; ++k) members_.push_back({LoadShedder(k)});
+    for (std::size_t k = 0; k < size; ++k) members_.push_back({CpuMeter(k)});
   }
   // The timely answers of each of the first `count` devices.
   std::vector<int> run(std::size_t count, int epochs) {
@@ -118,33 +152,31 @@ class Queue {
 
  private:
   struct Member {
-    LoadShedder shedder;
-    Schedule schedule{};
+    CpuMeter meter;
 
-    Timetable table() const {
-      return schedule.plan({.is_hurried = shedder.is_hurried(),
-                            .slot = shedder.slot(),
-                            .extra_margin_s = shedder.extra_margin_s()});
-    }
+    Timetable table() const { return plan_epoch({}, meter.budget()).table; }
     bool serve(LocalNs& now, LocalNs other_waits_ns) {
       constexpr LocalNs kDeadlineNs = 1250 * kNsPerMs;
       const Timetable planned = table();
       const LocalNs wake = std::llround(planned.fuse_s * 1e9);
       now = std::max(now, wake);
       const LocalNs waited_ns = now - wake;
-      const bool rests = shedder.should_rest(kDeadlineNs - now);
+      const bool rests = meter.should_rest(kDeadlineNs - now);
       now += rests ? 0 : kAnswerNs;
-      rests ? shedder.note_rest(waited_ns) : shedder.note_answer(waited_ns, kAnswerNs, now > kDeadlineNs);
-      schedule.close_slot(planned, static_cast<double>(now - wake) * 1e-9, shedder.is_hurried());
-      shedder.note_wait(waited_ns + other_waits_ns);
-      close_epoch(shedder, 25, 25);
+      rests ? meter.note_rest(waited_ns)
+            : meter.note_answer({.waited_ns = waited_ns,
+                                 .worked_ns = kAnswerNs,
+                                 .is_late = now > kDeadlineNs,
+                                 .computed_ns = kAnswerNs});
+      meter.note_wait(waited_ns + other_waits_ns);
+      close_epoch(meter, 25, 25);
       return !rests && now <= kDeadlineNs;
     }
   };
   std::vector<Member> members_;
 };
 
-// The usual margin holds 25 answers, and a hurried one 47.
+// The useful span holds 31 answers, and the longest 48.
 TEST(SharedCore, MostAnswersOfEveryDeviceStayInTimeAndAllComeBack) {
   for (const std::size_t devices : {30U, 45U}) {
     Queue queue(devices);

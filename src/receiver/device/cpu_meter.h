@@ -1,4 +1,4 @@
-// Decides what a device sheds, from how long its steps and its answers have lately taken.
+// Works out an epoch's budget, from how long its steps and its answers have lately taken.
 //
 // A poor epoch costs more to bound than a good one, and a late answer makes the next epoch poorer. Unless it
 // sheds work, a device that is once behind therefore stays behind.
@@ -7,22 +7,22 @@
 // the deadline, it sheds fine bounds and then peers. If its work does not fit in the second, it sheds
 // searches and then signal. Less signal would not shorten an answer, but the last of it can delay its start.
 //
-// Haste, less signal and a small pool cost most good fixes, so a device that only waits for a core puts them
-// off. It sheds searches, fine bounds and the peers that it can spare, and answers earlier without asking its
-// peers to follow. Only if it still misses deadlines is it *overrun*, and sheds as a slow processor does.
+// Haste costs a whole crowd its good fixes, so only a device's own computing can call for it. One that waits
+// for a core keeps the timetable that its peers see, however long it waits, and answers in a slot.
 #pragma once
 
 #include <bitset>
 #include <random>
 
 #include "base/types.h"
-#include "device/shedding.h"
+#include "device/core_queue.h"
+#include "device/lateness.h"
 
 namespace canopy::device {
 
-class LoadShedder {
+class CpuMeter {
  public:
-  explicit LoadShedder(std::uint64_t entropy);
+  explicit CpuMeter(std::uint64_t entropy, bool is_guest = false);
 
   // A step began so long after the time that was asked for.
   void note_wait(LocalNs late_ns);
@@ -30,13 +30,18 @@ class LoadShedder {
   void note_step(LocalNs length_ns);
   // Of the open epoch's steps, it has computed for so long. Without this call, all its waits count as work.
   void note_computing(LocalNs computed_ns) { computed_ns_ = computed_ns; }
+  struct Answer {
+    LocalNs waited_ns = 0;                     // from the time that was set for it until it began
+    LocalNs worked_ns = 0;                     // from then until it was ready, without a wait for the disk
+    bool is_late = false;                      // it has missed its deadline, or nearly
+    LocalNs delay_ns = waited_ns + worked_ns;  // all that the margin before the deadline had to hold
+    std::optional<LocalNs> computed_ns{};      // of that, if the host can tell
+  };
+  void note_answer(const Answer& answer);
   // Whether to leave out an answer that has only `left_ns` until its deadline.
-  bool should_rest(LocalNs left_ns) const;
+  bool should_rest(LocalNs left_ns) const { return queue_.should_rest(left_ns); }
   // In place of note_answer().
   void note_rest(LocalNs waited_ns);
-  // The answer began `waited_ns` after the time that was set for it, and then took `worked_ns`. It `is_late`
-  // if it has missed its deadline, or nearly.
-  void note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late);
   void note_processor(bool is_slow) { is_processor_slow_ = is_slow; }
   // The answer was a fix with so many peers, and this bound for sound signals.
   void note_fix(int peers, double sound_bound_m);
@@ -44,20 +49,10 @@ class LoadShedder {
   // peers.
   void close_epoch(bool has_searched, bool hears_a_sample);
 
-  const Shedding& shedding() const { return shedding_; }
-  // Whether it has lately been short of CPU for any reason, so that its steps may come late.
+  Budget budget() const;
+  // As in Budget.
   bool is_short() const { return short_epochs_ > 0; }
-  // Whether its own computing has lately been too slow, so that its whole timetable may move earlier.
   bool is_hurried() const { return hurried_epochs_ > 0; }
-  // Whether the last epoch ended its haste because a slow processor is fast again. How late its answers were
-  // then says nothing of the next.
-  bool has_recovered() const { return has_recovered_; }
-  // For the next answer, as in Schedule::Conditions. It is 0 unless the device mostly waits for a core.
-  double slot() const { return slot_; }
-  // By which its answers should begin earlier, for the deadlines that it has lately missed.
-  double extra_margin_s() const;
-  // From an answer's start to its end, with its waits.
-  LocalNs usual_answer_ns() const { return usual_work_ns_; }
   std::uint64_t epochs_behind() const { return epochs_behind_; }
 
  private:
@@ -82,37 +77,30 @@ class LoadShedder {
     bool is_busy() const;
   };
   void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
-  void follow_pressure(bool has_missed, LocalNs answer_ns, LocalNs waited_ns);
-  void choose_slot(bool has_missed);
-  void choose_pool();
+  void shed_for_crowded_core();
   void choose_searches(bool is_behind);
   void follow_haste(bool is_slow, bool is_behind);
 
+  bool is_guest_;
   std::mt19937_64 random_;
+  CoreQueue queue_;
+  Lateness lateness_;
   Shedding shedding_;
   double search_chance_ = 1;
   int turn_epochs_ = 0;  // for which it may still search, however far behind
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
   Remedy own_part_{1, 2};
-  Remedy peers_{1, 5};      // they take seconds to win back
-  int hurried_epochs_ = 0;  // still to come
-  int short_epochs_ = 0;    // likewise
-  int rested_epochs_ = 0;   // in a row
-  bool mostly_waits_ =
-      false;  // in the last epoch, it computed for under half of the time that it wanted a core
-  LocalNs usual_work_ns_ = 0;  // of an answer
-  double turn_ = 0;            // from 0 to 1
-  double slot_ = 0;
-  double pressure_ = 0;           // from 0 to 1, by its recent misses
-  int overrun_epochs_ = 0;        // still to come
+  Remedy peers_{1, 5};            // they take seconds to win back
+  int hurried_epochs_ = 0;        // still to come
+  int short_epochs_ = 0;          // likewise
+  int pooled_epochs_ = 0;         // for which its last large pool still counts
   int small_pool_epochs_ = 0;     // still to come
   bool can_spare_peers_ = false;  // by its last fix
   int waiting_epochs_ = 0;        // in a row, whose answers began late
   std::uint64_t epochs_behind_ = 0;
   bool is_processor_slow_ = false;
   bool blames_processor_ = false;  // it has been slow during this haste
-  bool has_recovered_ = false;
 
   // Of the open epoch.
   Load load_;

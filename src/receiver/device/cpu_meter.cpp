@@ -1,10 +1,11 @@
-// journal/system/bounded-epoch.md and waiting-for-a-core.md have what each remedy saves and costs.
-#include "device/load_shedder.h"
+// journal/system/bounded-epoch.md and levelling-off.md have what each remedy saves and costs.
+#include "device/cpu_meter.h"
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <utility>
+
+#include "device/timetable.h"
 
 namespace canopy::device {
 namespace {
@@ -32,29 +33,15 @@ constexpr int kEasyEpochs = 2;
 // The timetable takes about this long to give up its early answers.
 constexpr int kHurriedEpochs = 30;
 
-// Only an answer steers the reference and shows the monitor its witnesses, so even a late one is then made.
-constexpr int kMostRestedEpochs = 2;
-// The devices that are last in a core's queue need this long to say, before the deadline, that they rest.
-constexpr LocalNs kRestLeadNs = 8 * kNsPerMs;
-constexpr int kWorkMemoryEpochs = 4;
-constexpr LocalNs kFreeCoreAnswerNs = 50 * kNsPerMs;
-constexpr double kPressurePerMiss = 0.2;
-constexpr double kMarginPerPressureS = 0.2;
-// It takes four misses in a row, or about one in four for longer.
-constexpr double kOverrunPressure = 0.55;
-// An overrun device goes back to the usual timetable after so many answers that this would have held.
-constexpr LocalNs kUsualMarginNs = 160 * kNsPerMs;
-constexpr int kOverrunEpochs = 8;
-constexpr double kTimelyMemory = 0.97;
-constexpr double kFreeCoreMemory = 0.92;
-constexpr double kIdleMemory = 0.7;
-// In a whole epoch. A machine on which a device waits for less has room for all its answers.
-constexpr LocalNs kIdleWaitNs = 60 * kNsPerMs;
-constexpr double kEarlySlots = 0.25;
-
 // Of a large crowd, fewer leave most bounds too wide to be of use, and a poor answer is no quicker.
 constexpr std::size_t kSlowProcessorPeers = 48;
 
+// Of a crowded core's slots. Fine bounds cost no good fix, and neither does the own last part in a pool of so
+// many peers. That part takes a sync, and two steps at the busiest time of the second.
+constexpr double kFreeSheddingSpanS = 0.06;
+constexpr int kCarryingPeers = 16;
+constexpr int kPooledEpochs = 4;  // an early slot has few peers
+constexpr double kSmallPoolSpanS = 0.1;
 // In place of 100, these save a third of the answer and of the signatures, for about two good fixes in a
 // hundred. A fainter crowd needs all its peers, and shows that by its bound.
 constexpr std::size_t kSharedCorePeers = 64;
@@ -68,16 +55,16 @@ constexpr double kSearchChanceRise = 1.4;
 
 }  // namespace
 
-LoadShedder::LoadShedder(std::uint64_t entropy)
-    : random_(entropy), turn_(std::ldexp(static_cast<double>(std::mt19937_64(~entropy)()), -64)) {}
+CpuMeter::CpuMeter(std::uint64_t entropy, bool is_guest)
+    : is_guest_(is_guest), random_(entropy), queue_(~entropy), lateness_(is_guest) {}
 
-void LoadShedder::Remedy::set(int to_level) {
+void CpuMeter::Remedy::set(int to_level) {
   level = std::clamp(to_level, 0, most_level);
   were_behind.reset();
 }
 
 // The level goes on falling in each further easy epoch.
-void LoadShedder::Remedy::follow(bool is_behind, bool is_easy) {
+void CpuMeter::Remedy::follow(bool is_behind, bool is_easy) {
   were_behind <<= 1;
   were_behind[0] = is_behind;
   easy_epochs = is_easy ? std::min(easy_epochs + 1, kEasyEpochs) : 0;
@@ -90,62 +77,62 @@ void LoadShedder::Remedy::follow(bool is_behind, bool is_easy) {
 
 // A process that was paused also wakes late. So a wait counts only in a device that is known to be short of
 // CPU, or that begins its second answer in a row late.
-void LoadShedder::note_wait(LocalNs late_ns) {
+void CpuMeter::note_wait(LocalNs late_ns) {
   late_ns = std::max<LocalNs>(late_ns, 0);
   wanted_ns_ += late_ns;
   load_.busy_ns += is_short() ? late_ns : 0;
 }
 
-void LoadShedder::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late) {
-  waiting_epochs_ = waited_ns > kLateStartNs ? waiting_epochs_ + 1 : 0;
-  load_.answer_ns = worked_ns + (waiting_epochs_ > 1 || is_short() ? waited_ns : 0);
-  is_late_ = is_late;
-  usual_work_ns_ += (std::min(worked_ns, kTimelyAnswerNs) - usual_work_ns_) / kWorkMemoryEpochs;
-  rested_epochs_ = 0;
+void CpuMeter::note_answer(const Answer& answer) {
+  waiting_epochs_ = answer.waited_ns > kLateStartNs ? waiting_epochs_ + 1 : 0;
+  load_.answer_ns = answer.worked_ns + (waiting_epochs_ > 1 || is_short() ? answer.waited_ns : 0);
+  is_late_ = answer.is_late;
+  // On a crowded core the slot allows for the waits, and the margin only for the device's own work.
+  const LocalNs own_ns = std::min(answer.computed_ns.value_or(answer.delay_ns), answer.delay_ns);
+  const bool is_queued = queue_.is_crowded() && !is_hurried();
+  queue_.note_answer(answer.delay_ns - own_ns, answer.worked_ns, answer.is_late);
+  lateness_.add(std::min(1e-9 * static_cast<double>(is_queued ? own_ns : answer.delay_ns),
+                         most_lateness_s(is_hurried(), is_guest_)),
+                is_hurried() || is_guest_ ? Lateness::kMemory : Lateness::kFreeMemory);
 }
 
-bool LoadShedder::should_rest(LocalNs left_ns) const {
-  return mostly_waits_ && (is_short() || slot_ > 0) && rested_epochs_ < kMostRestedEpochs &&
-         left_ns < usual_work_ns_ / 2 + kRestLeadNs;
+void CpuMeter::note_rest(LocalNs waited_ns) {
+  load_.answer_ns = waited_ns;
+  is_late_ = true;
+  queue_.note_rest();
 }
 
-// A rest counts as an answer that took no work, so that a few slow answers do not keep the device resting.
-void LoadShedder::note_rest(LocalNs waited_ns) {
-  const int rested = rested_epochs_;
-  note_answer(waited_ns, 0, true);
-  rested_epochs_ = rested + 1;
+Budget CpuMeter::budget() const {
+  return {shedding_, is_short(), is_hurried(), lateness_.worst_s(), queue_.slot()};
 }
 
-void LoadShedder::note_fix(int peers, double sound_bound_m) {
+void CpuMeter::note_fix(int peers, double sound_bound_m) {
+  if (peers >= kCarryingPeers) pooled_epochs_ = kPooledEpochs;
   can_spare_peers_ = sound_bound_m < kRoomySoundBoundM &&
                      (small_pool_epochs_ > 0 || std::cmp_greater(peers, kSharedCorePeers));
 }
 
-void LoadShedder::note_step(LocalNs length_ns) {
+void CpuMeter::note_step(LocalNs length_ns) {
   wanted_ns_ += length_ns;
   load_.busy_ns += length_ns;
   load_.longest_step_ns = std::max(load_.longest_step_ns, length_ns);
 }
 
-LoadShedder::Load LoadShedder::Load::scaled(double share) const {
+CpuMeter::Load CpuMeter::Load::scaled(double share) const {
   const auto part = [share](LocalNs whole_ns) { return std::llround(share * static_cast<double>(whole_ns)); };
   return {part(busy_ns), part(longest_step_ns), part(answer_ns)};
 }
 
-bool LoadShedder::Load::is_busy() const { return busy_ns > kMostBusyNs || longest_step_ns > kLongestStepNs; }
+bool CpuMeter::Load::is_busy() const { return busy_ns > kMostBusyNs || longest_step_ns > kLongestStepNs; }
 
-void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
+void CpuMeter::close_epoch(bool has_searched, bool hears_a_sample) {
   const Load all = std::exchange(load_, {});
   const auto wanted_ns = static_cast<double>(std::max<LocalNs>(std::exchange(wanted_ns_, 0), 1));
   const std::optional<LocalNs> computed_ns = std::exchange(computed_ns_, std::nullopt);
   const double own_share = computed_ns ? std::min(static_cast<double>(*computed_ns) / wanted_ns, 1.0) : 1;
-  mostly_waits_ = own_share < 0.5;
-  const bool has_missed = std::exchange(is_late_, false);
-  const bool is_late = has_missed && all.answer_ns > kSlowAnswerNs;
-  const bool was_overrun = overrun_epochs_ > 0;
-  follow_pressure(has_missed, all.answer_ns, std::llround((1 - own_share) * wanted_ns));
-  const bool is_overrun = overrun_epochs_ > 0;
-  const Load own = is_overrun ? all : all.scaled(own_share);
+  const bool is_late = std::exchange(is_late_, false) && all.answer_ns > kSlowAnswerNs;
+  const Load own = all.scaled(own_share);
+  queue_.close_epoch(std::llround((1 - own_share) * wanted_ns));
 
   shed_for_own_load(own, is_late && own.answer_ns > kSlowAnswerNs, has_searched, hears_a_sample);
   bounds_.follow(
@@ -153,22 +140,20 @@ void LoadShedder::close_epoch(bool has_searched, bool hears_a_sample) {
       all.answer_ns < kQuickAnswerNs && all.busy_ns < kEasyBusyNs && signal_.level + peers_.level == 0);
   shedding_.fine_bounds = bounds_.level > 0;
   choose_searches(all.is_busy() || is_late);
-  choose_slot(has_missed);
-  choose_pool();
+  shed_for_crowded_core();
 
   // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
   const bool is_slow =
-      (own.is_busy() || (shedding_.fine_bounds && own.answer_ns >= kQuickAnswerNs) || shedding_.signal) &&
+      (own.is_busy() || (bounds_.level > 0 && own.answer_ns >= kQuickAnswerNs) || signal_.level > 0) &&
       (!has_searched || is_processor_slow_);
-  if (was_overrun && !is_overrun) hurried_epochs_ = 0;
-  follow_haste(is_slow || is_overrun, all.is_busy() || shedding_.fine_bounds);
+  follow_haste(is_slow, all.is_busy() || bounds_.level > 0);
 }
 
-void LoadShedder::shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample) {
+void CpuMeter::shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample) {
   // Searches are the dearest work, and may be all that it takes to keep up.
   const bool is_swamped = own.is_busy() && !has_searched;
   const bool has_room = own.busy_ns < kEasyBusyNs;
-  peers_.follow(is_late || (is_swamped && shedding_.signal),
+  peers_.follow(is_late || (is_swamped && signal_.level > 0),
                 own.answer_ns < kTimelyAnswerNs && own.busy_ns < kTightBusyNs);
   own_part_.follow(is_late && is_processor_slow_ && !has_searched, has_room);
   const bool is_crowded =
@@ -182,10 +167,12 @@ void LoadShedder::shed_for_own_load(const Load& own, bool is_late, bool has_sear
 }
 
 // Nothing shows whether other programs will want the cores again, but a processor's speed can be measured.
-void LoadShedder::follow_haste(bool is_slow, bool is_behind) {
-  has_recovered_ = blames_processor_ && !is_processor_slow_ && !is_behind;
-  const auto follow = [this](int& epochs, bool is_so) {
-    epochs = is_so ? kHurriedEpochs : has_recovered_ ? 0 : std::max(epochs - 1, 0);
+void CpuMeter::follow_haste(bool is_slow, bool is_behind) {
+  // How late a slow processor's answers were says nothing of the next, once it is fast again.
+  const bool has_recovered = blames_processor_ && !is_processor_slow_ && !is_behind;
+  if (has_recovered) lateness_.forget();
+  const auto follow = [&](int& epochs, bool is_so) {
+    epochs = is_so ? kHurriedEpochs : has_recovered ? 0 : std::max(epochs - 1, 0);
   };
   follow(hurried_epochs_, is_slow && is_behind);
   follow(short_epochs_, is_behind);
@@ -193,35 +180,16 @@ void LoadShedder::follow_haste(bool is_slow, bool is_behind) {
   epochs_behind_ += is_behind ? 1 : 0;
 }
 
-// Each miss raises a pressure, and each timely answer lowers it.
-void LoadShedder::follow_pressure(bool has_missed, LocalNs answer_ns, LocalNs waited_ns) {
-  const bool is_idle = !mostly_waits_ || (!has_missed && waited_ns < kIdleWaitNs);
-  if (is_idle) {
-    pressure_ *= kIdleMemory;
-  } else if (has_missed) {
-    pressure_ += kPressurePerMiss * (1 - pressure_);
-  } else {
-    pressure_ *= answer_ns < kFreeCoreAnswerNs ? kFreeCoreMemory : kTimelyMemory;
+// In the order of the good fixes that each costs. Peers take seconds to win back, so the pool stays small
+// until the queue has long been short.
+void CpuMeter::shed_for_crowded_core() {
+  const Budget::Slot slot = queue_.slot().value_or(Budget::Slot{});
+  if (slot.usual_span_s > kFreeSheddingSpanS) {
+    shedding_.fine_bounds = true;
+    shedding_.own_part = shedding_.own_part || pooled_epochs_ > 0;
   }
-  const bool is_overrun =
-      overrun_epochs_ > 0 ? answer_ns > kUsualMarginNs : has_missed && pressure_ > kOverrunPressure;
-  overrun_epochs_ = is_overrun ? kOverrunEpochs : std::max(overrun_epochs_ - (is_idle ? 2 : 1), 0);
-}
-
-// Steps of the golden ratio give each device early and late slots evenly. Under pressure it leaves out the
-// last.
-void LoadShedder::choose_slot(bool has_missed) {
-  turn_ = std::fmod(turn_ + std::numbers::phi, 1);
-  slot_ = mostly_waits_ ? turn_ * (has_missed ? kEarlySlots : 1 - pressure_) : 0;
-}
-
-double LoadShedder::extra_margin_s() const {
-  return slot_ > 0 && overrun_epochs_ == 0 ? kMarginPerPressureS * pressure_ : 0;
-}
-
-// Peers take seconds to win back, so the pool stays small until the misses have long been over.
-void LoadShedder::choose_pool() {
-  const bool is_called_for = mostly_waits_ && pressure_ >= kPressurePerMiss && can_spare_peers_;
+  pooled_epochs_ = std::max(pooled_epochs_ - 1, 0);
+  const bool is_called_for = slot.span_s > kSmallPoolSpanS && can_spare_peers_;
   small_pool_epochs_ = is_called_for ? kHurriedEpochs : std::max(small_pool_epochs_ - 1, 0);
   if (small_pool_epochs_ > 0 && !shedding_.most_peers) shedding_.most_peers = kSharedCorePeers;
 }
@@ -230,7 +198,7 @@ void LoadShedder::choose_pool() {
 // searching for good. Each lowers its chance to search when it is behind, and they then find the signal a few
 // at a time. A find takes some epochs to confirm, so a turn lasts that long, and then for as long as the
 // device keeps up.
-void LoadShedder::choose_searches(bool is_behind) {
+void CpuMeter::choose_searches(bool is_behind) {
   if (turn_epochs_ > 0 && --turn_epochs_ > 0) return;
   search_chance_ = std::clamp(search_chance_ * (is_behind ? kSearchChanceFall : kSearchChanceRise),
                               kLeastSearchChance, 1.0);

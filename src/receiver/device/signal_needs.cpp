@@ -1,5 +1,5 @@
 // journal/signal/signal-by-need.md has the runs behind these numbers.
-#include "device/duty_cycle.h"
+#include "device/signal_needs.h"
 
 #include <utility>
 
@@ -13,8 +13,6 @@ constexpr double kLeastSentBlocks = 10;
 // That test needs sharper places of a smaller crowd, and they must outlast the first second of a fade.
 constexpr std::size_t kSmallCrowd = 20;
 constexpr double kLeastBlocksOfSmallCrowd = 17;
-// Each 10 ms of a gap past the geometry's instant add a metre to the reach of a ride.
-constexpr double kLongestGapS = 0.66;
 // A good fix has 75 m, and about one bound in a hundred is 13 m over the usual.
 constexpr double kWidestUsualBoundM = 62;
 // A bound grows as about this root of the signal's shortness.
@@ -67,7 +65,7 @@ double bound_to_mend_m(double bound_m, double deflection) {
   return deflection > kClearDeflection && bound_m > kHopelessM && bound_m < kVastM ? 0 : bound_m;
 }
 
-double need_of_own(const DutyCycle::Outcome& outcome) {
+double need_of_own(const SignalNeeds::Outcome& outcome) {
   if (!outcome.has_fix || outcome.own == nullptr || !(outcome.ride_evidence > 0)) return INFINITY;
   if (outcome.fusion.fix->bound_h_m > kGoodBoundM) return INFINITY;
   // Without pilots, only whole words and subframes show that the time has stepped.
@@ -80,7 +78,7 @@ double need_of_own(const DutyCycle::Outcome& outcome) {
 }  // namespace
 
 // Single wide bounds come from the ranges, so the median of three counts.
-double DutyCycle::need_of_pool(const Outcome& outcome) {
+double SignalNeeds::need_of_pool(const Outcome& outcome) {
   const Fusion& fusion = outcome.fusion;
   const bool has_pool = !fusion.findings.ranges.empty() && !outcome.grids.empty();
   const double deflection = has_pool ? usual_deflection(fusion.findings.ranges) : 0;
@@ -97,14 +95,14 @@ double DutyCycle::need_of_pool(const Outcome& outcome) {
 
 // The margins cannot foresee every wide bound. Each good fix that is lost therefore raises the crowd's
 // signal, and that wears off in the time in which the crowd may lose one more.
-void DutyCycle::note_losses(const Outcome& outcome) {
+void SignalNeeds::note_losses(const Outcome& outcome) {
   const bool is_good = outcome.has_fix && outcome.fusion.fix->bound_h_m <= kGoodBoundM;
   after_loss_ /= std::pow(kRiseAfterLoss, kMostLostShare * static_cast<double>(outcome.grids.size()));
   if (std::exchange(was_good_, is_good) && !is_good && joining_epochs_ == 0 && !outcome.grids.empty())
     after_loss_ = std::min(kRiseAfterLoss * usual_blocks(outcome.grids), kWhole);
 }
 
-void DutyCycle::observe(const Outcome& outcome) {
+void SignalNeeds::observe(const Outcome& outcome) {
   had_fix_ = outcome.has_fix;
   const double of_pool = need_of_pool(outcome);
   needs_.own = follow(needs_.own, need_of_own(outcome), kWhole, kOwnFallGain);
@@ -121,20 +119,13 @@ void DutyCycle::observe(const Outcome& outcome) {
   if (had_fix_) last_enough_ = {needs_.own, std::max<double>(needs_.sent, std::ranges::max(asked_))};
 }
 
-void DutyCycle::hear(const link::Requests& requests) {
+void SignalNeeds::hear(const link::Requests& requests) {
   asked_[0] = std::max(asked_[0], requests.signal_blocks);
 }
 
-unsigned DutyCycle::request() const {
+unsigned SignalNeeds::request() const {
   const bool asks = joining_epochs_ == 0 && needs_.sent >= kLeastSentBlocks + 1;
   return asks ? static_cast<unsigned>(needs_.sent) : 0;
-}
-
-double DutyCycle::gap_s(double first_part_s, bool waits_for_signal) const {
-  if (!had_fix_ && !waits_for_signal) return 0;
-  const double most_s =
-      std::min(1 - last_enough_.own * gnss::kBitS, first_part_s - last_enough_.sent * gnss::kBitS);
-  return std::max(std::round(std::min(most_s, kLongestGapS) / gnss::kBitS), 0.0) * gnss::kBitS;
 }
 
 }  // namespace canopy::device

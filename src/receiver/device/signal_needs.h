@@ -1,4 +1,4 @@
-// Decides how much of the start of its window a device sleeps through.
+// Learns how much signal the bounds need, so that a device can sleep through the start of its window.
 //
 // A window is as long as the neediest device that uses it asks. Each device works out what it needs of its
 // own signal and of its peers', and tells them the second. A request can only lengthen a window, so a wrong
@@ -7,12 +7,13 @@
 // signal that was taken.
 #pragma once
 
+#include "device/situation.h"
 #include "link/message.h"
 #include "positioning/fuse.h"
 
 namespace canopy::device {
 
-class DutyCycle {
+class SignalNeeds {
  public:
   // What an epoch has shown.
   struct Outcome {
@@ -28,23 +29,20 @@ class DutyCycle {
   // The blocks that this device asks to have in each peer's grid, or 0 if any number will do.
   unsigned request() const;
   bool had_fix() const { return had_fix_; }
-  // Some peers get only the first part, so that must meet every request. A device that `waits_for_signal` has
-  // lost it together with its peers, and keeps the length that was enough before.
-  double gap_s(double first_part_s, bool waits_for_signal) const;
+  // With the peers' requests. A device that `waits_for_signal` has lost it together with its peers, and keeps
+  // the length that was enough before. Any other without a fix needs whole windows.
+  std::optional<EnoughSignal> enough(bool waits_for_signal) const {
+    return had_fix_ || waits_for_signal ? std::optional(last_enough_) : std::nullopt;
+  }
 
  private:
   static constexpr double kWhole = gnss::kBitsPerSecond;
 
-  // In blocks.
-  struct Needs {
-    double own = kWhole;   // in the whole window
-    double sent = kWhole;  // in the parts that are sent
-  };
   double need_of_pool(const Outcome& outcome);
   void note_losses(const Outcome& outcome);
 
-  Needs needs_;
-  Needs last_enough_;  // at the last fix, with the peers' requests
+  EnoughSignal needs_{kWhole, kWhole};
+  EnoughSignal last_enough_{kWhole, kWhole};  // at the last fix, with the peers' requests
   // The largest request of the open epoch, and of the last two, since a message can be lost.
   std::array<unsigned, 3> asked_{};
   std::array<double, 3> bounds_m_{INFINITY, INFINITY, INFINITY};  // of the last epochs
