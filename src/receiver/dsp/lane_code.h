@@ -8,46 +8,51 @@ namespace canopy::dsp {
 
 class LaneCode {
  public:
-  explicit LaneCode(const gnss::Code& primary, gnss::Code secondary = {});
-
-  int primary_chips() const { return primary_chips_; }
-  // Those of the secondary code, or 1 without one.
-  int periods() const { return std::max(secondary_.size(), 1); }
-  bool is_negated(int period) const { return secondary_.size() > 0 && secondary_.bit(period); }
-  // The mean product of a chip and the next.
-  float likeness() const { return likeness_; }
-
-  // A frame's chips from this one of the primary code. `flips` negates those of the next period.
-  std::array<const std::uint8_t*, kRuns> from(int chip, bool flips) const {
-    const int into_end = chip + kFrameChips - primary_chips_;
-    return flips && into_end > 0 ? flipped_.from(into_end) : plain_.from(chip);
-  }
-
- private:
-  static constexpr int kFrameChips = kLanes * kLaneChips;
-
-  // For each chip, a byte of it and the seven after it. Chips that are a lane apart are neighbours.
-  class Table {
+  // What is needed for each frame. A block keeps a copy, and so reads no other memory to find its chips.
+  class View {
    public:
-    // Frames may start at `starts` chips, from chip `first` of the code on.
-    Table(const gnss::Code& code, int first, int starts, bool flips);
+    int primary_chips() const { return primary_chips_; }
+    // The mean product of a chip and the next.
+    float likeness() const { return likeness_; }
 
-    std::array<const std::uint8_t*, kRuns> from(unsigned chip) const {
-      return {&bytes_[index(chip)], &bytes_[index(chip + kRunChips)]};
+    // A frame's chips from this one of the primary code. `flips` negates those of the next period.
+    std::array<const std::uint8_t*, kRuns> from(int chip, bool flips) const {
+      const unsigned at = chip + (flips & (chip > primary_chips_ - kFrameChips)) * kFlippedAhead;
+      return {&bytes_[index(at)], &bytes_[index(at + kRunChips)]};
     }
 
    private:
-    std::size_t index(unsigned chip) const { return chip % kLaneChips * lanes_ + chip / kLaneChips; }
+    friend LaneCode;
 
-    std::size_t lanes_;
-    std::vector<std::uint8_t> bytes_;
+    // Chips that are a lane apart are neighbours.
+    unsigned index(unsigned place) const { return place % kLaneChips * lanes_ + place / kLaneChips; }
+
+    const std::uint8_t* bytes_ = nullptr;
+    int primary_chips_ = 0;
+    unsigned lanes_ = 0;
+    float likeness_ = 0;
   };
 
-  int primary_chips_;
-  gnss::Code secondary_;
-  Table plain_;
-  Table flipped_;  // from a frame before the period's end
-  float likeness_ = 0;
+  explicit LaneCode(const gnss::Code& primary, const gnss::Code& secondary = {});
+  LaneCode(const LaneCode&) = delete;
+  LaneCode& operator=(const LaneCode&) = delete;
+
+  const View& view() const { return view_; }
+  // Those of the secondary code, or 1 without one.
+  int periods() const { return static_cast<int>(negations_.size()); }
+  // Bit k is set if the secondary code negates period `period + k`. There are enough for a pilot's block.
+  unsigned negations_from(int period) const { return negations_[period]; }
+
+ private:
+  static constexpr int kFrameChips = kLanes * kLaneChips;
+  // A pilot's last frame is held again so many places on, followed by the next period negated.
+  static constexpr int kFlippedAhead = 2 * kFrameChips;
+
+  void fill(const gnss::Code& code, int first, int end, bool flips);
+
+  View view_;
+  std::vector<std::uint8_t> bytes_;  // for each chip, a byte of it and the seven after it
+  std::vector<std::uint16_t> negations_;
 };
 
 }  // namespace canopy::dsp
