@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 #include <random>
+#include <utility>
 
 namespace canopy::device {
 namespace {
@@ -29,7 +30,7 @@ constexpr double kMostSpanS = 0.32;
 constexpr double kSpanPerMissS = 0.04;
 constexpr double kSpanPerEarlyMissS = 0.1;  // of a slot that was early because of the last miss
 constexpr double kExcessMemory = 0.97;
-// After an epoch in which the device had a core whenever it wanted one.
+// Once the device has had a core whenever it wanted one for two epochs. One such epoch is chance.
 constexpr double kIdleMemory = 0.4;
 // Of the span. A device that has missed a deadline takes one of these next.
 constexpr double kEarlySlots = 0.25;
@@ -80,7 +81,8 @@ void CoreQueue::note_rest() {
 void CoreQueue::close_epoch(LocalNs waited_ns) {
   epoch_wait_s_ += kEpochWaitGain * (std::min(seconds(waited_ns), kMostEpochWaitS) - epoch_wait_s_);
   usual_span_s_ += kUsualSpanGain * (span_s_ - usual_span_s_);
-  if (seconds(waited_ns) < kCrowdedWaitS && !has_missed_) {
+  const bool is_idle = seconds(waited_ns) < kCrowdedWaitS && !has_missed_;
+  if (std::exchange(was_idle_, is_idle) && is_idle) {
     span_s_ *= kIdleMemory;
     usual_span_s_ *= kIdleMemory;
   }

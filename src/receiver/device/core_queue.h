@@ -39,6 +39,7 @@ class CoreQueue {
   double usual_span_s_ = 0;
   double turn_;  // from 0 to 1
   bool has_missed_ = false;
+  bool was_idle_ = false;      // in the last epoch
   LocalNs usual_work_ns_ = 0;  // of an answer
   int rested_epochs_ = 0;      // in a row
 };
