@@ -57,7 +57,8 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
     instant = GPS_START + timedelta(seconds=line["epoch"] + 1 - GPS_MINUS_UTC_S)
     verdict.hold("utc_is_the_epochs_end", line.get("utc") == f"{instant.isoformat()}Z", *case)
     if line["status"] != "fix":
-        bare = line["status"] in ("no_fix", "missed") and line.keys() <= FIELDS_WITHOUT_FIX
+        allowed = FIELDS_WITHOUT_FIX | ({"estimate"} if line["status"] == "no_fix" else set())
+        bare = line["status"] in ("no_fix", "missed") and line.keys() <= allowed
         verdict.hold("no_position_without_fix", bare and bool(line.get("reason")), *case, line)
         verdict.hold("reason_code_is_listed", line.get("reason_code") in reason_codes(), *case, line)
         return

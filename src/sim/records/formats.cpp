@@ -200,6 +200,13 @@ OutputLine parse_output(std::string_view line) {
   if (const auto level_m_s = vector_field(object, "velocity_en_m_s", 2)) output.velocity_enu_m_s = *level_m_s;
   if (const auto whole_m_s = vector_field(object, "velocity_enu_m_s")) output.velocity_enu_m_s = *whole_m_s;
   output.satellites = list<Object>(object, "satellites", parse_satellite);
+  if (const auto estimate = optional_field<Object>(object, "estimate")) {
+    output.estimate = {field<double>(*estimate, "lat_deg"), field<double>(*estimate, "lon_deg"),
+                       field<double>(*estimate, "radius95_m"), field<double>(*estimate, "age_s"),
+                       field<std::string_view>(*estimate, "source") == "anchors"
+                           ? hal::Estimate::Source::kAnchors
+                           : hal::Estimate::Source::kDeadReckoning};
+  }
   return output;
 }
 

@@ -66,6 +66,7 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.reason = output.reason;
   line.reason_code = hal::reason_code(output.reason_code);
   line.latency_ms = latency_ms;
+  line.estimate = output.estimate;
   if (output.status != hal::Status::kFix) return line;
 
   const hal::Fix& fix = output.fix;

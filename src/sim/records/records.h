@@ -113,6 +113,7 @@ struct OutputLine {
   std::string floor{};
   std::string sound_bound_h_hypothesis{};
   std::string bound_cause{};
+  std::optional<hal::Estimate> estimate{};
 
   // The device of each grid.
   std::vector<DeviceId> senders() const;

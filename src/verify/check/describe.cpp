@@ -70,6 +70,12 @@ std::string headline(const json& all) {
   }
   out += row("worst error / bound", decimal(ratio["value"], 2) + where(ratio));
   out += row("fixes in a tunnel", text(all["tunnel_fixes"]));
+  for (const auto& [source, estimates] : all["estimates"].items()) {
+    out += row(source == "anchors" ? "estimates by anchors" : "estimates by reckoning",
+               fmt::format("{} of {} within their radius; at the median, {} m off in {} m",
+                           percent(estimates["within_radius"]), text(estimates["error_m"]["count"]),
+                           decimal(estimates["error_m"]["p50"]), decimal(estimates["radius95_m"]["p50"])));
+  }
   out += row("link load", decimal(load["value"]) + " kbit/s" + where(load));
   out += row("longest outage", decimal(outage["value"], 0) + " s" + where(outage));
   out +=

@@ -194,6 +194,16 @@ void drop_errors(json& all) {
   all["waits_by_start"] = json::array();
 }
 
+json estimates(const Tally& tally) {
+  json object = json::object();
+  for (const auto& [source, counts] : tally.estimates) {
+    object[source] = {{"within_radius", number(counts.within_radius.value())},
+                      {"error_m", percentiles(counts.error_m)},
+                      {"radius95_m", percentiles(counts.radius_m)}};
+  }
+  return object;
+}
+
 }  // namespace
 
 json figures(const Tally& tally) {
@@ -224,6 +234,7 @@ json figures(const Tally& tally) {
                  {"uncovered_fixes", tally.uncovered_fixes},
                  {"uncovered_violations", tally.uncovered_violations},
                  {"tunnel_fixes", tally.tunnel_fixes},
+                 {"estimates", estimates(tally)},
                  {"worst_error_over_bound", worst(tally.error_over_bound)},
                  {"link_kbit_s", worst(tally.link_kbit_s)},
                  {"longest_outage_s", worst(tally.outage_s)},

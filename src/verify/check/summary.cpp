@@ -66,6 +66,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worst, value, device, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breaches, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClaimTally, checked, wrong, excused, rare, allowed, worst,
                                                 is_region)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EstimateTally, within_radius, error_m, radius_m)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConfidenceTenth, within_15_m, confidence_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutOffs, count, before_sum, after_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
@@ -73,7 +74,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     height_error_m, bound_h_m, bound_v_m, code_phase_m, doppler_hz, latency_ms, calibration, good_by_cluster,
     reasons, outage_s, device_seconds, fixes, violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
     cluster_epochs, grids_verified, grids_unverifiable, error_over_bound, link_kbit_s, first_fix_s,
-    restart_fix_s, cut_offs, plot, claims, broken, riders, answered)
+    restart_fix_s, cut_offs, plot, claims, broken, riders, answered, estimates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Timeline, good, fixing, with_signal, in_crowds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VenueTally, good, fixed_epochs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoggedGrids, epochs, fingerprints)

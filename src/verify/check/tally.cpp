@@ -32,6 +32,7 @@ void merge_whole_run(Tally& sum, const Tally& other) {
     sum.*count += other.*count;
   }
   sum.answered.merge(other.answered);
+  for (const auto& [source, estimates] : other.estimates) sum.estimates[source].merge(estimates);
   sum.link_kbit_s.merge(other.link_kbit_s);
   sum.first_fix_s.merge(other.first_fix_s);
   sum.restart_fix_s.merge(other.restart_fix_s);
@@ -41,6 +42,12 @@ void merge_whole_run(Tally& sum, const Tally& other) {
 }
 
 }  // namespace
+
+void EstimateTally::merge(const EstimateTally& other) {
+  within_radius.merge(other.within_radius);
+  error_m.merge(other.error_m);
+  radius_m.merge(other.radius_m);
+}
 
 void Waits::add(double wait_s) { ++(wait_s < kInfinity ? by_ms[std::llround(1000 * wait_s)] : infinite); }
 

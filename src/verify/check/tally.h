@@ -81,6 +81,15 @@ struct ClaimTally {
   void merge(const ClaimTally& other);
 };
 
+// The estimates of one source, over the whole run. They count in no rate of fixes.
+struct EstimateTally {
+  Rate within_radius;
+  Histogram error_m;
+  Histogram radius_m;
+
+  void merge(const EstimateTally& other);
+};
+
 struct ConfidenceTenth {
   Rate within_15_m;
   double confidence_sum = 0;
@@ -139,6 +148,7 @@ struct Tally {
   CutOffs cut_offs;
   std::map<std::pair<int, int>, std::uint64_t> plot;  // covered fixes by cell of (bound_h_m, error)
   std::map<std::string, ClaimTally> claims;           // by kind
+  std::map<std::string, EstimateTally> estimates;     // by source
   std::map<std::string, Breaches> broken;             // by the promise's name
 
   void merge(const Tally& other);

@@ -151,5 +151,25 @@ TEST(OutputFile, NamesTheLineAtFault) {
               HasSubstr("7.jsonl:1: the line is over"));
 }
 
+TEST(Json, AnEstimateIsApartFromAFixsMembersAndOnlyOnANoFixLine) {
+  hal::Output output = no_fix(12);
+  output.estimate = {47.5, -122.25, 8.001, 3, hal::Estimate::Source::kAnchors};
+  const auto json = nlohmann::json::parse(json_of(output));
+  EXPECT_FALSE(json.contains("lat_deg"));
+  EXPECT_EQ(json["estimate"], nlohmann::json::parse(R"(
+      {"lat_deg": 47.5, "lon_deg": -122.25, "radius95_m": 8.01, "age_s": 3, "source": "anchors"})"));
+  EXPECT_EQ(json_of(parse_json(json_of(output)).output), json_of(output));
+  output.status = hal::Status::kMissed;
+  EXPECT_FALSE(nlohmann::json::parse(json_of(output)).contains("estimate"));
+}
+
+TEST(Json, ALineOfAStartingDeviceHasNoDeadline) {
+  const Line line = parse_json(starting_line(7, 12));
+  EXPECT_TRUE(line.is_notice);
+  EXPECT_EQ(line.output.reason_code, hal::Reason::kStarting);
+  EXPECT_FALSE(line.due_monotonic_ns);
+  EXPECT_FALSE(parse_json(json_of(no_fix(12))).is_notice);
+}
+
 }  // namespace
 }  // namespace canopy::client

@@ -163,5 +163,12 @@ TEST(Nmea, DateIsUtcAcrossMidnight) {
               AllOf(StartsWith("GPRMC,235959.00"), HasSubstr(",290224,")));
 }
 
+TEST(Nmea, HasNoTraceOfAnEstimate) {
+  hal::Output output = testing::no_fix(kSomeEpoch);
+  const std::vector<std::string> without = sentences(output);
+  output.estimate = {47.5, -122.25, 8, 3};
+  EXPECT_EQ(sentences(output), without);
+}
+
 }  // namespace
 }  // namespace canopy::formats

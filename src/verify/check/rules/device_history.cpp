@@ -171,6 +171,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   second.reason = output.reason_code.empty() ? output.reason : output.reason_code;
   const std::optional<FixError> error = fix_error(truth.place, output);
   if (!error) {
+    if (output.estimate && truth.covered) count_estimate(truth, *output.estimate);
     if (second.eligible) count_no_fix(second, missed ? "missed: " : "no_fix: ");
     return;
   }
@@ -205,6 +206,16 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
     tally().height_error_m.add(error->vertical_m);
     count_eligible_fix(truth, output, error->horizontal_m);
   }
+}
+
+void DeviceHistory::count_estimate(const TruthLine& truth, const hal::Estimate& estimate) {
+  const double error_m =
+      offset_enu_m(truth.place, {estimate.lat_deg, estimate.lon_deg, truth.place.height_m}).head<2>().norm();
+  EstimateTally& counts =
+      tally().estimates[estimate.source == hal::Estimate::Source::kAnchors ? "anchors" : "dead_reckoning"];
+  counts.within_radius.add(error_m <= estimate.radius95_m);
+  counts.error_m.add(error_m);
+  counts.radius_m.add(estimate.radius95_m);
 }
 
 void DeviceHistory::count_no_fix(const Second& second, std::string_view status) {

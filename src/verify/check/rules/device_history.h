@@ -69,6 +69,7 @@ class DeviceHistory {
   bool owes_answer(const TruthLine& truth) const;
   void compare(const TruthLine& truth, const OutputLine& output);
   void count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m);
+  void count_estimate(const TruthLine& truth, const hal::Estimate& estimate);
   void count_no_fix(const Second& second, std::string_view status);
   void check_lines_are_complete();
   void check_fixes_without_truth();

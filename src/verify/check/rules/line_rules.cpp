@@ -90,6 +90,8 @@ void check_line(const OutputLine& line, const RunInfo& run, Tally& tally) {
   const auto breach = [&](std::string_view promise, std::string_view what) {
     breach_at(tally, promise, line.device, line.epoch, what);
   };
+  if (line.estimate && line.status != hal::Status::kNoFix)
+    breach(promise::kNoPosition, "a line that is not `no_fix` carries an estimate");
   if (line.status != hal::Status::kFix) {
     if (line.place) breach(promise::kNoPosition, "a line without a fix carries a position");
     if (line.reason.empty()) breach(promise::kNoPosition, "a line without a fix gives no reason");
