@@ -41,6 +41,6 @@ mapfile -t libraries < <(awk '$1 ~ /^(build|test)$/ && $2 ~ /-dev$/ { print $2 }
 configure build-arm --toolchain "$root/cmake/arm64.cmake" -DCANOPY_TESTS=OFF "$@"
 cmake --build "$build" --parallel "$jobs" --target programs
 rm -rf "$build/packages"
-cpack --config "$build/CPackConfig.cmake" -B "$build/packages" -D CPACK_COMPONENTS_ALL=programs \
+cpack --config "$build/CPackConfig.cmake" -B "$build/packages" -D CPACK_COMPONENTS_ALL='programs;development' \
   -D CPACK_DEBIAN_PROGRAMS_PACKAGE_SHLIBDEPS=OFF -D CPACK_DEBIAN_PROGRAMS_PACKAGE_DEPENDS="proj-data,$(dependencies)" >/dev/null
 ls "$build"/packages/*.deb

@@ -11,8 +11,10 @@ cd "$scratch"
 "$root/tools/build_arm.sh" -DCANOPY_TESTS=ON >build.log || { cat build.log; exit 1; }
 cmake --build "$root/build-arm" --parallel "$jobs" --target dsp_test generator_test relative_nav_test >build.log ||
   { cat build.log; exit 1; }
-dpkg-deb --field "$root"/build-arm/packages/*.deb Package Architecture Depends
-dpkg-deb --extract "$root"/build-arm/packages/*.deb package
+for deb in "$root"/build-arm/packages/*.deb; do
+  dpkg-deb --field "$deb" Package Architecture Depends
+  dpkg-deb --extract "$deb" package
+done
 canopy=$root/build/bin/canopy
 
 # A Cortex-A53 has NEON and none of the later extensions, like the cheapest handhelds.
@@ -35,9 +37,20 @@ pooled_run() {
   ((pooled >= 12))
 }
 
+# The C example, built from the packages, must start a device that takes live samples and says so.
+library() {
+  local flags
+  flags=$(PKG_CONFIG_LIBDIR=package/usr/lib/pkgconfig pkg-config --cflags --libs canopy)
+  aarch64-linux-gnu-gcc --sysroot "$root/build-arm/sysroot" package/usr/share/doc/canopy/examples/c/locate.c -o locate \
+    -pthread $flags -Wl,--allow-shlib-undefined
+  grep -m 1 -x starting < <(python3 "$root/tools/play_live.py" /dev/zero "$(date +%s)" 4096000 |
+    QEMU_SET_ENV=LD_LIBRARY_PATH=$scratch/package/usr/lib timeout 120 qemu-aarch64 -L "$root/build-arm/sysroot" locate \
+      --id 1 --solo --data app --format ci8 --rate 2048000 --sample-delay-s 0.1 --navigation absent.rnx --position 0,0,0)
+}
+
 on_arm package/usr/bin/canopyd --version
 # A Cortex-A76 has the dot product.
-parts=('kernels dsp' 'kernels dsp cortex-a76' 'kernels generator' 'kernels relative_nav' pooled_run)
+parts=('kernels dsp' 'kernels dsp cortex-a76' 'kernels generator' 'kernels relative_nav' pooled_run library)
 pids=()
 for k in "${!parts[@]}"; do
   ${parts[k]} >"$k.log" 2>&1 &

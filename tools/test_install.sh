@@ -53,14 +53,33 @@ int main() { canopy::frontend::Feeder feeder(2048); }
 END
 printf '[[venue]]\nname = "window"\ndevices = 1\ncn0_dbhz = [33, 38]\n' >window.toml
 
+# Both examples of libcanopy.so must fix from live samples, which are generated for the coming seconds.
+try_library() {
+  local prefix=$1 work=$2 start=$(($(date +%s) + 3)) pid
+  local options=(--id 1 --solo --format ci8 --rate 2048000 --sample-delay-s 0.1 --navigation "$work/live.rnx"
+    --position 47.6,-122.34,20)
+  { date -u -d "@$start" '+start = %FT%TZ'; cat window.toml; } >"$work/live.toml"
+  "$prefix/bin/canopy" generate "$work/live.toml" --out "$work/live" --seconds 30 --rate 2048000
+  # Each program ends once its reader has seen a fix and gone.
+  radio() { python3 "$root/tools/play_live.py" "$work/live.sigmf-data" "$start" 4096000; }
+  export LD_LIBRARY_PATH=$prefix/lib
+  grep -m 1 within < <(radio | "$work/c/locate" "${options[@]}" --data "$work/c.data") &
+  pid=$!
+  grep -m 1 '"status":"fix"' < <(radio | python3 "$prefix/share/doc/canopy/examples/python/canopy_app.py" "${options[@]}" \
+    --data "$work/python.data")
+  wait "$pid"
+}
+
 try_installation() {
   local project prefix=$scratch/$1 work=$scratch/${1%%/*}-work
   for project in "$prefix"/share/doc/canopy/examples/* old; do
+    [[ -f $project/CMakeLists.txt ]] || continue
     cmake -S "$project" -B "$work/${project##*/}" -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
     cmake --build "$work/${project##*/}"
   done
   "$prefix/bin/canopy" generate window.toml --out "$work/sky" --seconds 20 --rate 2048000
   "$work/device/embed" "$work/sky.sigmf-data" "$work/sky.rnx" 2024-03-01T08:00:00Z 47.6 -122.34 "$work/log" | grep within
+  try_library "$prefix" "$work"
   "$prefix/bin/canopy" run "$prefix/share/canopy/scenarios/station.toml" --out "$work/run"
   "$prefix/bin/canopy" report "$work/run"
   # A run without a single fix breaks no promise, so passing the check is not enough.

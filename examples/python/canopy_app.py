@@ -4,7 +4,8 @@
     rtl_sdr -f 1575420000 -s 2048000 - | canopy_app.py --id 1 --key 1.key --data live --format cu8 ...
 
 It takes canopyd's options. Named pipes stand in for what an app gets from its platform: --samples (by default
-standard input), --sensors and --ranging-requests, each as for canopyd. SIGUSR1 pauses it, and SIGUSR2 resumes it.
+standard input), --sensors and --ranging-requests, each as for canopyd.
+SIGUSR1 pauses it, and SIGUSR2 resumes it.
 """
 import argparse
 import ctypes
@@ -62,7 +63,8 @@ class Device:
 
     def next_request(self, timeout_ms: int = -1) -> Request | None:
         request = Request()
-        return request if call(lib.canopy_next_request, self.handle, c_int(timeout_ms), byref(request)) else None
+        has_one = call(lib.canopy_next_request, self.handle, c_int(timeout_ms), byref(request))
+        return request if has_one else None
 
     def next_output(self, timeout_ms: int = -1) -> str | None:
         output = POINTER(Output)()

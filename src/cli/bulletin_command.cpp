@@ -28,6 +28,8 @@ using bulletin::kMostAheadS;
 
 // Time for a bulletin to reach every device.
 constexpr int kSpreadS = 600;
+// A signer runs every few minutes, so it only counts more venues than this.
+constexpr std::size_t kMostVenuesListed = 3;
 
 struct Arguments {
   fs::path file;
@@ -84,7 +86,20 @@ void describe(const bulletin::AllClear& statement) {
              statement.plane[0], statement.plane.tail<2>().norm());
 }
 
-void describe(const bulletin::Item& item) {
+void summarise(const bulletin::Venues& venues) {
+  std::size_t floors = 0;
+  std::size_t anchors = 0;
+  for (const bulletin::Venue& venue : venues) {
+    floors += venue.floors.size();
+    anchors += venue.anchors.anchors.size();
+    if (!venue.anchors.anchors.empty() && venue.anchors.wrong >= std::ssize(venue.anchors.anchors))
+      fmt::print("  {}: all of its anchors may be wrong, so devices use none\n", venue.name);
+  }
+  fmt::print("  {} venues, {} floors and {} anchors. `canopy bulletin show` lists them\n", venues.size(),
+             floors, anchors);
+}
+
+void describe(const bulletin::Item& item, std::size_t most_venues = std::numeric_limits<std::size_t>::max()) {
   const bulletin::Label& label = item.label;
   fmt::print("{}: {} bytes, signed by id {} at {}, until {}\n", rules_of(label.kind).name,
              item.head.bytes().size() + item.content.size(), label.signer, utc(label.issued),
@@ -97,7 +112,9 @@ void describe(const bulletin::Item& item) {
   if (label.kind == bulletin::Kind::kOrbits)
     describe(readable(bulletin::decode_orbits(item.content)), {label.issued, 0});
   if (label.kind != bulletin::Kind::kVenues) return;
-  for (const bulletin::Venue& venue : readable(bulletin::decode_venues(item.content))) describe(venue);
+  const bulletin::Venues venues = readable(bulletin::decode_venues(item.content));
+  if (venues.size() > most_venues) return summarise(venues);
+  for (const bulletin::Venue& venue : venues) describe(venue);
 }
 
 // No receiver has a record before it is on the air. One system's may be predicted, or wrongly dated.
@@ -247,7 +264,7 @@ void sign(const Arguments& arguments) {
   const bool may_be_refused = is_list_in_doubt(arguments, list.membership());
   const bool may_be_ignored = arguments.at.empty() && keep_one_that_is_ahead(arguments.file, issued);
   os::replace_file(arguments.file, std::string(file.begin(), file.end()));
-  for (const bulletin::Item& item : bulletin::split_items(file)) describe(item);
+  for (const bulletin::Item& item : bulletin::split_items(file)) describe(item, kMostVenuesListed);
   if (const std::string left_out = gnss::describe_left_out(navigation, {issued, 0}); !left_out.empty())
     fmt::print("{}: {}\n", arguments.navigation.string(), left_out);
   warn_of_missing_keys(list, key, issued);

@@ -208,7 +208,10 @@ void add_keys_commands(CLI::App& app) {
       ->add_option("--role", arguments->role,
                    "Of new ids. Only a receiver is a neighbour or a witness. Default: receiver")
       ->check(CLI::IsMember(std::vector<std::string>(link::kRoleNames.begin(), link::kRoleNames.end())));
-  for (CLI::App* command : {certifying, add("revoke", "Take devices off the member list", revoke)}) {
+  for (CLI::App* command :
+       {certifying,
+        add("revoke", "Take devices off the member list for good, and delete their key files in the folder",
+            revoke)}) {
     command->add_option("IDS", arguments->ids, "Ids and ranges, like 7 or 1-40000")
         ->required()
         ->delimiter(',');

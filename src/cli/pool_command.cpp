@@ -18,8 +18,9 @@ struct Request {
 
 void warn(const std::string& text) { fmt::print(stderr, "canopy: {}\n", text); }
 
-void pool_trial(const Request& request) {
+void pool_trial(Request request, bool has_effort) {
   const pool::Trial trial = pool::read_trial(request.trial, warn);
+  if (trial.is_replay() && !has_effort) request.options.search_effort = 1;
   run::Folder folder(request.out);
   const pool::Outcome outcome = [&] {
     const run::StopSignals signals;
@@ -51,18 +52,22 @@ void pool_trial(const Request& request) {
 void add_pool_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("pool", "Pool several receivers' recordings offline");
   const auto request = std::make_shared<Request>();
-  command->add_option("TRIAL", request->trial, "The trial's TOML file")->required();
+  command
+      ->add_option("TRIAL", request->trial,
+                   "The trial's TOML file, or a folder of recordings from canopyd --record")
+      ->required();
   command->add_option("--out", request->out, "The run's folder: new, empty, or an earlier run's")->required();
   command->add_flag("--solo", request->options.solo, "Use each recording alone: the baseline");
-  command
-      ->add_option("--search-effort", request->options.search_effort,
-                   "Times the work of a live daemon's deep search")
-      ->check(CLI::Range(1, 100))
-      ->capture_default_str();
+  const CLI::Option* effort =
+      command
+          ->add_option(
+              "--search-effort", request->options.search_effort,
+              "Times the work of a live daemon's deep search. Default: 3, or 1 for live devices' recordings")
+          ->check(CLI::Range(1, 100));
   command->add_flag("-q,--quiet", request->options.quiet, "Show no progress");
   command->add_option("-j,--jobs", request->options.threads, "Threads; default: one for each core")
       ->check(CLI::Range(1, 1024));
-  command->callback([request] { pool_trial(*request); });
+  command->callback([request, effort] { pool_trial(*request, effort->count() > 0); });
 }
 
 }  // namespace canopy::cli

@@ -18,8 +18,9 @@ constexpr double kLeastMoveS = 0.03;
 device::Settings settings_of(const Trial& trial, const Receiver& receiver, const Options& options) {
   return {.id = receiver.id,
           .entropy = receiver.id,
-          .solo = options.solo,
+          .solo = options.solo || (receiver.live && receiver.live->solo),
           .audit = true,
+          .coherent = !receiver.live || receiver.live->coherent,
           .search_effort = options.search_effort,
           .systems = trial.systems.used};
 }
@@ -79,6 +80,22 @@ void Player::count_on_link(std::size_t datagram_bytes) {
 void Player::send(DeviceId to, ByteView datagram) {
   count_on_link(datagram.size());
   sent_.push_back({to, {datagram.begin(), datagram.end()}});
+}
+
+hal::LinkOffer Player::offer() {
+  const std::optional<standalone::LiveFacts>& live = receiver_.live;
+  if (!live) return {};
+  return {
+      .multicast = live->multicast, .needs_discovery = live->needs_discovery, .air_mbit_s = live->air_mbit_s};
+}
+
+void Player::send_to_group(hal::GroupId group, ByteView datagram) {
+  count_on_link(datagram.size());
+  sent_.push_back({group, {datagram.begin(), datagram.end()}, true});
+}
+
+bool Player::hears(const Datagram& datagram) const {
+  return datagram.is_multicast ? std::ranges::count(groups_, datagram.to) > 0 : datagram.to == id();
 }
 
 void Player::deliver(Bytes datagram) {

@@ -16,8 +16,9 @@
 namespace canopy::pool {
 
 struct Datagram {
-  DeviceId to = 0;
+  DeviceId to = 0;  // or a group
   Bytes bytes;
+  bool is_multicast = false;
 };
 
 // Throws InputError. `why` may name options of the command line.
@@ -47,6 +48,7 @@ class Player final : private hal::Network, private hal::OutputSink {
 
   void set_neighbours(std::vector<DeviceId> neighbours) { hardware_.set_neighbours(std::move(neighbours)); }
   std::vector<Datagram> take_sent() { return std::exchange(sent_, {}); }
+  bool hears(const Datagram& datagram) const;
   void deliver(Bytes datagram);
 
   // The whole epochs that it has played.
@@ -58,6 +60,11 @@ class Player final : private hal::Network, private hal::OutputSink {
   void send(DeviceId to, ByteView datagram) override;
   void flush() override {}
   ByteView receive() override;
+  hal::LinkOffer offer() override;
+  void send_to_group(hal::GroupId group, ByteView datagram) override;
+  void set_groups(std::span<const hal::GroupId> groups) override {
+    groups_.assign(groups.begin(), groups.end());
+  }
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
 
@@ -79,6 +86,7 @@ class Player final : private hal::Network, private hal::OutputSink {
   Results results_;
   std::vector<SignalHeight> heights_;
   std::vector<Datagram> sent_;
+  std::vector<hal::GroupId> groups_;
   std::deque<Bytes> arrived_;
   Bytes received_;
   device::Device device_;

@@ -16,6 +16,8 @@ namespace {
 
 // Datagrams change hands between rounds, so this is the link's longest delay.
 constexpr double kRoundS = 0.1;
+// Live devices that have found each other most likely shared a local network.
+constexpr double kReplayRoundS = 0.025;
 
 using Players = std::map<DeviceId, std::unique_ptr<Player>>;
 
@@ -68,8 +70,11 @@ void write_run(const run::Folder& folder, const records::RunInfo& info, const Tr
 
 class Timeline {
  public:
-  Timeline(Players& players, gnss::GpsTime start, int threads)
-      : players_(players), now_(start), workers_(threads) {}
+  Timeline(Players& players, const Trial& trial, int threads)
+      : players_(players),
+        round_s_(trial.is_replay() ? kReplayRoundS : kRoundS),
+        now_(first_start(trial)),
+        workers_(threads) {}
 
   gnss::GpsTime now() const { return now_; }
   std::size_t playing() const { return playing_.size(); }
@@ -79,13 +84,14 @@ class Timeline {
   }
 
   void run_round() {
-    now_ = now_ + kRoundS;
+    now_ = now_ + round_s_;
     list_neighbours();
     workers_.for_each(playing_.size(), [&](std::size_t k) { playing_[k]->advance(now_); });
     for (Player* sender : playing_) {
-      for (Datagram& datagram : sender->take_sent()) {
-        const auto to = std::ranges::find(playing_, datagram.to, &Player::id);
-        if (to != playing_.end()) (*to)->deliver(std::move(datagram.bytes));
+      for (const Datagram& datagram : sender->take_sent()) {
+        for (Player* player : playing_) {
+          if (player != sender && player->hears(datagram)) player->deliver(datagram.bytes);
+        }
       }
     }
   }
@@ -109,6 +115,7 @@ class Timeline {
   }
 
   Players& players_;
+  double round_s_;
   gnss::GpsTime now_;
   std::vector<Player*> playing_;
   std::size_t most_playing_ = 0;
@@ -172,7 +179,7 @@ SignalPlaces find_places(const Trial& trial, const Options& options) {
     players[receiver.id] = std::make_unique<Player>(trial, receiver, options, std::make_unique<Discarder>(),
                                                     [](const std::string&) {});
   }
-  Timeline timeline(players, first_start(trial), options.threads);
+  Timeline timeline(players, trial, options.threads);
   play_to_the_end(timeline, progress);
   std::map<DeviceId, Epoch> ends;
   for (const auto& [id, player] : players) ends[id] = player->epochs().end;
@@ -203,7 +210,7 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
   folder.clear();
   write_run(folder, info, trial, options);
 
-  Timeline timeline(players, first_start(trial), options.threads);
+  Timeline timeline(players, trial, options.threads);
   play_to_the_end(timeline, progress);
   info.complete = timeline.finished();
   if (info.complete && players.size() > 1 && timeline.most_playing() < 2) {
@@ -233,8 +240,9 @@ Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder
   check_formats(trial, options);
   Outcome outcome;
   outcome.faults = remove_movers(trial);
-  const bool pools = !options.solo && trial.receivers.size() > 1;
-  const SignalHeights heights = pools ? check_alone(trial, options) : SignalHeights{};
+  // Live devices had no survey to check, and only their own clocks for the time.
+  const bool checks_first = !options.solo && trial.receivers.size() > 1 && !trial.is_replay();
+  const SignalHeights heights = checks_first ? check_alone(trial, options) : SignalHeights{};
   std::ranges::move(remove_wrong_heights(trial, heights), std::back_inserter(outcome.faults));
   const auto has_slips = [&](SignalPlaces places) {
     for (const auto& [id, height] : heights) {
@@ -245,7 +253,7 @@ Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder
     return !slips.empty();
   };
   // A slip may have kept others from their signals, so the places are found again without it.
-  while (pools && needs_check(trial) && !run::stop_requested()) {
+  while (checks_first && needs_check(trial) && !run::stop_requested()) {
     const SignalPlaces places = find_places(trial, options);
     if (run::stop_requested() || has_slips(places)) continue;
     note_checks(trial, places);
@@ -253,13 +261,13 @@ Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder
   }
   Pass pass = play(trial, options, folder);
   // Alone, the survey moves no fix, but may still score them.
-  while (!pools && pass.complete && has_slips(signal_places(trial, pass.logs)))
+  while (!checks_first && !trial.is_replay() && pass.complete && has_slips(signal_places(trial, pass.logs)))
     pass = play(trial, options, folder);
   outcome.complete = pass.complete;
   if (!pass.complete) return outcome;
   for (const Receiver& receiver : trial.receivers) {
     if (trial.site.unchecked_m.contains(receiver.id) ||
-        (pools && receiver.up_m && !heights.contains(receiver.id)))
+        (checks_first && receiver.up_m && !heights.contains(receiver.id)))
       outcome.unchecked.push_back(receiver.id);
   }
   outcome.faults.insert(outcome.faults.end(), pass.faults.begin(), pass.faults.end());

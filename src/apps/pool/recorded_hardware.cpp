@@ -48,6 +48,14 @@ void RecordedHardware::read_through(const recording::Warn& warn) {
   line_number_ = 0;
 }
 
+void RecordedHardware::set_neighbours(std::vector<DeviceId> neighbours) {
+  const std::optional<standalone::LiveFacts>& live = receiver_.live;
+  if (live) std::erase_if(neighbours, [&](DeviceId id) { return !live->neighbours.contains(id); });
+  if (live && live->neighbours_are_exact) neighbours.assign(live->neighbours.begin(), live->neighbours.end());
+  pending_.neighbours = std::move(neighbours);
+  pending_.neighbours_are_exact = !live || live->neighbours_are_exact;
+}
+
 hal::Readings RecordedHardware::poll() {
   receiver_.settings.sensors.empty() ? add_standing_readings() : add_logged_readings();
   add_assistance();
@@ -65,6 +73,10 @@ void RecordedHardware::add_assistance() {
   next_assistance_ = now_ + kNsPerSecond;
   pending_.assistance = standalone::with_position(
       standalone::assistance_at(receiver_.settings, trial_.navigation, now_), position_);
+  if (receiver_.live) {
+    pending_.assistance->sample_delay_s = receiver_.live->sample_delay_s;
+    pending_.assistance->time_covers_present = receiver_.live->time_covers_present;
+  }
   if (now_ < next_navigation_) return;
   next_navigation_ = now_ + kNavigationPeriodNs;
   pending_.navigation = std::make_shared<const gnss::NavigationData>(

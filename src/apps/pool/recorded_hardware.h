@@ -16,10 +16,8 @@ class RecordedHardware final : public hal::Hardware {
   RecordedHardware(const Trial& trial, const Receiver& receiver, const recording::Warn& warn = {});
 
   void set_now(LocalNs now) { now_ = now; }
-  void set_neighbours(std::vector<DeviceId> neighbours) {
-    pending_.neighbours = std::move(neighbours);
-    pending_.neighbours_are_exact = true;
-  }
+  // The other receivers that are playing. A live device's recording gets only those that it was told of.
+  void set_neighbours(std::vector<DeviceId> neighbours);
 
   // Over the whole sensor log.
   double logged_move_m() const { return moves_.farthest_m(); }

@@ -8,6 +8,8 @@
 #include "gnss/rinex.h"
 #include "os/file.h"
 #include "pool/survey.h"
+#include "pool/takes.h"
+#include "recording/sigmf.h"
 #include "toml_text/keys.h"
 #include "toml_text/parse.h"
 
@@ -77,6 +79,11 @@ Receiver read_receiver(Keys& keys, Shared& trial, DeviceId place_in_file, const 
   }
   if (!fs::is_regular_file(settings.samples.data))
     keys.refuse("samples", "must be a file: " + settings.samples.data.string());
+  if (const fs::path metadata = recording::sigmf_sibling(settings.samples.data, "meta"); fs::exists(metadata))
+    receiver.live = standalone::read_live_facts(metadata);
+  // A device that has had no sensors has recorded an empty file.
+  if (receiver.live && fs::exists(settings.sensors) && !os::has_content(settings.sensors))
+    settings.sensors.clear();
   if (time) settings.samples.start = time;
   if (!settings.samples.start) keys.refuse("time", "is required: the UTC of the recording's first sample");
   if (!trial.position) trial.position = settings.samples.position;
@@ -166,11 +173,21 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
 
 }  // namespace
 
+bool Trial::is_replay() const {
+  return distances.empty() && std::ranges::all_of(receivers, [](const Receiver& receiver) {
+           return receiver.live && !receiver.up_m;
+         });
+}
+
 Trial read_trial(const fs::path& file, const recording::Warn& warn) {
-  const toml::table table = toml_text::parse(os::read_file(file, kMaxFileBytes), file.string());
+  std::error_code shown_by_read;
+  toml::table table = fs::is_directory(file, shown_by_read)
+                          ? trial_of_takes(file, warn)
+                          : toml_text::parse(os::read_file(file, kMaxFileBytes), file.string());
+  fill_from_takes(table, file.parent_path());
   Keys keys(table, file);
   Trial trial = read_keys(keys, warn);
-  trial.name = file.stem();
+  trial.name = (file.has_filename() ? file : file.parent_path()).stem();
   return trial;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "hal/hardware.h"
+#include "standalone/live_facts.h"
 #include "standalone/settings.h"
 #include "standalone/systems.h"
 
@@ -18,6 +19,7 @@ struct Receiver {
   std::optional<Vec3> offset_m;   // surveyed: east, north and up from the trial's origin
   std::optional<double> up_m;     // of the offset, or known by itself
   bool is_start_checked = false;  // its signal has shown the time without peers
+  std::optional<standalone::LiveFacts> live;  // if a live device has recorded it
   // For scoring. No device sees these.
   std::optional<gnss::Geodetic> true_place;
   std::map<Epoch, gnss::Geodetic> true_track;
@@ -57,9 +59,13 @@ struct Trial {
   double origin_height_m = 0;  // rough. Every `up_m` counts from it
   standalone::Systems systems;
   gnss::NavigationData navigation;  // vetted
+
+  // Whether live devices have recorded it all, and no survey adds to what they had.
+  bool is_replay() const;
 };
 
-// Reads every file but the samples and the sensor logs. Throws InputError, naming the file and the line.
+// Reads every file but the samples and the sensor logs. A folder stands for a trial of the recordings that
+// `canopyd --record` has made in it, or in its folders. Throws InputError, naming the file and the line.
 Trial read_trial(const std::filesystem::path& file, const recording::Warn& warn);
 
 }  // namespace canopy::pool

@@ -71,6 +71,8 @@ constexpr double kEphemerisWarningS = 1800;
 constexpr double kTimeReadingErrorS = 0.05;
 // An output usually has this much to spare.
 constexpr double kHarmlessLeadS = 0.07;
+// While the peers' grids still come in time, a lead only shortens the window. This one costs under 1 dB.
+constexpr double kHarmlessLeadOnQuickLinkS = 0.15;
 // A pause in the middle of a step looks like one epoch of that.
 constexpr std::uint64_t kOverloadedEpochs = 2;
 // A crowd at 15 to 20 dB-Hz needs about so many peers for a narrow bound.
@@ -155,7 +157,10 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
              now.inputs.time_limit_s + kTimeReadingErrorS + (now.guest ? now.health.deadline_lead_s : 0),
          kTimeWrong);
   // Most radios have such a delay, and it is no problem while the fixes are good.
-  add_if(is_poor && !now.guest && now.health.deadline_lead_s > kHarmlessLeadS && now.health.neighbours > 0,
+  const bool are_some_late =
+      10 * (now.health.grids_late - before.health.grids_late) > link.accepted - before.health.link.accepted;
+  add_if(is_poor && !now.guest && now.health.neighbours > 0 &&
+             now.health.deadline_lead_s > (are_some_late ? kHarmlessLeadS : kHarmlessLeadOnQuickLinkS),
          kDeadlineEarly);
   add_if(!history_.empty() && history_.back().first > kLongSearchS && !now.has_locked && !time_error_s(now) &&
              why_no_fix(now) == hal::Reason::kSearching,

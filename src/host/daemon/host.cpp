@@ -17,6 +17,7 @@
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
+#include "daemon/record/recorder.h"
 #include "daemon/replay_guard.h"
 #include "daemon/stream_correlator.h"
 #include "device/device.h"
@@ -121,6 +122,7 @@ class Host {
   KeyWatcher keys_;
   std::unique_ptr<standalone::FrontEnd> standalone_;
   frontend::Receiver front_end_;
+  std::unique_ptr<Recorder> recorder_;
   InputMonitor inputs_;
   std::unique_ptr<hal::Correlator> correlator_;
   const frontend::RemoteCorrelator* remote_ = dynamic_cast<frontend::RemoteCorrelator*>(correlator_.get());
@@ -158,6 +160,9 @@ Host::Host(const Options& options, Supervisor& supervisor)
             [] { return gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds; }),
       standalone_(open_front_end(options, keys_.signers())),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
+      recorder_(options.record.empty() ? nullptr
+                                       : std::make_unique<Recorder>(
+                                             options, standalone_ ? standalone_->path() : options.frontend)),
       inputs_(front_end_, options.systems, options.correlator.empty() && !options.guest,
               standalone_ ? std::nullopt : options.sample_delay_s),
       correlator_(open_correlator(options, front_end_)),
@@ -171,7 +176,10 @@ Host::Host(const Options& options, Supervisor& supervisor)
            [this](DeviceId id) { front_end_.addresses().try_another(id); }},
           options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get(),
-                 [this](std::string_view lines) { supervisor_.take_lines(lines); }),
+                 [this](std::string_view lines) {
+                   supervisor_.take_lines(lines);
+                   if (recorder_) recorder_->add_outputs(lines);
+                 }),
       outputs_(standalone_.get(), log_, options.data, all_clear_),
       status_port_(options.data, poller_, [this] { return status(); }),
       device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
@@ -294,6 +302,7 @@ Status Host::status() {
   status.members_old = keys_.is_list_old() || all_clear_.is_list_old();
   status.statements = all_clear_.statements();
   status.has_locked = has_locked_ || status.health.state == "locked";
+  if (recorder_) status.recording = !recorder_->has_stopped();
   status.log_failing = log_.failing();
   status.send_errors = network_.send_errors();
   publisher_.describe(status);

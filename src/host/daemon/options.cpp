@@ -57,6 +57,12 @@ void add_device_options(CLI::App& app, Options& o) {
                "Take no samples, and fix from the neighbours' signal. Needs a guest's key");
   app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate the signal past 20 ms (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
+  CLI::Option* const record =
+      add_path(app, "--record", o.record, "Record its live samples and readings into this folder");
+  app.add_option("--record-limit-gb", o.record_limit_gb, "The recording stops once that folder holds so much")
+      ->capture_default_str()
+      ->check(CLI::Range(0.001, 1e6).description(""))
+      ->needs(record);
   app.add_flag("--quiet", o.quiet, "Do not report changes of state");
 
   app.option_defaults()->group("Ports (a port on loopback, ADDRESS:PORT, a socket's path, or @name)");
@@ -311,6 +317,10 @@ std::optional<Options> parse_all(int argc, const char* const* argv, bool is_push
     refuse_standalone_options(app);
   }
   options.systems = systems_of(typed, options);
+  options.galileo_codes = typed.galileo_codes;
+  if (!options.record.empty() &&
+      (!options.correlator.empty() || (options.standalone && !options.standalone->live())))
+    throw InputError("--record needs live samples or a live guest, and not a recording or a --correlator");
   if (options.standalone) options.standalone->systems = options.systems.used;
   return options;
 }

@@ -24,6 +24,12 @@ struct Options {
   // before each fix goes out, so a stalled disk delays fixes. Its CPU was not measured. Turn it on for trials
   // and to trace a wrong fix. See journal/testing/checking-claims.md.
   std::filesystem::path audit;
+  // Records the live samples and readings into this folder, so that a field day can be played again. It is
+  // off because it writes 15 to 30 GB an hour. Turn it on for a pilot, or to trace a fault. See
+  // journal/system/record-and-replay.md.
+  std::filesystem::path record;
+  double record_limit_gb = 10;
+  std::filesystem::path galileo_codes;
   std::string frontend;
   std::string correlator;
   std::optional<standalone::Settings> standalone;  // in place of `frontend`

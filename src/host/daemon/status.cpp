@@ -112,6 +112,8 @@ std::vector<Figure> figures(const Status& status) {
   if (const auto error_s = time_error_s(status); error_s && std::isfinite(*error_s)) {
     list.push_back({"time_error_seconds", rounded(*error_s), "The assistance's time less the signal's"});
   }
+  if (status.recording)
+    list.push_back({"recording", *status.recording ? 1 : 0, "1 until --record has stopped"});
   if (status.last) list.push_back({"epoch", status.last->epoch, "The latest output's epoch"});
   if (status.last && has_fix) {
     // Prometheus's rules take an `h` in a name for hours.
@@ -121,6 +123,10 @@ std::vector<Figure> figures(const Status& status) {
                     "Horizontal error bound if no one is spoofed or lies", "horizontal_sound_bound_meters"});
     list.push_back(
         {"confidence", rounded(status.last->confidence), "Probability of a horizontal error within 15 m"});
+    list.push_back({"cn0_dbhz", std::round(status.last->median_cn0_dbhz * 10) / 10,
+                    "Median C/N0 of the fix's satellites, as a mean over the pooled devices"});
+    list.push_back({"strongest_cn0_dbhz", std::round(status.last->strongest_cn0_dbhz * 10) / 10,
+                    "That of the strongest"});
   }
   return list;
 }
@@ -172,8 +178,15 @@ LastOutput last_output(const hal::Output& output) {
   last.sound_bound_h_m = output.fix.sound_bound_h_m;
   if (output.status != hal::Status::kFix && last.reason == hal::Reason::kNone)
     last.reason = hal::Reason::kUnknown;
-  for (const hal::SatelliteReading& satellite : output.fix.satellites)
+  std::vector<double> levels;
+  for (const hal::SatelliteReading& satellite : output.fix.satellites) {
     ++last.satellites[gnss::index_of(satellite.system)];
+    if (std::isfinite(satellite.cn0_dbhz)) levels.push_back(satellite.cn0_dbhz);
+  }
+  if (levels.empty()) return last;
+  std::ranges::sort(levels);
+  last.median_cn0_dbhz = levels[levels.size() / 2];
+  last.strongest_cn0_dbhz = levels.back();
   return last;
 }
 

@@ -17,6 +17,9 @@ struct LastOutput {
   double confidence = 0;
   std::array<int, gnss::kSystems.size()> satellites{};  // of each system
   double sound_bound_h_m = 0;
+  // Over the fix's satellites.
+  double median_cn0_dbhz = 0;
+  double strongest_cn0_dbhz = 0;
 };
 
 LastOutput last_output(const hal::Output& output);
@@ -82,6 +85,7 @@ struct Status {
   std::uint32_t members_revision = 0;
   bool members_old = false;  // the member list in the file is older than one that has been used
   std::optional<std::uint64_t> statements;  // that it has written, with --surveyed
+  std::optional<bool> recording;            // whether that goes on, with --record
   std::size_t clients = 0;
   std::uint64_t clients_dropped = 0;
   std::uint64_t send_errors = 0;

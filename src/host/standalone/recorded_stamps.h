@@ -18,14 +18,14 @@ class RecordedStamps {
  public:
   // Call in the order of arrival. Any other kind of result is returned as it is.
   hal::RangingResult dated(hal::RangingResult result, LocalNs arrived);
+  // By its timestamps, which it takes in the order of their arrival too.
+  double distance_m(const hal::RangingResult& result);
 
  private:
   struct Peer {
     hal::RangingResult last;
     double rate = 1;  // of its count over this radio's
   };
-
-  double distance_m(const hal::RangingResult& result);
 
   std::map<DeviceId, Peer> peers_;
   CountOffset count_;

@@ -152,6 +152,9 @@ hal::BarometerSample parse_barometer(Object object, LocalNs at) {
   } else if (has(object, "reference_error_m") && !sample.is_pressure_height) {
     sample.reference_error_m = number(object, "reference_error_m", -kMaxHeightM, kMaxHeightM);
   }
+  // A recording keeps a pressure as its height.
+  if (bool is_so = false; object.at_key("is_pressure_height").get(is_so) == simdjson::SUCCESS)
+    sample.is_pressure_height |= is_so;
   return sample;
 }
 
@@ -207,7 +210,8 @@ std::string members(const hal::AccelerationSample& sample) {
 std::string members(const hal::BarometerSample& sample) {
   return fmt::format(R"("barometer","height_m":{:.3f})", sample.height_m) +
          (sample.reference_error_m ? fmt::format(R"(,"reference_error_m":{:.3f})", *sample.reference_error_m)
-                                   : "");
+                                   : "") +
+         (sample.is_pressure_height ? R"(,"is_pressure_height":true)" : "");
 }
 
 std::string members(const hal::RangingResult& r) {

@@ -25,7 +25,9 @@ void write_sensors(const world::World& world, DeviceId id, world::Interval span_
     const double time_s = span_s.low + static_cast<double>(turn) / hal::kRangingsPerSecond;
     if (time_s >= span_s.high) return;
     const hal::Readings readings = feed.poll(time_s);
-    if (readings.neighbours) neighbours = *readings.neighbours;
+    // A device that is given no list would discover its neighbours.
+    if (readings.neighbours)
+      neighbours = world.scenario().link.listed ? *readings.neighbours : world.neighbours(id, time_s);
     if (!neighbours.empty()) feed.request_ranging(neighbours[(id + turn) % neighbours.size()], time_s);
 
     std::vector<standalone::SensorLine> lines;

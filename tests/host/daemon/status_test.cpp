@@ -52,6 +52,15 @@ TEST_F(Diagnosing, ARadiosDelayIsAProblemOnlyWhileFixesAreNotGood) {
   status_.last = last_output(good);
   EXPECT_THAT(after(30, sound), IsEmpty());
   status_.last->confidence = 0;
+  EXPECT_THAT(after(1, sound), IsEmpty());
+  const auto loses_some_grids = [](Status& status) {
+    const std::uint64_t accepted = status.health.link.accepted;
+    sound(status);
+    status.health.grids_late += (status.health.link.accepted - accepted + 3) / 4;
+  };
+  EXPECT_THAT(after(12, loses_some_grids), ElementsAre(Problem::kDeadlineEarly));
+  EXPECT_THAT(after(12, sound), IsEmpty());
+  status_.health.deadline_lead_s = 0.2;
   EXPECT_THAT(after(1, sound), ElementsAre(Problem::kDeadlineEarly));
 }
 
@@ -363,6 +372,14 @@ TEST(InputMonitor, TheOldRecordsOfSatellitesThatHaveSetBringNoWarning) {
       gnss::to_geodetic(gnss::satellite_state(navigation.ephemerides[0], now).position / 4.16);
   EXPECT_EQ(ephemeris_left_s(navigation, now, below_first), gnss::kEphemerisValidS);
   EXPECT_EQ(ephemeris_left_s(navigation, now), 0);
+}
+
+TEST(Status, GivesTheSignalsLevelOnlyWithAFix) {
+  Status status;
+  EXPECT_THAT(status_json(status), Not(HasSubstr("cn0")));
+  status.last = last_output(testing::some_fix(5));
+  EXPECT_THAT(status_metrics(status), HasSubstr("\ncanopy_cn0_dbhz 17.5\n"));
+  EXPECT_THAT(status_json(status), HasSubstr("\"strongest_cn0_dbhz\":19.0"));
 }
 
 }  // namespace

@@ -1,0 +1,2 @@
+canopy_test(library canopy_library canopy_realtime canopy_shared)
+add_dependencies(library_test canopy canopyd)
