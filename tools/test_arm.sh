@@ -37,13 +37,13 @@ pooled_run() {
   ((pooled >= 12))
 }
 
-# The C example, built from the packages, must start a device that takes live samples and says so.
+# The C example, built from the packages, must start a device, which then takes live samples.
 library() {
   local flags
   flags=$(PKG_CONFIG_LIBDIR=package/usr/lib/pkgconfig pkg-config --cflags --libs canopy)
   aarch64-linux-gnu-gcc --sysroot "$root/build-arm/sysroot" package/usr/share/doc/canopy/examples/c/locate.c -o locate \
     -pthread $flags -Wl,--allow-shlib-undefined
-  grep -m 1 -x starting < <(python3 "$root/tools/play_live.py" /dev/zero "$(date +%s)" 4096000 |
+  grep -m 1 -E 'searching|no_ephemeris' < <(python3 "$root/tools/play_live.py" /dev/zero "$(date +%s)" 4096000 |
     QEMU_SET_ENV=LD_LIBRARY_PATH=$scratch/package/usr/lib timeout 120 qemu-aarch64 -L "$root/build-arm/sysroot" locate \
       --id 1 --solo --data app --format ci8 --rate 2048000 --sample-delay-s 0.1 --navigation absent.rnx --position 0,0,0)
 }

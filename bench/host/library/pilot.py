@@ -132,7 +132,8 @@ class Pilot:
 
         def read() -> None:
             for text in process.stdout or []:
-                lines.append({"arrived_s": time.time(), **json.loads(text)})
+                if b'"epoch"' in text:
+                    lines.append({"arrived_s": time.time(), **json.loads(text)})
 
         threading.Thread(target=read, daemon=True).start()
 
@@ -234,10 +235,9 @@ class Pilot:
         for device, runs in self.runs.items():
             answered: list[int] = []
             for run in runs:
-                lines = [line for line in run if not line.get("epoch_is_rough")]
-                if any(b["epoch"] != a["epoch"] + 1 for a, b in zip(lines, lines[1:])):
+                if any(b["epoch"] != a["epoch"] + 1 for a, b in zip(run, run[1:])):
                     broken.append(f"device {device}: not one line for each epoch")
-                answered += [line["epoch"] for line in lines if line["status"] != "missed"]
+                answered += [line["epoch"] for line in run if line["status"] != "missed"]
             if answered != sorted(set(answered)):
                 broken.append(f"device {device}: an epoch was answered twice")
             for fix in (line for run in runs for line in run if line["status"] == "fix"):

@@ -152,10 +152,11 @@ std::string_view status_name(hal::Status status) {
   return status == hal::Status::kNoFix ? "no_fix" : "missed";
 }
 
-std::string starting_line(DeviceId device, Epoch rough_epoch) {
-  std::string line;
-  append_json(line, hal::missed(device, rough_epoch, hal::Reason::kStarting));
-  return line.insert(line.rfind('}'), R"(,"epoch_is_rough":true)");
+std::string starting_line(DeviceId device, hal::Reason why_no_fix) {
+  std::string line = fmt::format(R"({{"device":"{}","status":"starting")", device);
+  put_text_member(line, "reason", hal::reason_sentence(why_no_fix));
+  put_text_member(line, "reason_code", hal::reason_code(why_no_fix));
+  return line + "}\n";
 }
 
 std::string refusal_line(std::string_view why) {

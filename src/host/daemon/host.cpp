@@ -1,10 +1,12 @@
 #include "daemon/host.h"
 
+#include <fmt/core.h>
 #include <sodium.h>
 
 #include <csignal>
 
 #include "client/geoid.h"
+#include "client/json.h"
 #include "daemon/all_clear_writer.h"
 #include "daemon/bulletin_files.h"
 #include "daemon/deadline_record.h"
@@ -73,6 +75,15 @@ std::unique_ptr<standalone::FrontEnd> open_front_end(const Options& options, con
       settings.live() || !options.bulletins.empty() || (!options.solo && bulletin::names_signers(keyring));
   if (settings.navigation.empty() && !settings.waits_for_ephemerides)
     throw InputError("--navigation is required, since the member list names no signer of bulletins");
+  if (!options.radio.name.empty()) {
+    settings.radio = options.open_radio(options.radio, note);
+    settings.samples.format = settings.radio->format();
+    settings.sample_delay_s = std::max(settings.sample_delay_s, settings.radio->delay_s());
+    if (!options.quiet) {
+      note(fmt::format("--radio {} gives {:.0f} samples a second, at most {:.3f} s late", options.radio.name,
+                       settings.samples.format.rate_hz, settings.sample_delay_s));
+    }
+  }
   return std::make_unique<standalone::FrontEnd>(settings, note);
 }
 
@@ -108,6 +119,7 @@ class Host {
   void sleep_until(LocalNs next);
   void take_order();
   void reload();
+  void say_starting();
   void review();
   Status status();
 
@@ -145,6 +157,7 @@ class Host {
   Diagnosis diagnosis_;
   std::int64_t started_ns_ = os::monotonic_ns();
   std::int64_t reviewed_ns_ = started_ns_;
+  std::int64_t starting_due_ns_ = started_ns_;
   std::string reported_;
 };
 
@@ -214,7 +227,6 @@ void Host::run() {
     const LocalNs next = device_.step();
     if (inputs_.take_has_requested() && standalone_) standalone_->send_requests();
     network_.flush();
-    publisher_.say_starting(options_.id, inputs_.assistance());
     publisher_.flush();
     deadline_.keep(front_end_.held_deadline());
     inputs_.follow(device_.bulletins().held());
@@ -227,6 +239,7 @@ void Host::run() {
     bulletins_.poll(os::monotonic_ns());
     if (remote_ == nullptr || remote_->is_answering()) inputs_.count_frames();
     if (nmea_port_) nmea_port_->stand_in(os::monotonic_ns());
+    say_starting();
     review();
     sleep_until(next);
   }
@@ -262,6 +275,14 @@ void Host::take_order() {
 void Host::reload() {
   keys_.reload();
   if (standalone_) standalone_->reload();
+}
+
+void Host::say_starting() {
+  if (publisher_.has_published() || os::monotonic_ns() < starting_due_ns_) return;
+  starting_due_ns_ = os::monotonic_ns() + kNsPerSecond;
+  const std::string line = client::starting_line(options_.id, why_no_fix(status()));
+  publisher_.say_starting(line);
+  supervisor_.take_lines(line);
 }
 
 void Host::review() {

@@ -163,12 +163,12 @@ TEST(Json, AnEstimateIsApartFromAFixsMembersAndOnlyOnANoFixLine) {
   EXPECT_FALSE(nlohmann::json::parse(json_of(output)).contains("estimate"));
 }
 
-TEST(Json, ALineOfAStartingDeviceHasNoDeadline) {
-  const Line line = parse_json(starting_line(7, 12));
-  EXPECT_TRUE(line.is_notice);
-  EXPECT_EQ(line.output.reason_code, hal::Reason::kStarting);
-  EXPECT_FALSE(line.due_monotonic_ns);
-  EXPECT_FALSE(parse_json(json_of(no_fix(12))).is_notice);
+TEST(Json, ALineOfAStartingDeviceNamesNoEpoch) {
+  const std::string text = starting_line(7, hal::Reason::kSearching);
+  EXPECT_FALSE(nlohmann::json::parse(text).contains("epoch"));
+  EXPECT_EQ(parse_starting(text).value_or(Line{}).output.reason_code, hal::Reason::kSearching);
+  EXPECT_FALSE(parse_starting(json_of(no_fix(12))));
+  EXPECT_FALSE(parse_starting(refusal_line("no")));
 }
 
 }  // namespace

@@ -150,10 +150,7 @@ TEST_F(Interface, SaysThatItIsStartingAndGoesOnWhenItsRecordingIsFull) {
     return canopy_status(device.get(), &status) == CANOPY_OK && json::parse(status)["recording"] == 0;
   }));
   const canopy_output* output = nullptr;
-  ASSERT_TRUE(eventually([&] {
-    EXPECT_EQ(push_noise(device), CANOPY_OK);
-    return canopy_next_output(device.get(), 0, &output) == CANOPY_OK;
-  }));
+  ASSERT_EQ(canopy_next_output(device.get(), 0, &output), CANOPY_OK);
   EXPECT_EQ(output->status, CANOPY_STARTING);
   EXPECT_TRUE(std::isnan(output->lat_deg));
   device.reset();
@@ -162,6 +159,24 @@ TEST_F(Interface, SaysThatItIsStartingAndGoesOnWhenItsRecordingIsFull) {
   std::uintmax_t bytes = 0;
   for (const fs::directory_entry& entry : fs::directory_iterator(dir_ / "takes")) bytes += entry.file_size();
   EXPECT_THAT(bytes, ::testing::AllOf(::testing::Gt(1'000'000), ::testing::Le(4'000'000)));
+}
+
+TEST_F(Interface, ADaemonSaysThatItIsStartingOnlyToReadersThatAsk) {
+  ::mkfifo(file(1, ".samples").c_str(), 0600);
+  const Running daemon(Words{kCanopyd, "--samples", file(1, ".samples"), "--listen", file(1, ".socket")} +
+                       lone());
+  os::Descriptor plain;
+  ASSERT_TRUE(eventually(
+      [&] { return static_cast<bool>(plain = os::connect_stream(os::Endpoint(file(1, ".socket")))); }));
+  hal::Reason why = hal::Reason::kNone;
+  client_.on_starting([&](DeviceId /*device*/, hal::Reason reason) { why = reason; });
+  watch(1);
+  EXPECT_TRUE(eventually([&] {
+    client_.poll(0);
+    return why == hal::Reason::kNoSamples;
+  }));
+  EXPECT_EQ(drain(plain), "");
+  EXPECT_TRUE(outputs_[1].empty());
 }
 
 // Three daemons play recordings at the time that they were generated for. Two apps join them.

@@ -34,9 +34,10 @@ TEST(Mailbox, AFixThatHasWaitedPastItsDeadlineIsMissed) {
 TEST(Mailbox, SaysThatADeviceIsStartingOnlyBeforeItsEpochsBegin) {
   Mailbox mailbox(7);
   const std::int64_t due_ns = os::boottime_ns() + 600 * kNsPerSecond;
-  mailbox.add_lines(client::starting_line(7, 99) + fix_line(10, due_ns) + client::starting_line(7, 100) +
-                    fix_line(10, due_ns) + fix_line(12, due_ns + 2 * kNsPerSecond));
-  EXPECT_EQ(next_of(mailbox).reason_code, hal::Reason::kStarting);
+  mailbox.add_lines(client::starting_line(7, hal::Reason::kSearching) + fix_line(10, due_ns) +
+                    client::starting_line(7, hal::Reason::kSearching) + fix_line(10, due_ns) +
+                    fix_line(12, due_ns + 2 * kNsPerSecond));
+  EXPECT_EQ(next_of(mailbox).reason_code, hal::Reason::kSearching);
   EXPECT_EQ(next_of(mailbox).status, hal::Status::kFix);
   EXPECT_EQ(next_of(mailbox).reason_code, hal::Reason::kSkipped);
   EXPECT_EQ(next_of(mailbox).epoch, 12);
