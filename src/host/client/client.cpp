@@ -88,7 +88,7 @@ class Client::State {
     if (!refusals_.empty()) throw InputError(std::exchange(refusals_, {}));
   }
 
-  void on_starting(std::function<void(DeviceId)> handler) { on_starting_ = std::move(handler); }
+  void on_starting(StartingHandler handler) { on_starting_ = std::move(handler); }
   std::int64_t arrival_ns() const { return arrival_ns_; }
   Due due() const { return due_; }
 
@@ -111,6 +111,9 @@ class Client::State {
     connection.retry_at_ns = os::boottime_ns() + kRetryNs;
     connection.socket = os::connect_stream(connection.endpoint);
     if (!connection.socket) return;
+    // On one machine, a connection is made by the time that connect() returns, unless the daemon is stalled.
+    if (on_starting_)
+      ::send(connection.socket.get(), kAskForStartingLines.data(), kAskForStartingLines.size(), MSG_NOSIGNAL);
     epoll_event event{};
     event.events = EPOLLIN;
     event.data.u32 = device;
@@ -158,8 +161,8 @@ class Client::State {
       arrive();
       note_clocks(connection.sequencer);
       connection.sequencer.receive(line->output, due_, [this] { return arrive(); });
-    } else if (line && line->is_notice) {
-      if (on_starting_) on_starting_(line->output.device);
+    } else if (const std::optional<Line> notice = parse_starting(text)) {
+      if (on_starting_) on_starting_(notice->output.device, notice->output.reason_code);
     } else if (const std::optional<std::string> why = parse_refusal(text)) {
       if (std::exchange(connection.refused, true)) return;
       refusals_ += fmt::format("{}the canopyd at {} refuses this reader: {}", refusals_.empty() ? "" : "; ",
@@ -192,7 +195,7 @@ class Client::State {
   std::array<char, 16384> chunk_{};
   std::int64_t arrival_ns_ = 0;
   Due due_;
-  std::function<void(DeviceId)> on_starting_;
+  StartingHandler on_starting_;
   std::string refusals_;  // yet to be thrown
 };
 
@@ -210,7 +213,7 @@ void Client::expect(DeviceId device, Epoch epoch, std::int64_t due_monotonic_ns)
 
 void Client::remove(DeviceId device) { state_->remove(device); }
 
-void Client::on_starting(std::function<void(DeviceId)> handler) { state_->on_starting(std::move(handler)); }
+void Client::on_starting(StartingHandler handler) { state_->on_starting(std::move(handler)); }
 
 std::int64_t Client::arrival_ns() const { return state_->arrival_ns(); }
 

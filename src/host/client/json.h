@@ -21,7 +21,7 @@ struct Line {
   std::optional<std::int64_t> due_boottime_ns;
   // The true deadline is at most this much later.
   std::int64_t due_doubt_ns = 0;
-  bool is_notice = false;  // as from starting_line()
+  bool is_notice = false;  // it is from parse_starting()
 };
 
 // Appends one line with its newline. Numbers are rounded far below their errors, and bounds upwards.
@@ -37,9 +37,12 @@ void append_fix_summary(std::string& out, const hal::Fix& fix);
 // Ignores members that it does not know. Throws InputError. Safe to call from many threads.
 Line parse_json(std::string_view text);
 
-// Says that a device runs but cannot name its epochs yet. The line is no part of their sequence: it has no
-// deadline, and its epoch is by the rough time.
-std::string starting_line(DeviceId device, Epoch rough_epoch);
+// A reader that writes this to the daemon's port gets a starting line each second, until the outputs begin.
+// Others get none, since it has no epoch: the rough time may be wrong, and no epoch may be named twice.
+inline constexpr std::string_view kAskForStartingLines = "starting\n";
+std::string starting_line(DeviceId device, hal::Reason why_no_fix);
+// Its output has only the device and the reason. Nothing for any other text.
+std::optional<Line> parse_starting(std::string_view text);
 
 // The one line that a reader gets if the daemon does not admit it.
 std::string refusal_line(std::string_view why);

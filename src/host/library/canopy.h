@@ -26,7 +26,7 @@ enum {
   CANOPY_FIX = 0,
   CANOPY_NO_FIX = 1,
   CANOPY_MISSED = 2,
-  CANOPY_STARTING = 3 /* the device cannot name its epochs yet, so `epoch` is only rough */
+  CANOPY_STARTING = 3 /* once a second until the device can name its first epoch. `epoch` is 0 */
 };
 
 typedef struct canopy_device canopy_device;

@@ -51,6 +51,8 @@ class Broadcaster {
   // So does one on another machine that seems to have stalled. That sign is vague, so it is dropped only
   // later. False if the deadline kept it from all of them.
   bool send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text);
+  // Only to the clients whose first words were `request`.
+  void send_to_askers(std::string_view request, std::string_view text);
   // Goes on with text that a client's socket had no room for.
   void flush();
   // Looks whether the last datagrams have been read. While it returns true, call it again within this time,
