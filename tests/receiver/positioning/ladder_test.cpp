@@ -6,8 +6,6 @@
 namespace canopy::device {
 namespace {
 
-using synthetic::Cluster;
-
 struct Bounded {
   Vec2 levels_m;
   std::int64_t work_ns;
@@ -22,7 +20,7 @@ Bounded bound_of(const Setting& setting, const Sums& sums) {
 // A sample of 60 from a crowd of 600, whose geometry has this bias beside the rung `wide`. Returns the work
 // of the whole ladder, over that of its first rung.
 double expect_widest_rungs_bounds(std::size_t wide, double bias_m) {
-  Cluster cluster(1, synthetic::some_sky(12));
+  Cluster cluster(1, some_sky(12));
   cluster.add_scattered(60, 3);
   const Sums sums = cluster.sums(cluster.all());
   Setting setting = cluster.setting();
