@@ -50,3 +50,11 @@ On the real walks, the mean over 3 s is 0.2 to 0.3 m/s² on each axis, against t
 
 ## What the bounds make of it
 
+A build of the world with deviations of 16% and 16°, which reach those errors at 95%, ran beside the ordinary one at 814364b0. Each is one audited run on the correlator signal, from a cold start.
+
+| Scenario | Any-age rate: ordinary, and so | Fixes | Violations and false claims |
+|---|---|---|---|
+| `life/mall`, 60 s | 69.5%, 68.0% | 3,798 | None |
+| `life/commute`, 70 s | 66.3%, 65.9% | 4,420 | None |
+
+The layout fits each device's unsensed velocity, so it takes up such errors. That is far from a proof: no hunt has been aimed at them, and the world's own motion sensors are still the better ones.
