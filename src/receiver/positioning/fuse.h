@@ -41,6 +41,7 @@ struct Fusion {
   std::size_t gated = 0;
 
   Monitor::Findings findings{};
+  std::optional<relative_nav::GeometryLesson> lesson{};  // if there was a pool
 };
 
 inline Fusion no_fusion(hal::Reason reason) { return {std::nullopt, std::nullopt, reason, {}}; }

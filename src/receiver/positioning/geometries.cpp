@@ -120,18 +120,20 @@ bool gains_by_sound_geometry(const FusionInput& input, const Setting& setting) {
 
 }  // namespace
 
-void add_geometries(const FusionInput& input, const Sums& sums, Setting& setting) {
+relative_nav::GeometryLesson add_geometries(const FusionInput& input, const Sums& sums, Setting& setting) {
   setting.peers = surroundings_of(input, *sums.pool);
   const std::vector<relative_nav::Share> shares = shares_of(input, *sums.pool, sums.dissenting);
   const std::vector<relative_nav::Faults> ladder = ladder_of(input, setting, *sums.pool);
+  const relative_nav::GeometryErrors errors =
+      input.neighbourhood.geometry_errors(shares, ladder, input.effort);
   setting.geometries.clear();
-  for (const relative_nav::GeometryError& error :
-       input.neighbourhood.geometry_errors(shares, ladder, input.effort))
+  for (const relative_nav::GeometryError& error : errors.rungs)
     setting.geometries.push_back(geometry_of(error, input, setting));
   if (gains_by_sound_geometry(input, setting)) {
-    setting.sound_geometry = geometry_of(
-        input.neighbourhood.sound_geometry_error(shares, ladder.front(), input.effort), input, setting);
+    setting.sound_geometry =
+        geometry_of(input.neighbourhood.sound_geometry_error(shares, ladder, input.effort), input, setting);
   }
+  return errors.lesson;
 }
 
 }  // namespace canopy::device

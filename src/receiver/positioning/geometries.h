@@ -6,6 +6,6 @@
 namespace canopy::device {
 
 // Fills in where the pool's grids lie and its geometries, in a setting that the monitor has briefed.
-void add_geometries(const FusionInput& input, const Sums& sums, Setting& setting);
+relative_nav::GeometryLesson add_geometries(const FusionInput& input, const Sums& sums, Setting& setting);
 
 }  // namespace canopy::device

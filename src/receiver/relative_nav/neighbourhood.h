@@ -8,6 +8,7 @@
 
 #include "hal/hardware.h"
 #include "relative_nav/effort.h"
+#include "relative_nav/measurements/slots.h"
 
 namespace canopy::relative_nav {
 
@@ -153,9 +154,20 @@ struct GeometryError {
   double calm_ride_m = std::numeric_limits<double>::infinity();
   double calm_peers_ride_m = std::numeric_limits<double>::infinity();
   GeometryCause cause = GeometryCause::kRanges;
-  // The rotation's error, if the mirror image is ruled out so firmly that later epochs may rest
-  // on that. Only the last of a ladder has it.
+};
+
+// What the bound of one epoch has found that later epochs may rest on.
+struct GeometryLesson {
+  Faults most;  // that can be wrong
+  // The rotation's error, if the mirror image is ruled out firmly enough.
   std::optional<AngleError> proven_angle{};
+  // How far a ride can have parted this device from each peer, by slot, if its accelerometer is calm.
+  std::optional<BySlot<float>> parted_m{};
+};
+
+struct GeometryErrors {
+  std::vector<GeometryError> rungs;
+  GeometryLesson lesson;
 };
 
 enum class RangingState : std::uint8_t {
@@ -221,17 +233,19 @@ class Neighbourhood {
   // As in Survey.
   std::uint64_t undated_rangings() const;
   // One error for each of `ladder`, whose members differ only in their rising counts of peers and in what
-  // follows from those. The first call after a solve() must allow for all that can be wrong, since later
-  // epochs rest on the shape that it proves.
-  std::vector<GeometryError> geometry_errors(std::span<const Share> shares, std::span<const Faults> ladder,
-                                             const Effort& effort = {}) const;
+  // follows from those.
+  GeometryErrors geometry_errors(std::span<const Share> shares, std::span<const Faults> ladder,
+                                 const Effort& effort = {}) const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {
-    return geometry_errors(shares, {&faults, 1}).front();
+    return geometry_errors(shares, {&faults, 1}).rungs.front();
   }
-  // The error if this device and every peer with a share are sound, which the sound bounds assume. No more
-  // than `faults.peers` of the other devices are wrong. Later epochs rest on nothing that this call finds.
-  GeometryError sound_geometry_error(std::span<const Share> shares, Faults faults,
+  // The error on the first rung of `ladder` if this device and every peer with a share are sound, which the
+  // sound bounds assume.
+  GeometryError sound_geometry_error(std::span<const Share> shares, std::span<const Faults> ladder,
                                      const Effort& effort = {}) const;
+  // Called at most once after each solve(), with the lesson of a ladder that allows for all that can be
+  // wrong.
+  void remember(const GeometryLesson& lesson);
 
  private:
   struct State;

@@ -132,6 +132,8 @@ BySlot<double> Orientation::take_sky(const MatchGroup& fresh) {
     shares[match.slot] = 1 / match.variance_m2 / means.weight;
     means.lasting.add(evidence_.latest_sky[match.slot].value_or(SkyPlace{}), shares[match.slot]);
     evidence_.venue_m[match.slot] = means.lasting.venue_m;
+    evidence_.single_m2[match.slot] =
+        std::lerp(evidence_.single_m2[match.slot], match.variance_m2, shares[match.slot]);
   }
   return shares;
 }

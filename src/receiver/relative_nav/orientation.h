@@ -18,6 +18,7 @@ struct RotationEvidence {
   // This epoch's sky positions alone, east and north. The tracker has their means over a few epochs.
   SkyPlaces latest_sky;
   BySlot<double> venue_m{};            // of each mean sky position, as SkyError::venue_m
+  BySlot<double> single_m2{};          // the variance of one of the positions in each, by their weights
   BySlot<SatelliteErrors> satellites;  // the means of those that went into each
   // The most that the frame can have turned since, by motion that no sensor noticed.
   double slip_rad = kPi;

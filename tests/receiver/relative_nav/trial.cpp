@@ -290,7 +290,10 @@ class Run {
       for (Share& share : shares) share.weight = &share == &shares.back() ? 1 : 1e-6;
     }
     outcome.cpu_s -= cpu_now_s();
-    const GeometryError stated = phone.process->geometry_error(shares, faults_of(phone, middle_s));
+    const GeometryErrors errors =
+        phone.process->geometry_errors(shares, std::array{faults_of(phone, middle_s)});
+    phone.process->remember(errors.lesson);
+    const GeometryError& stated = errors.rungs.front();
     outcome.cpu_s += cpu_now_s();
     outcome.error_m = phone.process->own_motion().travel_m -
                       enu_m(phone, phone.device.ecef(outcome.second + 1), middle_s) - sum_m / total;

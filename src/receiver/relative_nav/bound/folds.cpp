@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "relative_nav/bound/sky_check.h"
+#include "relative_nav/bound/sky_lever.h"
 #include "relative_nav/layout/consistency.h"
 
 namespace canopy::relative_nav {
@@ -17,6 +18,9 @@ constexpr std::size_t kMostCrossing = 150;
 
 // More seldom lie near one line, and their pairs then rule a fold out.
 constexpr std::size_t kMostHinges = 4;
+
+// A fold that moves the lever no further is not worth the time to refute.
+constexpr double kSlightM = 0.5;
 
 // Mirrors some devices in a line.
 struct Fold {
@@ -186,20 +190,75 @@ std::vector<SlotSet> hinged_groups(const Problem& problem) {
   return groups;
 }
 
-// What each device's sky position and steps hold against a fold, if the side that it leaves lies right on the
-// ground.
-BySlot<double> leads_against(const Problem& problem, const Fold& fold, std::vector<MatchGroup> groups) {
-  for (MatchGroup& group : groups) drop_own_if_in_question(problem.faults, group);
-  const Mat2& best = problem.rotation.best;
-  const RotationFit present = fit_rotation(groups, best.determinant() < 0, best);
-  for (std::size_t g = 0; g < groups.size(); ++g) {
-    for (Match& match : groups[g]) {
-      if (!fold.folded[match.slot]) continue;
-      match.source_m = g == RotationEvidence::kSteps ? Vec2(fold.mirror * match.source_m)
-                                                     : fold.apply(match.slot, match.source_m);
+// One kind of evidence on how the layout lies on the ground.
+class Evidence {
+ public:
+  // With `own_is_gaussian`, the own sky position counts as it does against this device's other places.
+  Evidence(const Problem& problem, std::vector<MatchGroup> groups, bool own_is_gaussian)
+      : groups_(std::move(groups)), best_(problem.rotation.best), own_is_gaussian_(own_is_gaussian) {
+    for (MatchGroup& group : groups_) {
+      if (!own_is_gaussian) drop_own_if_in_question(problem.faults, group);
     }
+    present_ = fit(groups_);
   }
-  return leads_of(groups, present, fit_rotation(groups, best.determinant() < 0, best));
+
+  // What each device holds against a fold, if the side that the fold leaves lies right on the ground.
+  BySlot<double> leads_against(const Fold& fold) const {
+    std::vector<MatchGroup> groups = groups_;
+    for (std::size_t g = 0; g < groups.size(); ++g) {
+      for (Match& match : groups[g]) {
+        if (!fold.folded[match.slot]) continue;
+        match.source_m = g == RotationEvidence::kSteps ? Vec2(fold.mirror * match.source_m)
+                                                       : fold.apply(match.slot, match.source_m);
+      }
+    }
+    const RotationFit folded = fit(groups);
+    BySlot<double> leads = leads_of(groups, present_, folded);
+    if (own_is_gaussian_) {
+      const double chi2 = own_chi2(groups, folded) - own_chi2(groups_, present_);
+      leads[kSelf] = std::max(leads[kSelf], chi2 / 2 / std::max(kSkyOverbound, present_.misfit));
+    }
+    return leads;
+  }
+
+ private:
+  RotationFit fit(std::span<const MatchGroup> groups) const {
+    return fit_rotation(groups, best_.determinant() < 0, best_);
+  }
+
+  static double own_chi2(std::span<const MatchGroup> groups, const RotationFit& fit) {
+    const Match& own = *std::ranges::find(groups.front(), kSelf, &Match::slot);
+    return (own.target_m - fit.matrix * own.source_m - fit.shifts_m.front()).squaredNorm() / own.variance_m2;
+  }
+
+  std::vector<MatchGroup> groups_;
+  Mat2 best_;
+  bool own_is_gaussian_;
+  RotationFit present_;
+};
+
+// A fold that the ranges leave open.
+struct Candidate {
+  Fold fold;
+  double loss;         // by the ranges
+  double apart_m = 0;  // of its lever
+};
+
+// What one peer adds to the move of the lever.
+Vec2 part_m(const Problem& problem, const Fold& fold, int slot) {
+  const auto move_m = [&](int of) {
+    const Vec2& position_m = problem.layout().places[of].position_m;
+    return Vec2(fold.apply(of, position_m) - position_m);
+  };
+  return problem.lever.coefficients[slot] * (move_m(slot) - move_m(kSelf));
+}
+
+Vec2 lever_move_m(const Problem& problem, const Fold& fold) {
+  Vec2 sum_m = Vec2::Zero();
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.lever.coefficients[slot] != 0) sum_m += part_m(problem, fold, slot);
+  }
+  return sum_m;
 }
 
 Ambiguity cheaper(const Ambiguity& a, const Ambiguity& b) {
@@ -209,24 +268,18 @@ Ambiguity cheaper(const Ambiguity& a, const Ambiguity& b) {
 // Wrong peers can have faked the evidence against a fold, but they then have no weight in the lever. So the
 // evidence is dismissed peer by peer, those first who take least from the lever's move for the evidence that
 // they hold. `loss` is what the ranges hold against the fold.
-Ambiguity ambiguity_of(const Problem& problem, const Fold& fold, double loss, const BySlot<double>& leads) {
-  const double least_loss = loss + safe_lead(leads, problem.faults.peers);
+Ambiguity ambiguity_of(const Problem& problem, const Fold& fold, double loss, const BySlot<double>& leads,
+                       const SlotSet& sound) {
+  const double least_loss = loss + safe_lead(leads, problem.faults.peers, sound);
   if (least_loss >= kDecisiveLoss) return {};
-  const auto move_m = [&](int slot) {
-    const Vec2& position_m = problem.layout().places[slot].position_m;
-    return Vec2(fold.apply(slot, position_m) - position_m);
-  };
-  const auto part_m = [&](int slot) {
-    return Vec2(problem.lever.coefficients[slot] * (move_m(slot) - move_m(kSelf)));
-  };
-  Vec2 whole_m = Vec2::Zero();
+  const Vec2 whole_m = lever_move_m(problem, fold);
   std::vector<int> witnesses;
   for (int slot = 1; slot < kSlots; ++slot) {
-    whole_m += part_m(slot);
-    if (leads[slot] > 0) witnesses.push_back(slot);
+    if (leads[slot] > 0 && !sound[slot]) witnesses.push_back(slot);
   }
   BySlot<double> along_m{};
-  for (const int slot : witnesses) along_m[slot] = std::max(0.0, whole_m.normalized().dot(part_m(slot)));
+  for (const int slot : witnesses)
+    along_m[slot] = std::max(0.0, whole_m.normalized().dot(part_m(problem, fold, slot)));
   std::ranges::sort(witnesses, {}, [&](int slot) { return along_m[slot] / leads[slot]; });
 
   Ambiguity at_once;
@@ -243,20 +296,7 @@ Ambiguity ambiguity_of(const Problem& problem, const Fold& fold, double loss, co
   return cheaper(at_once, by_peer);
 }
 
-// This epoch's sky and the remembered evidence each hold by themselves.
-void include_fold(const Problem& problem, const Fold& fold, double loss, Ambiguity& result) {
-  const auto by = [&](std::vector<MatchGroup> groups) {
-    return ambiguity_of(problem, fold, loss, leads_against(problem, fold, std::move(groups)));
-  };
-  Ambiguity ambiguity = by({matches_of(problem.tracker.sky(), problem.layout())});
-  if (Term::of(ambiguity).level_m() > 0 && problem.evidence.keeps_hand())
-    ambiguity = cheaper(ambiguity, by({problem.evidence.groups.begin(), problem.evidence.groups.end()}));
-  result.include(ambiguity);
-}
-
-}  // namespace
-
-Ambiguity folds(const Problem& problem) {
+std::vector<Candidate> candidates_of(const Problem& problem) {
   const Layout& layout = problem.layout();
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
   axes.computeDirect(extent_m2(layout, true));
@@ -266,13 +306,13 @@ Ambiguity folds(const Problem& problem) {
     if (place.placed) along_m.push_back(along.dot(place.position_m));
   }
   std::ranges::sort(along_m);
-  Ambiguity result;
+  std::vector<Candidate> candidates;
   const auto include_both_sides = [&](std::optional<std::pair<Fold, double>> found) {
     if (!found) return;
     auto& [fold, loss] = *found;
-    include_fold(problem, fold, loss, result);
+    candidates.push_back({fold, loss});
     fold.folded.flip();
-    include_fold(problem, fold, loss, result);
+    candidates.push_back({fold, loss});
   };
   const std::size_t gaps = along_m.size() - 1;
   for (std::size_t part = 0; part < kCuts; ++part) {
@@ -285,7 +325,41 @@ Ambiguity folds(const Problem& problem) {
     include_both_sides(fold_at(problem, along, (along_m[end - 1] + along_m[end]) / 2));
   }
   for (const SlotSet& group : hinged_groups(problem)) include_both_sides(fold_over_hinge(problem, group));
-  for (const Fold& flip : flips_with_a_partner(problem)) include_fold(problem, flip, 0, result);
+  for (const Fold& flip : flips_with_a_partner(problem)) candidates.push_back({flip, 0});
+  for (Candidate& candidate : candidates) candidate.apart_m = lever_move_m(problem, candidate.fold).norm();
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::apart_m);
+  return candidates;
+}
+
+}  // namespace
+
+// This epoch's sky and the remembered evidence each hold by themselves.
+Ambiguity folds(const Problem& problem) {
+  const SkyPlaces& sky = problem.tracker.sky();
+  std::optional<Evidence> fresh;
+  std::optional<Evidence> remembered;
+  Ambiguity result;
+  for (const auto& [fold, loss, apart_m] : candidates_of(problem)) {
+    // The rest move the lever less, so this distance covers them whatever speaks against them.
+    if (apart_m <= std::max(result.distance_m, kSlightM)) {
+      result.include(apart_m, 0);
+      break;
+    }
+    if (!fresh) {
+      fresh.emplace(problem, std::vector<MatchGroup>{matches_of(sky, problem.layout())},
+                    !problem.faults.own_signal && is_sharp(sky[kSelf]));
+    }
+    Ambiguity ambiguity = ambiguity_of(problem, fold, loss, fresh->leads_against(fold), problem.sound_sky);
+    const bool is_covered =
+        ambiguity.distance_m <= result.distance_m && ambiguity.variance_m2 <= result.variance_m2;
+    if (!is_covered && problem.evidence.keeps_hand()) {
+      if (!remembered)
+        remembered.emplace(
+            problem, std::vector(problem.evidence.groups.begin(), problem.evidence.groups.end()), false);
+      ambiguity = cheaper(ambiguity, ambiguity_of(problem, fold, loss, remembered->leads_against(fold), {}));
+    }
+    result.include(ambiguity);
+  }
   return result;
 }
 

@@ -3,6 +3,7 @@
 #include "relative_nav/bound/layout_bound.h"
 #include "relative_nav/bound/ride.h"
 #include "relative_nav/bound/sky_lever.h"
+#include "relative_nav/bound/sound_premise.h"
 #include "relative_nav/bound/vertical.h"
 #include "relative_nav/bound/vouched_ride.h"
 #include "relative_nav/layout/consistency.h"
@@ -79,16 +80,23 @@ const Faults& beside_a_ride(std::span<const Faults> ladder, const LayoutTracker&
 
 }  // namespace
 
-std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
-                                          const Estimates& estimates, const Effort& effort) {
+GeometryErrors bound_geometry(const Weights& weights, std::span<const Faults> ladder,
+                              const Estimates& estimates, const Effort& effort) {
   const LayoutTracker& tracker = estimates.tracker;
   const double link_range_m = estimates.link_range_m;
   const Layout& layout = tracker.layout();
+  const SlotSet sound_sky = ladder.front().pool_is_sound
+                                ? with_sound_sky(weights, tracker, estimates.orientation.evidence())
+                                : SlotSet();
   const auto problem_of = [&](const Weights& of, const Faults& faults) {
     const Lever lever = lever_of(of, layout);
-    return Problem{
-        estimates.tracker, estimates.orientation.rotation(), estimates.orientation.evidence(), faults, lever,
-        lever.in(layout)};
+    return Problem{estimates.tracker,
+                   estimates.orientation.rotation(),
+                   estimates.orientation.evidence(),
+                   faults,
+                   lever,
+                   lever.in(layout),
+                   sound_sky};
   };
   const Problem whole = problem_of(weights, ladder.back());
   const bool has_lever = layout.places[kSelf].placed && whole.lever.coefficients[kSelf] > 0;
@@ -99,7 +107,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
                               ? unseen_ride(problem_of(weights, beside_a_ride(ladder, tracker)),
                                             estimates.if_repeated, estimates.steadiness, link_range_m, effort)
                               : UnseenRide{};
-  if (estimates.is_first && ride.calm.parted_m) estimates.steadiness.note(*ride.calm.parted_m);
+  GeometryLesson lesson{.most = ladder.back(), .parted_m = ride.calm.parted_m};
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
   const double ride_m =
       has_lever
@@ -160,12 +168,11 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
         .repeated_ride_m = ride.repeated_m,
         .calm_ride_m = ride.calm.by_fix_m,
         .calm_peers_ride_m = ride.calm.by_signal_m,
-        .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause,
-        .proven_angle = estimates.wants_proof && by_layout && rung + 1 == ladder.size()
-                            ? by_layout->proven_angle(longest)
-                            : std::nullopt};
+        .cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause};
+    if (estimates.wants_proof && by_layout && rung + 1 == ladder.size())
+      lesson.proven_angle = by_layout->proven_angle(longest);
   }
-  return errors;
+  return {std::move(errors), lesson};
 }
 
 }  // namespace canopy::relative_nav

@@ -14,16 +14,14 @@ struct Estimates {
   const BySlot<std::optional<double>>& heights_m;
   const Survey& survey;
   double link_range_m;  // no device that is heard is further off
-  bool wants_proof;     // of the shape, as GeometryError::proven_angle
+  bool wants_proof;     // of the shape, as GeometryLesson::proven_angle
   IfRepeated if_repeated;
-  Steadiness& steadiness;
-  bool is_first;  // of the epoch's questions. It allows for all that can be wrong, so `steadiness` notes its
-                  // ties
+  const Steadiness& steadiness;
   double height_doubt_m = 0;  // as RelativeHeights::own_doubt_m()
 };
 
 // One error for each of `ladder`, whose members differ only in their rising counts of peers.
-std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
-                                          const Estimates& estimates, const Effort& effort);
+GeometryErrors bound_geometry(const Weights& weights, std::span<const Faults> ladder,
+                              const Estimates& estimates, const Effort& effort);
 
 }  // namespace canopy::relative_nav

@@ -20,7 +20,7 @@ class LayoutBound {
   // `longest` has the longest lever that its wrong peers can leave. Each call allows for no more of them than
   // the call before, so that an earlier answer still holds.
   Bound bound(const Problem& longest);
-  // As in GeometryError, after bound() of the same problem.
+  // As in GeometryLesson, after bound() of the same problem.
   std::optional<AngleError> proven_angle(const Problem& longest) const;
 
  private:

@@ -8,10 +8,11 @@ namespace canopy::relative_nav {
 namespace {
 
 // The sky positions that chose between two layouts may be the wrong ones.
-double loss_of(const Alternative& alternative, const Faults& faults) {
+double loss_of(const Alternative& alternative, const Problem& problem) {
+  const Faults& faults = problem.faults;
   BySlot<double> leads = alternative.sky_leads;
   if (faults.own_signal) leads[kSelf] = std::min(leads[kSelf], 0.0);
-  return alternative.ranges_loss + safe_lead(leads, faults.peers);
+  return alternative.ranges_loss + safe_lead(leads, faults.peers, problem.sound_sky);
 }
 
 }  // namespace
@@ -49,7 +50,7 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   const double own_m2 = kRangeOverbound * problem.tracker.quality(kSelf).variance_m2;
   const double blocked_m2 = std::max(0.0, square(linear_m / kSigmas) - own_m2);
   if (problem.faults.peers == 0) result.variance_m2 = std::max(0.0, result.variance_m2 - blocked_m2);
-  if (alternative) result.include(moved_m.norm(), loss_of(*alternative, problem.faults));
+  if (alternative) result.include(moved_m.norm(), loss_of(*alternative, problem));
   // The last epoch's layout is one too. New ranges that bend several places at once can draw the fit out of
   // it, and no search that moves one device finds the way back.
   result.include(jumped_m.norm(), 0);

@@ -86,8 +86,10 @@ std::optional<Problem> without_weight_of(std::span<const int> peers, Problem pro
 class Rest {
  public:
   Rest(const RangeGraph& graph, const Layout& layout, const SlotSet& anchors, Hypothesis hypothesis,
-       const Suspects& suspects)
-      : layout_(layout), hypothesis_(std::move(hypothesis)), adjustment_(solve(graph, anchors, suspects)) {}
+       const Suspects& suspects, const SlotSet& sound_sky)
+      : layout_(layout),
+        hypothesis_(std::move(hypothesis)),
+        adjustment_(solve(graph, anchors, suspects, sound_sky)) {}
 
   const Adjustment& adjustment() const { return adjustment_; }
 
@@ -117,12 +119,13 @@ class Rest {
   }
 
  private:
-  Adjustment solve(const RangeGraph& graph, const SlotSet& anchors, const Suspects& suspects) {
+  Adjustment solve(const RangeGraph& graph, const SlotSet& anchors, const Suspects& suspects,
+                   const SlotSet& sound_sky) {
     hypothesis_.pairs_left_out = suspects.pairs;
     for (const int slot : suspects.peers) {
       layout_.places[slot].biased |= !suspects.forge;
       hypothesis_.forgers[slot] = suspects.forge;
-      hypothesis_.sky[slot].reset();
+      if (!sound_sky[slot]) hypothesis_.sky[slot].reset();
     }
     return {graph, layout_, anchors, &hypothesis_};
   }
@@ -165,7 +168,7 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
   bool is_sought_again = false;
   std::vector<Estimate> estimates;
   for (std::size_t i = 0; i < sets.size(); ++i) {
-    const Rest rest(problem.graph(), layout_, anchors_, hypothesis_, sets[i]);
+    const Rest rest(problem.graph(), layout_, anchors_, hypothesis_, sets[i], problem.sound_sky);
     if (!rest.adjustment().ok()) return {};
     const Adjustment::Response response = respond(problem, rest.adjustment(), turned);
     const double variance_m2 = major_variance(response.covariance_m2);

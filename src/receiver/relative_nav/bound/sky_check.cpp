@@ -41,11 +41,20 @@ BySlot<double> leads_of(std::span<const MatchGroup> groups, const RotationFit& b
   return leads;
 }
 
-double safe_lead(BySlot<double> leads, int wrong_peers) {
-  const auto wrong = std::span(leads).subspan(1, std::clamp(wrong_peers, 0, kSlots - 1));
-  std::partial_sort(wrong.begin(), wrong.end(), std::span(leads).subspan(1).end(), std::greater());
-  for (double& lead : wrong) lead = std::min(lead, 0.0);
-  return std::reduce(leads.begin(), leads.end());
+double safe_lead(BySlot<double> leads, int wrong_peers, const SlotSet& sound) {
+  double sum = leads[kSelf];
+  std::size_t count = 0;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (leads[slot] > 0 && !sound[slot]) {
+      leads[count++] = leads[slot];
+    } else {
+      sum += leads[slot];
+    }
+  }
+  const std::span doubted = std::span(leads).first(count);
+  const std::size_t kept = count - std::min<std::size_t>(std::max(wrong_peers, 0), count);
+  select_rank(doubted, kept);
+  return std::reduce(doubted.begin(), doubted.begin() + static_cast<std::ptrdiff_t>(kept), sum);
 }
 
 Handedness::Handedness(const Problem& problem, std::vector<MatchGroup> groups) : groups_(std::move(groups)) {
@@ -71,16 +80,17 @@ double Handedness::apart_m(const Problem& problem, const RotationFit& other) con
 
 double Handedness::lead() const { return (other_.loss - best_.loss) / std::max(1.0, best_.misfit); }
 
-Mirror Handedness::mirror(const Problem& problem) const {
+Mirror Handedness::mirror(const Problem& problem, const SlotSet& sound) const {
   const bool mirrored = best_.matrix.determinant() < 0;
-  Mirror mirror{safe_lead(leads_of(groups_, best_, other_), problem.faults.peers), 0};
+  Mirror mirror{safe_lead(leads_of(groups_, best_, other_), problem.faults.peers, sound), 0};
   if (mirror.loss > kBeyondRefitLoss) return mirror;
   mirror.apart_m = apart_m(problem, other_);
   if (problem.faults.peers <= 0) return mirror;
   // A room of liars can draw the fits of both hands to itself, so both are made again without each end.
   for (const SlotSet& end : problem.ends(groups_[RotationEvidence::kSky])) {
     std::vector<MatchGroup> rest = groups_;
-    for (MatchGroup& group : rest) std::erase_if(group, [&](const Match& match) { return end[match.slot]; });
+    for (MatchGroup& group : rest)
+      std::erase_if(group, [&](const Match& match) { return end[match.slot] && !sound[match.slot]; });
     const RotationFit same = fit_rotation(rest, mirrored, best_.matrix);
     const RotationFit refit = fit_rotation(rest, !mirrored, other_.matrix);
     const double loss = (refit.loss - same.loss) / std::max(1.0, std::min(same.misfit, refit.misfit));
@@ -114,7 +124,8 @@ SkyCheck::SkyCheck(const Problem& problem)
 }
 
 Mirror SkyCheck::mirror(const Problem& problem) const {
-  return hands_.groups()[0].size() < 2 ? Mirror{0, 2 * problem.lever_m.norm()} : hands_.mirror(problem);
+  return hands_.groups()[0].size() < 2 ? Mirror{0, 2 * problem.lever_m.norm()}
+                                       : hands_.mirror(problem, problem.sound_sky);
 }
 
 double SkyCheck::contradiction_m(const Problem& problem) const {

@@ -22,7 +22,8 @@ class Handedness {
   std::span<const MatchGroup> groups() const { return groups_; }
   // Of the handedness that is believed.
   const RotationFit& best() const { return best_; }
-  Mirror mirror(const Problem& problem) const;
+  // The `sound` peers' matches count whoever is wrong.
+  Mirror mirror(const Problem& problem, const SlotSet& sound = {}) const;
   // What all devices together hold against the mirror image.
   double lead() const;
 
@@ -63,7 +64,7 @@ void drop_own_if_in_question(const Faults& faults, MatchGroup& group);
 // Each device's part of the loss of `other` over that of `best`.
 BySlot<double> leads_of(std::span<const MatchGroup> groups, const RotationFit& best,
                         const RotationFit& other);
-// Their sum, without the peers that could have faked most of it.
-double safe_lead(BySlot<double> leads, int wrong_peers);
+// Their sum, without the peers that could have faked most of it. The `sound` have faked nothing.
+double safe_lead(BySlot<double> leads, int wrong_peers, const SlotSet& sound = {});
 
 }  // namespace canopy::relative_nav

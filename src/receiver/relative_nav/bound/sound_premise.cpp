@@ -1,5 +1,7 @@
 #include "relative_nav/bound/sound_premise.h"
 
+#include "relative_nav/bound/sky_lever.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -28,13 +30,17 @@ SlotSet with_doubtful_ranges(const LayoutTracker& tracker) {
 }
 
 // Devices whose mean sky position is far sharper than their latest, which therefore cannot contradict it. The
-// mean may still hold the signal of a liar or a repeater that has ended.
+// mean may still hold the signal of a liar or a repeater that has ended. A faint device's mean is that much
+// sharper too, but only because it holds many positions like the latest.
 SlotSet with_unchecked_means(const RotationEvidence& evidence) {
   constexpr double kFarVaguer = 3;
+  constexpr double kUnlikeItsOwn = 1.5;
   SlotSet unchecked;
   for (const Match& mean : evidence.groups[RotationEvidence::kSky]) {
     const std::optional<SkyPlace>& latest = evidence.latest_sky[mean.slot];
-    unchecked[mean.slot] = !latest || latest->variance_m2 > square(kFarVaguer) * mean.variance_m2;
+    unchecked[mean.slot] =
+        !latest || latest->variance_m2 > std::max(square(kFarVaguer) * mean.variance_m2,
+                                                  square(kUnlikeItsOwn) * evidence.single_m2[mean.slot]);
   }
   return unchecked;
 }
@@ -48,12 +54,22 @@ Faults if_pool_is_sound(Faults faults, const Weights& weights, const LayoutTrack
   const SlotSet unchecked = with_unchecked_means(evidence);
   const SlotSet suspects =
       (seen_outsiders(weights, tracker, evidence) | with_doubtful_ranges(tracker) | unchecked).reset(kSelf);
-  const auto pool = 1 + std::ranges::count_if(weights.peers, [](double weight) { return weight > 0; });
+  const auto pool = std::ranges::count_if(weights.peers, [](double weight) { return weight > 0; });
   faults.peers = std::min(
       faults.peers, std::max(static_cast<int>(pool / kPeersPerWrong), static_cast<int>(suspects.count())));
   faults.own_signal = faults.own_signal && unchecked[kSelf];
   faults.pool_is_sound = true;
   return faults;
+}
+
+// The premise is of this epoch's signal. A position that has been steady for some epochs holds no lie that
+// has ended and no false lock, and a sharp one does not merely repeat where its grid was aimed.
+SlotSet with_sound_sky(const Weights& weights, const LayoutTracker& tracker,
+                       const RotationEvidence& evidence) {
+  SlotSet sound;
+  for (int slot = 1; slot < kSlots; ++slot)
+    sound[slot] = weights.peers[slot] > 0 && is_sharp(tracker.sky()[slot]);
+  return sound & ~with_unchecked_means(evidence);
 }
 
 }  // namespace canopy::relative_nav

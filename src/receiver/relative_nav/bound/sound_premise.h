@@ -9,4 +9,8 @@ namespace canopy::relative_nav {
 Faults if_pool_is_sound(Faults faults, const Weights& weights, const LayoutTracker& tracker,
                         const RotationEvidence& evidence);
 
+// The peers of a sound pool whose recent sky positions the premise speaks for.
+SlotSet with_sound_sky(const Weights& weights, const LayoutTracker& tracker,
+                       const RotationEvidence& evidence);
+
 }  // namespace canopy::relative_nav

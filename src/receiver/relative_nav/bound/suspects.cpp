@@ -87,7 +87,7 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
                   kRangeOverbound * test.bias_variance_m2 * gain * gain.transpose()});
     Influence& forger = result.forgers.emplace_back(reports[slot]);
     forger.index = slot;
-    if (const std::optional<SkyPlace>& seen = sky[slot]) {
+    if (const std::optional<SkyPlace>& seen = sky[slot]; seen && !problem.sound_sky[slot]) {
       const Mat2 sky_gain = adjustment.sky_gain(response, slot);
       const Vec2 pull_m = sky_gain * (seen->position_m - place.position_m);
       const Mat2 variance_m2 = seen->variance_m2 * sky_gain * sky_gain.transpose();
@@ -189,7 +189,7 @@ void add_ends(const Problem& problem, const SkyPlaces& sky, std::vector<Suspects
   const auto leverage_without = [&](const SlotSet& end) {
     MatchMoments sums;
     for (const Match& match : matches_of(sky, problem.layout())) {
-      if (!end[match.slot]) sums.add(match, 1 / match.variance_m2);
+      if (!end[match.slot] || problem.sound_sky[match.slot]) sums.add(match, 1 / match.variance_m2);
     }
     return sums.leverage();
   };

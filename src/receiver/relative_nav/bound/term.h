@@ -40,6 +40,8 @@ struct Problem {
   const Faults& faults;
   Lever lever;
   Vec2 lever_m;  // in the frame
+  // The peers whose sky positions of the last few epochs are right, though their ranges may not be.
+  SlotSet sound_sky{};
 
   const Layout& layout() const { return tracker.layout(); }
   const RangeGraph& graph() const { return tracker.graph(); }

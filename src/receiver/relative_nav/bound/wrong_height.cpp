@@ -171,7 +171,7 @@ Term own_move_if_raised(const Problem& problem) {
     if (!layout.holds(range) || -coefficients[range.other(kSelf)] < least_weight) continue;
     legs.push_back({(range.to == kSelf ? 1 : -1) * layout.offset_m(range),
                     layout.height_share * range.height_m2,
-                    range.range_m - layout.places[range.other(kSelf)].bias_m - layout.excess_m,
+                    layout.distance_of(range, layout.places[range.other(kSelf)].bias_m),
                     layout.misfit(range).variance_m2});
     length_m += legs.back().length_m;
   }
@@ -202,7 +202,7 @@ Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slo
     const double steepness2 =
         slot != kSelf ? 0 : 1 - square(std::max(0.0, 1 - bias_m / std::max(range.range_m, 1.0)));
     legs.push_back({sign * layout.offset_m(range), layout.height_share * range.height_m2,
-                    range.range_m - layout.places[range.other(slot)].bias_m - layout.excess_m,
+                    layout.distance_of(range, layout.places[range.other(slot)].bias_m),
                     residual.variance_m2 + steepness2 * range.height_m2});
     const Vec3 gradient(sign * residual.gradient.x(), sign * residual.gradient.y(), 1);
     biased_normal += residual.weight() * gradient * gradient.transpose();

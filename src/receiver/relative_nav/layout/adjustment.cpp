@@ -11,6 +11,8 @@ constexpr int kMostHalvings = 5;
 constexpr double kSafeStep = 3;
 // Holds the anchors' mean to under 0.2 m, and keeps the equations well conditioned.
 constexpr double kStiffness = 30;
+// Wrong sky positions can shrink a layout no further.
+constexpr double kMostStretch = 0.35;
 
 // Damps the directions that no range sees.
 constexpr double kFreeMoveM = 60;
@@ -45,6 +47,7 @@ Adjustment::Columns Adjustment::assign_columns(const Layout& layout, bool for_bo
   columns.sky = take(for_bound, 3);
   columns.heights = take(layout.doubts_heights, 1);
   columns.level = take(for_bound, 1);
+  columns.stretch = take(layout.doubts_scale && (for_bound || layout.guides != nullptr), 1);
   return columns;
 }
 
@@ -63,8 +66,12 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     const RangeResidual misfit = layout.misfit(range);
     const bool joins_levels =
         hypothesis != nullptr && hypothesis->other_level[range.from] != hypothesis->other_level[range.to];
-    rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(), misfit.residual_m,
-                static_cast<double>(joins_levels) * 0.5 / std::max(range.range_m, 1.0)};
+    rows_[i] = {misfit.gradient,
+                misfit.height_gradient_m,
+                scale * misfit.weight(),
+                misfit.residual_m,
+                static_cast<double>(joins_levels) * 0.5 / std::max(range.range_m, 1.0),
+                misfit.distance_m};
   }
   add_ranges(graph);
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -93,26 +100,26 @@ std::span<Adjustment::Term> Adjustment::fault_terms(int slot, const Range& range
 // The products among the positions and the shared unknowns.
 void Adjustment::add_ranges(const RangeGraph& graph) {
   // Summed apart, since the matrix has a row's entries far from one another.
-  BySlot<Eigen::Matrix<double, 2, 3>> with_shared;
-  with_shared.fill(Eigen::Matrix<double, 2, 3>::Zero());
-  Mat3 among_shared = Mat3::Zero();
-  Vec3 shared_right = Vec3::Zero();
+  BySlot<Eigen::Matrix<double, 2, kShared>> with_shared;
+  with_shared.fill(Eigen::Matrix<double, 2, kShared>::Zero());
+  Eigen::Matrix4d among_shared = Eigen::Matrix4d::Zero();
+  Eigen::Vector4d shared_right = Eigen::Vector4d::Zero();
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     if (!uses(i)) continue;
     const Range& range = graph.ranges()[i];
     const Row& row = rows_[i];
     normals_.add_difference(columns_.position[range.from], columns_.position[range.to], row.gradient,
                             row.residual_m, row.weight);
-    const Vec3 weighted = row.weight * row.shared();
-    for (int a = 0; a < 3; ++a) {
+    const Eigen::Vector4d weighted = row.weight * row.shared();
+    for (int a = 0; a < kShared; ++a) {
       with_shared[range.to].col(a) += weighted[a] * row.gradient;
       with_shared[range.from].col(a) -= weighted[a] * row.gradient;
       shared_right[a] += weighted[a] * row.residual_m;
       for (int b = 0; b <= a; ++b) among_shared(a, b) += weighted[a] * row.shared()[b];
     }
   }
-  const std::array<int, 3> shared = shared_columns();
-  for (int a = 0; a < 3; ++a) {
+  const std::array<int, kShared> shared = shared_columns();
+  for (int a = 0; a < kShared; ++a) {
     if (shared[a] < 0) continue;
     normals_.right(shared[a]) += shared_right[a];
     for (int b = 0; b <= a; ++b) {
@@ -129,7 +136,7 @@ void Adjustment::add_ranges(const RangeGraph& graph) {
 // The products of one device's drift and bias with all unknowns. Of two such devices, the later one adds
 // those between them.
 void Adjustment::add_faults(int slot, const RangeGraph& graph) {
-  const std::array<int, 3> shared = shared_columns();
+  const std::array<int, kShared> shared = shared_columns();
   for (const int i : graph.at(slot)) {
     if (!uses(i)) continue;
     const Range& range = graph.ranges()[i];
@@ -144,7 +151,7 @@ void Adjustment::add_faults(int slot, const RangeGraph& graph) {
       others[count++] = {columns_.position[range.to] + axis, row.gradient[axis]};
       others[count++] = {columns_.position[range.from] + axis, -row.gradient[axis]};
     }
-    for (int a = 0; a < 3; ++a) {
+    for (int a = 0; a < kShared; ++a) {
       if (shared[a] >= 0) others[count++] = {shared[a], row.shared()[a]};
     }
     for (const Term& fault : own) {
@@ -188,6 +195,7 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
     normals_.right(column) -= value / square(sigma);
   };
   pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
+  if (columns_.stretch >= 0) pull_to_zero(columns_.stretch, layout.stretch, kStretchSigma);
   if (layout.doubts_heights) pull_to_zero(columns_.heights, layout.height_share - 1, kHeightShareSigma);
   if (hypothesis != nullptr) {
     // Since r^2 = d^2 + h^2, an error in h^2 shifts d by that error over 2d. With this prior, kSigmas
@@ -247,6 +255,8 @@ void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
 Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) const {
   Layout result = layout;
   result.excess_m += step[columns_.excess];
+  if (columns_.stretch >= 0)
+    result.stretch = std::clamp(layout.stretch + step[columns_.stretch], 0.0, kMostStretch);
   if (columns_.heights >= 0)
     result.height_share = std::clamp(layout.height_share + step[columns_.heights], 0.0, 1.0);
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -304,7 +314,7 @@ Adjustment::Response Adjustment::respond(const Lever& lever, const Vec2& rotated
 
 std::vector<Vec2> Adjustment::gains(const Response& response, const RangeGraph& graph) const {
   const Eigen::Matrix2Xd by_unknown = response.columns.transpose();
-  Eigen::Matrix<double, 2, 3> by_shared = Eigen::Matrix<double, 2, 3>::Zero();
+  Eigen::Matrix<double, 2, kShared> by_shared = Eigen::Matrix<double, 2, kShared>::Zero();
   for (int a = 0; const int column : shared_columns())
     by_shared.col(a++) = column < 0 ? Vec2::Zero() : Vec2(by_unknown.col(column));
   std::vector<Vec2> gains(rows_.size(), Vec2::Zero());

@@ -86,6 +86,8 @@ class Adjustment {
   bool uses(std::size_t range) const { return rows_[range].weight > 0; }
 
  private:
+  static constexpr int kShared = 4;  // unknowns that all ranges share
+
   // Each device's columns lie together. -1 for those that it does not have.
   struct Columns {
     BySlot<int> position{};
@@ -95,6 +97,7 @@ class Adjustment {
     int sky = -1;             // the shift's two, then the rotation
     int heights = -1;
     int level = -1;
+    int stretch = -1;
     int excess = 0;  // the last
   };
   struct Row {
@@ -103,9 +106,10 @@ class Adjustment {
     double weight = 0;
     double residual_m = 0;
     double level_gradient = 0;  // per metre, if it joins the two levels
+    double distance_m = 0;
 
     // By the unknowns that all ranges share, as shared_columns() lists them.
-    Vec3 shared() const { return {height_gradient_m, level_gradient, 1}; }
+    Eigen::Vector4d shared() const { return {height_gradient_m, level_gradient, distance_m, 1}; }
   };
   struct SkyRow {
     Vec2 rotation_gradient_m = Vec2::Zero();
@@ -115,12 +119,14 @@ class Adjustment {
     int column;
     double value;
   };
-  using Terms = std::array<Term, 11>;
+  using Terms = std::array<Term, 12>;
 
   static Columns assign_columns(const Layout& layout, bool for_bound);
   Unknown unknown(const Response& response, int column) const;
   std::span<Term> fault_terms(int slot, const Range& range, const Row& row, std::span<Term> room) const;
-  std::array<int, 3> shared_columns() const { return {columns_.heights, columns_.level, columns_.excess}; }
+  std::array<int, kShared> shared_columns() const {
+    return {columns_.heights, columns_.level, columns_.stretch, columns_.excess};
+  }
   void add_terms(std::span<const Term> terms, double residual_m, double weight);
   void add_ranges(const RangeGraph& graph);
   void add_faults(int slot, const RangeGraph& graph);

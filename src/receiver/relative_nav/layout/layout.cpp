@@ -7,7 +7,9 @@
 namespace canopy::relative_nav {
 
 double Layout::loss(std::span<const Range> ranges) const {
-  double sum = (square(excess_m / kExcessM) + square((1 - height_share) / kHeightShareSigma)) / 2;
+  double sum = (square(excess_m / kExcessM) + square((1 - height_share) / kHeightShareSigma) +
+                square(stretch / kStretchSigma)) /
+               2;
   for (const Place& place : places) {
     sum += kFaultLoss * ((place.biased ? 1 : 0) + (place.drifting ? 1 : 0));
     sum += (square(place.bias_m / place.bias_sigma_m()) +

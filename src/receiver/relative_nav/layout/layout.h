@@ -15,6 +15,9 @@ inline constexpr double kSuspectDriftMS = 18;     // the envelope's 100 m/s at 5
 inline constexpr double kSkyDriftSigmaMS = 1.5;   // a grid that is aimed further off has no sky place
 inline constexpr double kExcessM = 2;             // half of the pairs blocked by 4 m
 inline constexpr double kHeightShareSigma = 0.3;  // a share lies between 0 and 1
+inline constexpr double kStretchSigma = 0.15;     // Wi-Fi ranges in an office are a fifth too long
+// An excess that grows with the distance varies between pairs by this share of itself, beside the spread.
+inline constexpr double kStretchScatter = 0.55;
 // The errors of dead reckoning, as docs/hardware.md asks of it.
 inline constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 inline constexpr double kScaleSigma = 0.05;
@@ -93,6 +96,7 @@ struct RangeResidual {
   double variance_m2;
   Vec2 gradient;             // of the modelled range, by the position of `to`
   double height_gradient_m;  // and by the share of the heights
+  double distance_m = 0;     // and by the stretch
 
   double sigmas2() const { return residual_m * residual_m / variance_m2; }
   // By four deviations. No fault of a sound device shortens a range, so the layout has one of its ends wrong.
@@ -121,6 +125,11 @@ struct Layout {
   double height_share = 1;
   bool doubts_heights = false;
 
+  // Real excesses grow with the distance. This is their mean share of it, which ranges alone take for a
+  // larger layout. It is fitted only where `doubts_scale`.
+  double stretch = 0;
+  bool doubts_scale = false;
+
   // Sky places in the frame, which count as measurements of the places while a loose layout is being fitted.
   // Null otherwise.
   const SkyPlaces* guides = nullptr;
@@ -138,6 +147,14 @@ struct Layout {
   // Frees the drift of each placed device that has a sky drift, and sets it to that.
   void start_from_sky_drifts();
   std::ptrdiff_t count() const { return std::ranges::count_if(places, &Place::placed); }
+
+  double pair_spread_m2(double distance_m) const {
+    return spread_m2 + square(kStretchScatter * stretch * distance_m);
+  }
+  // What is left of a range without the excess that all pairs share and `bias_m`.
+  double distance_of(const Range& range, double bias_m) const {
+    return (range.range_m - bias_m - excess_m) / (1 + stretch);
+  }
 
   // Two biases may or may not add up on one range, so such a range says nothing.
   bool holds(const Range& range) const {
@@ -158,9 +175,10 @@ struct Layout {
     const Place& to = places[range.to];
     const Vec2 offset_m = this->offset_m(range);
     const double distance_m = std::sqrt(offset_m.squaredNorm() + height_share * range.height_m2 + 1e-6);
-    return {range.range_m - distance_m - from.bias_m - to.bias_m - excess_m,
-            range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m),
-            range.height_m2 / 2 * (1 / distance_m)};
+    return {range.range_m - (1 + stretch) * distance_m - from.bias_m - to.bias_m - excess_m,
+            range.noise_m2 + pair_spread_m2(distance_m) * range.repeats,
+            offset_m * ((1 + stretch) / distance_m), range.height_m2 / 2 * ((1 + stretch) / distance_m),
+            distance_m};
   }
 
   // Of any range between placed devices. One that it does not hold is still no shorter than the larger bias

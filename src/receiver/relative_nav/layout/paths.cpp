@@ -99,19 +99,20 @@ Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots) {
                                       });
 }
 
+double most_distance_m(const Range& range, const Layout& layout, double ride_m_s) {
+  const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
+  return std::max(0.0, range.range_m + range.short_by_m) + kSigmas * std::sqrt(range.noise_m2) +
+         (kPartingMS + drift_m_s.norm() + ride_m_s) * std::abs(range.dt_s);
+}
+
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const BySlot<double>& ride_m_s) {
   BySlot<double> reach_m;
   reach_m.fill(std::numeric_limits<double>::infinity());
   reach_m[kSelf] = 0;
   std::vector<double> lengths_m;
   lengths_m.reserve(graph.ranges().size());
-  for (const Range& range : graph.ranges()) {
-    const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
-    lengths_m.push_back(std::max(0.0, range.range_m + range.short_by_m) +
-                        kSigmas * std::sqrt(range.noise_m2) +
-                        (kPartingMS + drift_m_s.norm() + std::max(ride_m_s[range.from], ride_m_s[range.to])) *
-                            std::abs(range.dt_s));
-  }
+  for (const Range& range : graph.ranges())
+    lengths_m.push_back(most_distance_m(range, layout, std::max(ride_m_s[range.from], ride_m_s[range.to])));
   for (int pass = 0; pass < kMostPasses; ++pass) {
     for (std::size_t i = 0; i < lengths_m.size(); ++i) {
       const Range& range = graph.ranges()[i];
@@ -157,12 +158,16 @@ BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout) {
   };
   BySlot<int> parties;
   std::iota(parties.begin(), parties.end(), 0);
+  const auto leader_of = [&](int slot) {
+    while (parties[slot] != slot) slot = parties[slot] = parties[parties[slot]];
+    return slot;
+  };
   for (const Range* range : fitting) {
-    const int kept = parties[range->from];
-    const int joined = parties[range->to];
-    if (kept != joined && is_held(range->from) && is_held(range->to))
-      std::ranges::replace(parties, joined, kept);
+    if (!is_held(range->from) || !is_held(range->to)) continue;
+    const int kept = leader_of(range->from);
+    parties[leader_of(range->to)] = kept;
   }
+  for (int slot = 0; slot < kSlots; ++slot) parties[slot] = leader_of(slot);
   return parties;
 }
 

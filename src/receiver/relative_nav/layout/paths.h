@@ -14,6 +14,9 @@ BySlot<Vec3> embed_in_space(const RangeGraph& graph);
 // are not both connected.
 Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots);
 
+// How far apart its ends can be at the instant, whatever the layout says.
+double most_distance_m(const Range& range, const Layout& layout, double ride_m_s = 0);
+
 // For each device, a distance from this one that it cannot be beyond, since faults only lengthen ranges.
 // Infinite if it is not connected. Each device may have ridden at up to its `ride_m_s` since a range was
 // made.

@@ -104,14 +104,15 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
     const double sign = range.from == slot ? 1 : -1;
     legs_.push_back({number - 1, partner.position_m + partner.drift_m_s * range.dt_s + sign * range.step_m,
                      sign * std::sqrt(layout.height_share) * range.rise_m, range.dt_s,
-                     range.range_m - partner.bias_m - layout.excess_m, 1 / range.noise_m2});
+                     layout.distance_of(range, partner.bias_m), 1 / range.noise_m2});
+    pairs_[number - 1].spread_m2 = layout.pair_spread_m2(legs_.back().length_m);
     pairs_[number - 1].weight += 1 / range.noise_m2;
     pairs_[number - 1].rangings = range.repeats;
   }
   for (Leg& leg : legs_) leg.share /= pairs_[leg.pair].weight;
   for (Pair& pair : pairs_) {
-    pair.variance_m2 = 1 / pair.weight + layout.spread_m2;
-    pair.wide_variance_m2 = pair.rangings / pair.weight + kRangeOverbound * layout.spread_m2;
+    pair.variance_m2 = 1 / pair.weight + pair.spread_m2;
+    pair.wide_variance_m2 = pair.rangings / pair.weight + kRangeOverbound * pair.spread_m2;
   }
   blocks_.resize((legs_.size() + LegBlock::kLanes - 1) / LegBlock::kLanes);
   for (std::size_t i = 0; i < legs_.size(); ++i) {

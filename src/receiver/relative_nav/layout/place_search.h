@@ -70,6 +70,7 @@ class PlaceSearch {
     double variance_m2 = 0;       // of the mean of its residuals, on a direct path
     double wide_variance_m2 = 0;  // of one residual, with a margin for the partner's place
     double weight = 0;            // the sum of its rangings' inverse variances
+    double spread_m2 = 0;         // of its excess
     int rangings = 0;
   };
   // One ranging, seen from the device.

@@ -57,8 +57,8 @@ Legs legs_of(const RangeGraph& graph, const Layout& flat) {
       if (!flat.holds(range) || taken[partner]) continue;
       taken.set(partner);
       const Vec2 way_m = flat.places[slot].position_m - flat.places[partner].position_m;
-      const Leg leg{partner, (slot == range.to ? 1 : -1) * flat.offset_m(range) - way_m, range.range_m,
-                    range.noise_m2 + flat.spread_m2};
+      const Leg leg{partner, (slot == range.to ? 1 : -1) * flat.offset_m(range) - way_m,
+                    range.range_m / (1 + flat.stretch), range.noise_m2 + flat.pair_spread_m2(range.range_m)};
       legs.all.push_back(leg);
       if (partner < slot) legs.flat_loss += leg.loss(flat.misfit(range).residual_m);
     }

@@ -26,6 +26,10 @@ constexpr int kRebuildSteps = 6;
 constexpr double kLeastRatio = 1.5;
 constexpr double kMostHeightM = 20;
 constexpr double kLeastBendM = 0.5;
+// The scale is doubted if so many sky positions shrink the layout by this share, and this many deviations.
+constexpr std::size_t kLeastToShowScale = 8;
+constexpr double kLeastStretch = 0.05;
+constexpr double kScaleSigmas = 3;
 // The mean weighted square of a Gaussian residual under this loss.
 constexpr double kGaussianMean = 0.75;
 // The spread's limits, which span the envelope; the spare pairs that outweigh its prior; its rise in an
@@ -150,6 +154,20 @@ void doubt_heights(const RangeGraph& graph, Layout& layout) {
   layout.doubts_heights = ranges_m2 > square(kLeastRatio) * heights_m2 && heights_m2 < square(kMostHeightM) &&
                           bends_m > kLeastBendM;
   if (!layout.doubts_heights) layout.height_share = 1;
+}
+
+void doubt_scale(const SkyPlaces& sky, Layout& layout) {
+  MatchMoments sums;
+  const MatchGroup matches = matches_of(sky, layout);
+  for (const Match& match : matches) {
+    const double chi2 = (match.target_m - match.source_m).squaredNorm() / match.variance_m2;
+    sums.add(match, match_weight(chi2) / match.variance_m2);
+  }
+  if (matches.size() < kLeastToShowScale) return;
+  const double shrink = 1 - sums.moments().trace() / sums.leverage();
+  const bool is_too_large = shrink > std::max(kLeastStretch, kScaleSigmas / std::sqrt(sums.leverage()));
+  layout.doubts_scale = is_too_large || layout.stretch > kLeastStretch;
+  if (!layout.doubts_scale) layout.stretch = 0;
 }
 
 void learn_spread(const RangeGraph& graph, const SlotSet& excused, Layout& layout) {

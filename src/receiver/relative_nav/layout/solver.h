@@ -41,6 +41,10 @@ void learn_spread(const RangeGraph& graph, const SlotSet& excused, Layout& layou
 // Frees the share of the heights in a layout that is much longer than it is high, and that they bend.
 void doubt_heights(const RangeGraph& graph, Layout& layout);
 
+// Frees the stretch of a layout that is clearly larger than its sky positions, which are in the frame, and
+// fixes it again once the fit has taken it to about zero.
+void doubt_scale(const SkyPlaces& sky, Layout& layout);
+
 // A layout of the same devices from a fresh start, laid over `model`. It starts from the sky if most
 // devices have good ones.
 Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sky);

@@ -48,6 +48,8 @@ constexpr LocalNs kConfirmedForNs = 4 * kNsPerSecond;
 // time.
 constexpr double kLatelyS = 1.5;
 constexpr double kLongS = 5;
+// Noise makes no range this short, but real radios now and then give one that is wrong by tens of metres.
+constexpr double kImpossibleM = -10;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // The biases and noise of two barometers in one venue.
@@ -62,6 +64,8 @@ constexpr int kAgreeingRebuilds = 3;
 constexpr double kRebuildCost = 150;
 // A layout is loose if the sky places more than this share of its devices better than their ranges do.
 constexpr double kLooseShare = 0.05;
+// A stronger guide would only copy its own noise into the layout.
+constexpr double kMostGuideFactor = 8;
 // The variance of a step on each axis of the frame, over its squared length.
 double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_frame.squaredNorm() / 2) / 2; }
 
@@ -123,7 +127,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     const bool afresh = known < kLeastToBuildOn && 2 * known <= count;
     if (afresh) start_afresh(survey, inputs);
     doubt_heights(graph_, layout_);
-    is_guided_ = !afresh && is_loose() && sky_has_extent(sky_, graph_);
+    is_guided_ = !afresh && (is_loose() || layout_.doubts_scale) && sky_has_extent(sky_, graph_);
     if (is_guided_) {
       frame_sky();
       layout_.guides = &guides_;
@@ -133,6 +137,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     if (!changes.empty() || most_drift(graph_, layout_)) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
     test_and_mend();
+    if (sky_has_extent(sky_, graph_)) doubt_scale(framed_sky_, layout_);
     // The variances must be those of the ranges alone, since the sky is later held against the layout.
     if (std::exchange(layout_.guides, nullptr) != nullptr) adjustment_ = linearise(graph_, layout_);
   }
@@ -174,9 +179,19 @@ SkyPlaces LayoutTracker::undisputed(SkyPlaces sky) const {
   return sky;
 }
 
+// With few partners a pair is ranged many times, and the fit takes its lasting excess for noise that
+// averages. Where the pairs' residuals show more of that than the bound's margin, the guides gain as much
+// weight.
+double LayoutTracker::guide_factor() const {
+  return std::clamp(residuals_.variance_factor / kRangeOverbound, 1.0, kMostGuideFactor);
+}
+
 void LayoutTracker::frame_sky() {
   framed_sky_ = bring_into_frame(sky_, layout_).sky;
   guides_ = undisputed(framed_sky_);
+  for (std::optional<SkyPlace>& guide : guides_) {
+    if (guide) guide->variance_m2 /= guide_factor();
+  }
 }
 
 // Whether the sky places a good share of the devices better than their ranges do, which may be not at all.
@@ -185,7 +200,8 @@ bool LayoutTracker::is_loose() const {
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& seen = sky_[slot];
     if (!seen || !graph_.connected()[slot]) continue;
-    if (!layout_.places[slot].placed || qualities_[slot].variance_m2 > seen->variance_m2) ++loose;
+    if (!layout_.places[slot].placed || guide_factor() * qualities_[slot].variance_m2 > seen->variance_m2)
+      ++loose;
   }
   return static_cast<double>(loose) > kLooseShare * static_cast<double>(layout_.count());
 }
@@ -228,7 +244,8 @@ void LayoutTracker::assess() {
                         steady_since_[slot] > instant_ - kChangeNs};
     if (kept && !continuous) qualities_[slot].jump_m = place.position_m - before[slot].position_m;
     // A repeater's antenna that stands near this device's old place would confirm that place after any ride.
-    const bool is_seen_there = !(slot == kSelf && is_deserted()) && confirms(guides_[slot], place);
+    const bool is_seen_there =
+        !(slot == kSelf && is_deserted()) && !is_disputed(slot) && confirms(framed_sky_[slot], place);
     if (place.placed && (is_seen_there || ranges_with_all(slot, graph_))) confirmed_at_[slot] = instant_;
     // A position that the layout has not come back to by itself would only drag it away again.
     if (const std::optional<SkyPlace>& seen = framed_sky_[slot];
@@ -298,7 +315,7 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
   for (const Edge& edge : survey.edges()) {
     if (edge.rank >= most_rank_ || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
       continue;
-    if (inputs.clocks.of(edge.from).misreports) continue;
+    if (inputs.clocks.of(edge.from).misreports || edge.range_m < kImpossibleM) continue;
     const std::optional<double>& from_m = inputs.heights_m[edge.from];
     const std::optional<double>& to_m = inputs.heights_m[edge.to];
     const double rise_m = from_m && to_m ? *to_m - *from_m : 0;

@@ -89,6 +89,7 @@ class LayoutTracker {
   void start_afresh(const Survey& survey, const Inputs& inputs);
   void note_disputes(const Inputs& inputs, std::span<const Check> checks);
   SkyPlaces undisputed(SkyPlaces sky) const;
+  double guide_factor() const;
   void frame_sky();
   bool is_loose() const;
   void test_and_mend();

@@ -14,6 +14,8 @@ struct Datum {
   bool is_pressure = false;
   // By how much a reference barometer shows it to be too high.
   std::optional<double> error_m{};
+
+  bool operator==(const Datum&) const = default;
 };
 
 // Empty for a plain height.

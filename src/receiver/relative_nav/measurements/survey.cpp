@@ -127,9 +127,11 @@ void Survey::shift_heights() {
   const DatumShifts shifts(own, stated);
   for (Node& node : nodes_) {
     // A daemon that states none is an old one, and most likely writes this device's form.
-    const std::optional<double> shift_m = shifts.shift_m(node.datum.value_or(own));
-    node.height_m = node.reading_m && shift_m ? std::optional(*node.reading_m + *shift_m) : std::nullopt;
+    node.shift_m = node.reading_m ? shifts.shift_m(node.datum.value_or(own)) : std::nullopt;
+    node.height_m =
+        node.reading_m && node.shift_m ? std::optional(*node.reading_m + *node.shift_m) : std::nullopt;
   }
+  are_shifts_stale_ = false;
 }
 
 void Survey::judge_own_timestamps() {
@@ -211,10 +213,16 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now, std::o
   if (report.at > node.last_reports.front()) {
     node.track.add(report.at, report.velocity_m_s, 1);
     node.calm = report.calm;
-    node.reading_m = report.height_m;
     node.reading_at = report.at;
-    node.datum = report.height_m ? report.datum : std::nullopt;
-    shift_heights();
+    const std::optional<Datum> datum = report.height_m ? report.datum : std::nullopt;
+    const bool keeps_shifts = node.shift_m && report.height_m && node.datum == datum && !are_shifts_stale_;
+    node.reading_m = report.height_m;
+    node.datum = datum;
+    if (keeps_shifts) {
+      node.height_m = *report.height_m + *node.shift_m;
+    } else {
+      shift_heights();
+    }
   }
   node.foreign_timestamps = report.foreign_timestamps;
   node.last_reports.back() = report.at;
@@ -384,6 +392,7 @@ void Survey::move_base(int slot, std::int64_t by_ns, double rate, LocalNs instan
 void Survey::forget(int slot) {
   if (nodes_[slot].id == 0) return;
   nodes_[slot] = {};
+  are_shifts_stale_ = true;
   ids_[slot] = 0;
   renewed_.devices.set(slot);
   renewed_.clocks.set(slot);

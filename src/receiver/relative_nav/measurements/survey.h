@@ -38,6 +38,7 @@ struct Node {
   std::optional<double> reading_m;  // of its barometer
   LocalNs reading_at = 0;           // on its own oscillator
   std::optional<Datum> datum;
+  std::optional<double> shift_m;   // from its datum to this device's
   std::optional<double> height_m;  // that reading on this device's datum
 
   // The best of the bases.
@@ -150,6 +151,7 @@ class Survey {
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
   FailureValue failure_value_;
   bool has_site_ = false;
+  bool are_shifts_stale_ = false;  // a peer whose datum went into them has gone
   StampClock stamp_clock_;
   std::uint64_t undated_rangings_ = 0;
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
