@@ -112,10 +112,9 @@ ProtectionLevels named_for(Threat peers, const ProtectionLevels& levels, const P
 
 // By the pool, whichever of the suspects are wrong. They are at least as many as each rung says. `all` is
 // with none wrong.
-Separation bound_pool(const std::optional<Source>& source, const Evidence& evidence,
-                      const ProtectionLevels& all, Suspects suspects) {
-  if (!source || !all.is_bounded()) return {all, evidence.fix_m, all};
-  const Source& pool = *source;
+Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Suspects suspects) {
+  if (!evidence.pool || !all.is_bounded()) return {all, evidence.fix_m, all};
+  const Source& pool = *evidence.pool;
   Separation worst{all};
   worst.levels.cover(ride_levels(pool, &Margin::suspects_ride_m, &Margin::calm_suspects_ride_m, evidence));
   for (const Margin& margin : pool.margins) {
@@ -146,9 +145,8 @@ Bound bound(const Evidence& evidence) {
   const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, pooled, evidence).levels : none;
   const OwnDoubt& doubt = evidence.doubt;
 
-  const Separation by_peers = doubt.is_open
-                                  ? bound_pool(evidence.pool, evidence, all, {doubt.wrong_peers, true})
-                                  : Separation{none, evidence.fix_m, none};
+  const Separation by_peers = doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true})
+                                            : Separation{none, evidence.fix_m, none};
 
   // The own signal is sound. Levels that do without it, and without as many peers, hold then too. They
   // save a second separation, unless a remembered region is so much narrower that they would set the bound.
@@ -158,17 +156,11 @@ Bound bound(const Evidence& evidence) {
   Bound result;
   RegionTable& regions = result.regions;
   regions.add(Basis::kWholePool, all);
-  regions.add(Basis::kPool,
-              is_implied ? by_peers.levels : bound_pool(evidence.pool, evidence, all, {}).levels);
+  regions.add(Basis::kPool, is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels);
   regions.add(Basis::kOwnGrid, own.levels);
   if (evidence.pool && evidence.sound_margin) {
     const Source trusted{evidence.pool->ranges, {*evidence.sound_margin}, evidence.pool->earlier};
     regions.add(Basis::kSoundGeometry, bound_whole(trusted, pooled, evidence).levels);
-  }
-  if (evidence.pool && evidence.trusted_margin) {
-    const Source trusted{evidence.pool->ranges, {*evidence.trusted_margin}, evidence.pool->earlier};
-    const ProtectionLevels whole = bound_whole(trusted, pooled, evidence).levels;
-    regions.add(Basis::kPool, bound_pool(trusted, evidence, whole, {}).levels);
   }
   regions.add(Basis::kByPeers, by_peers.levels);
   result.is_supported = regions.levels_in(Case::kWrongPeers).is_bounded() || !all.is_bounded();

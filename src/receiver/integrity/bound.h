@@ -33,8 +33,7 @@ struct Evidence {
   std::optional<Source> pool;  // all grids
   Influence influence;         // on the pool
   OwnDoubt doubt;
-  std::optional<Margin> sound_margin;    // of the pool, if the own signal and every pooled grid are sound
-  std::optional<Margin> trusted_margin;  // in place of the pool's only one, if the own signal is sound
+  std::optional<Margin> sound_margin;  // of the pool, if the own signal is sound though it is in doubt
 };
 
 struct Bound {

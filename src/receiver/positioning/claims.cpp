@@ -145,12 +145,6 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   if (const Geometry& geometry = setting.geometry(); geometry.calm_peers_ride_m < geometry.peers_ride_m)
     state("calm_lever", 0, Premise::Ride::kSome, geometry.calm_peers_ride_m).vertical_m = hal::kNoLimit;
   if (setting.sound_geometry) state_sound_lever(places, *setting.sound_geometry, claims);
-  if (!setting.trusted_geometry) return;
-  const Premise trusted{.own_signal = Premise::OwnSignal::kSound,
-                        .ride = Premise::Ride::kNone,
-                        .wrong_peers = setting.wrong_peers.most()};
-  add_lever("lever", places, setting.trusted_geometry->allowance, 0, trusted, claims).peers =
-      heard_peers(input);
 }
 
 // From the middle of the signal to the fix, this device goes as its sensors and its reference say, give or

@@ -118,19 +118,9 @@ bool gains_by_sound_geometry(const FusionInput& input, const Setting& setting) {
          std::max(integrity::horizontal_level_m(strict.allowance), strict.peers_ride_m) > kSmallM;
 }
 
-// Where a remembered place holds the device whatever its signal, the pool need only hold it if that signal is
-// sound. The strict bounds then gain by a geometry that trusts it too.
-bool gains_by_trusted_geometry(const Setting& setting) {
-  constexpr double kUsefulM = 75;
-  return setting.doubt.is_open && setting.wrong_peers.rungs.size() == 1 &&
-         std::ranges::any_of(setting.doubt.regions,
-                             [](const Region& region) { return region.level_m < kUsefulM; });
-}
-
 }  // namespace
 
 relative_nav::GeometryLesson add_geometries(const FusionInput& input, const Sums& sums, Setting& setting) {
-  using Sound = relative_nav::Neighbourhood::Sound;
   setting.peers = surroundings_of(input, *sums.pool);
   const std::vector<relative_nav::Share> shares = shares_of(input, *sums.pool, sums.dissenting);
   const std::vector<relative_nav::Faults> ladder = ladder_of(input, setting, *sums.pool);
@@ -139,17 +129,9 @@ relative_nav::GeometryLesson add_geometries(const FusionInput& input, const Sums
   setting.geometries.clear();
   for (const relative_nav::GeometryError& error : errors.rungs)
     setting.geometries.push_back(geometry_of(error, input, setting));
-  if (!gains_by_sound_geometry(input, setting)) return errors.lesson;
-
-  const auto geometry_if = [&](Sound sound) {
-    return geometry_of(input.neighbourhood.geometry_error_if(sound, shares, ladder, input.effort), input,
-                       setting);
-  };
-  setting.sound_geometry = geometry_if(Sound::kPool);
-  if (gains_by_trusted_geometry(setting) && !input.effort.is_out_of_time()) {
-    // If no peer can be wrong, the two premises are one.
-    setting.trusted_geometry =
-        ladder.front().peers == 0 ? *setting.sound_geometry : geometry_if(Sound::kOwnSignal);
+  if (gains_by_sound_geometry(input, setting)) {
+    setting.sound_geometry =
+        geometry_of(input.neighbourhood.sound_geometry_error(shares, ladder, input.effort), input, setting);
   }
   return errors.lesson;
 }

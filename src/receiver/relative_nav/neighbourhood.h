@@ -239,11 +239,10 @@ class Neighbourhood {
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {
     return geometry_errors(shares, {&faults, 1}).rungs.front();
   }
-  // What a narrower error takes for sound: this device's signal, or also every peer with a share.
-  enum class Sound : std::uint8_t { kOwnSignal, kPool };
-  // The error on the first rung of `ladder` under that premise.
-  GeometryError geometry_error_if(Sound sound, std::span<const Share> shares, std::span<const Faults> ladder,
-                                  const Effort& effort = {}) const;
+  // The error on the first rung of `ladder` if this device and every peer with a share are sound, which the
+  // sound bounds assume.
+  GeometryError sound_geometry_error(std::span<const Share> shares, std::span<const Faults> ladder,
+                                     const Effort& effort = {}) const;
   // Called at most once after each solve(), with the lesson of a ladder that allows for all that can be
   // wrong.
   void remember(const GeometryLesson& lesson);

@@ -47,23 +47,19 @@ SlotSet with_unchecked_means(const RotationEvidence& evidence) {
 
 }  // namespace
 
-Faults if_own_signal_is_sound(Faults faults, const RotationEvidence& evidence) {
-  faults.own_signal = faults.own_signal && with_unchecked_means(evidence)[kSelf];
-  return faults;
-}
-
 // Blocked paths can mimic a wrong peer, and wrong ranges need not show. So a fifth of the pool counts as
 // wrong even where nothing points to anyone. The own ranges stay in question for the same reason.
 Faults if_pool_is_sound(Faults faults, const Weights& weights, const LayoutTracker& tracker,
                         const RotationEvidence& evidence) {
-  const SlotSet suspects = (seen_outsiders(weights, tracker, evidence) | with_doubtful_ranges(tracker) |
-                            with_unchecked_means(evidence))
-                               .reset(kSelf);
+  const SlotSet unchecked = with_unchecked_means(evidence);
+  const SlotSet suspects =
+      (seen_outsiders(weights, tracker, evidence) | with_doubtful_ranges(tracker) | unchecked).reset(kSelf);
   const auto pool = std::ranges::count_if(weights.peers, [](double weight) { return weight > 0; });
   faults.peers = std::min(
       faults.peers, std::max(static_cast<int>(pool / kPeersPerWrong), static_cast<int>(suspects.count())));
+  faults.own_signal = faults.own_signal && unchecked[kSelf];
   faults.pool_is_sound = true;
-  return if_own_signal_is_sound(faults, evidence);
+  return faults;
 }
 
 // The premise is of this epoch's signal. A position that has been steady for some epochs holds no lie that

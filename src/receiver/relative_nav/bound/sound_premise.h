@@ -5,8 +5,7 @@
 
 namespace canopy::relative_nav {
 
-// `faults` says what can be wrong whoever is sound. The results allow for no more than that.
-Faults if_own_signal_is_sound(Faults faults, const RotationEvidence& evidence);
+// `faults` says what can be wrong whoever is sound. The result allows for no more than that.
 Faults if_pool_is_sound(Faults faults, const Weights& weights, const LayoutTracker& tracker,
                         const RotationEvidence& evidence);
 
