@@ -90,7 +90,7 @@ void HeldOutput::set(const client::Line& line) {
   json.clear();
   client::append_json(json, line.output, {}, line.due_monotonic_ns, line.due_boottime_ns,
                       line.due_boottime_ns ? std::optional(line.due_doubt_ns) : std::nullopt);
-  if (line.is_notice) json = client::starting_line(line.output.device, line.output.epoch);
+  if (line.is_notice) json = client::starting_line(line.output.device, line.output.reason_code);
   json.pop_back();
   const hal::Fix& fix = line.output.fix;
   const auto of_fix = [&](double value) { return line.output.status == hal::Status::kFix ? value : NAN; };
