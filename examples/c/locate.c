@@ -31,7 +31,7 @@ static void show(const canopy_output* out) {
     printf("%s: likely %.0f m about %.6f, %.6f\n", out->reason_code, out->estimate_radius95_m,
            out->estimate_lat_deg, out->estimate_lon_deg);
   } else {
-    printf("%s\n", out->reason_code);
+    printf("%s%s\n", out->status == CANOPY_STARTING ? "starting: " : "", out->reason_code);
   }
   (void)fflush(stdout);
 }

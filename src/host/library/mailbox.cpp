@@ -53,18 +53,18 @@ void Mailbox::add_lines(std::string_view lines) {
   const std::lock_guard lock(mutex_);
   for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;
        lines.remove_prefix(end + 1)) {
+    const std::string_view text = lines.substr(0, end);
     try {
-      arrived_ = client::parse_json(lines.substr(0, end));
+      arrived_ = client::parse_json(text);
     } catch (const InputError&) {
-      continue;  // its epoch is missed, like any other with no output
+      // The epoch of a line that cannot be read is `missed`, like any other with no output.
+      const std::optional<client::Line> notice = client::parse_starting(text);
+      if (notice && !sequencer_.next_deadline_ns()) keep(*notice);
+      continue;
     }
-    if (arrived_.due_boottime_ns) {
-      note_clocks();
-      sequencer_.receive(arrived_.output, {*arrived_.due_boottime_ns, arrived_.due_doubt_ns},
-                         os::boottime_ns);
-    } else if (arrived_.is_notice && !sequencer_.next_deadline_ns()) {
-      keep(arrived_);
-    }
+    note_clocks();
+    sequencer_.receive(arrived_.output, {arrived_.due_boottime_ns.value_or(0), arrived_.due_doubt_ns},
+                       os::boottime_ns);
   }
   has_output_.notify_all();
 }
