@@ -27,7 +27,7 @@ constexpr double kUsualSpanGain = 0.15;
 // lengthen the span further, and that wears off.
 constexpr double kUsefulSpanS = 0.18;
 constexpr double kMostSpanS = 0.32;
-constexpr double kSpanPerMissS = 0.04;
+constexpr double kSpanPerMissS = 0.03;
 constexpr double kSpanPerEarlyMissS = 0.1;  // of a slot that was early because of the last miss
 constexpr double kExcessMemory = 0.97;
 // Once the device has had a core whenever it wanted one for two epochs. One such epoch is chance.
@@ -69,7 +69,7 @@ void CoreQueue::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late) 
 }
 
 bool CoreQueue::should_rest(LocalNs left_ns) const {
-  return is_crowded() && rested_epochs_ < kMostRestedEpochs && left_ns < usual_work_ns_ / 2 + kRestLeadNs;
+  return is_crowded() && rested_epochs_ < kMostRestedEpochs && left_ns < usual_work_ns_ * 3 / 4 + kRestLeadNs;
 }
 
 void CoreQueue::note_rest() {

@@ -43,6 +43,8 @@ constexpr double kLeastIntakeGapS = 0.03;
 // much earlier costs a fortieth, since it adds 4 m to the reach of a ride.
 constexpr double kLeadAboveSpanS = 0.07;
 constexpr double kMostCrowdedLeadS = 0.1;
+constexpr double kLastSlotShare = 0.25;
+constexpr double kMostLastSlotLeadS = 0.03;
 
 // A multicast is sent early enough for all but this share of the peers. Since wrong peers can ask too,
 // it gives up no more than half of its signal for them.
@@ -93,7 +95,10 @@ void place_answer(Timetable& table, const Situation& situation, const Budget& bu
       budget.is_hurried ? usual_s : std::max(usual_s, kDeadlineS - kLeastMarginS - situation.lead_s);
   table.sync_wait_s = budget.is_hurried ? kMostSyncWaitS : 0;
   if (budget.slot && !budget.is_hurried) {
-    table.fuse_s -= (1 - budget.slot->place) * budget.slot->span_s;
+    // Answers that share a core interrupt one another, so the last of a long queue needs a wider margin.
+    const double span_s = budget.slot->span_s;
+    const double last_s = std::clamp(kLastSlotShare * (span_s - kLeadAboveSpanS), 0.0, kMostLastSlotLeadS);
+    table.fuse_s -= std::lerp(span_s, last_s, budget.slot->place);
     table.sync_wait_s = std::clamp(usual_s - table.fuse_s, 0.0, kMostSyncWaitS);
     const double intake_s =
         std::min(kAnswersFromS - situation.lead_s - crowded_lead_s(budget), table.fuse_s - kLeastIntakeGapS);
