@@ -41,13 +41,10 @@ constexpr std::size_t kSlowProcessorPeers = 48;
 constexpr double kFreeSheddingSpanS = 0.06;
 constexpr int kCarryingPeers = 16;
 constexpr int kPooledEpochs = 4;  // an early slot has few peers
-constexpr double kSmallPoolSpanS = 0.14;
+constexpr double kSmallPoolSpanS = 0.1;
 // In place of 100, these save a third of the answer and of the signatures, for about two good fixes in a
 // hundred. A fainter crowd needs all its peers, and shows that by its bound.
 constexpr std::size_t kSharedCorePeers = 64;
-// A smaller crowd keeps this share. Of a smaller sample too many would have to count as wrong.
-constexpr double kSmallPoolShare = 0.72;
-constexpr std::size_t kLeastSmallPool = 34;
 constexpr double kRoomySoundBoundM = 50;
 
 constexpr int kShortestTurnEpochs = 3;
@@ -109,15 +106,10 @@ Budget CpuMeter::budget() const {
   return {shedding_, is_short(), is_hurried(), lateness_.worst_s(), queue_.slot()};
 }
 
-std::size_t CpuMeter::small_pool() const {
-  return std::clamp(static_cast<std::size_t>(kSmallPoolShare * static_cast<double>(neighbours_)),
-                    kLeastSmallPool, kSharedCorePeers);
-}
-
 void CpuMeter::note_fix(int peers, double sound_bound_m) {
   if (peers >= kCarryingPeers) pooled_epochs_ = kPooledEpochs;
-  can_spare_peers_ =
-      sound_bound_m < kRoomySoundBoundM && (small_pool_epochs_ > 0 || std::cmp_greater(peers, small_pool()));
+  can_spare_peers_ = sound_bound_m < kRoomySoundBoundM &&
+                     (small_pool_epochs_ > 0 || std::cmp_greater(peers, kSharedCorePeers));
 }
 
 void CpuMeter::note_step(LocalNs length_ns) {
@@ -199,7 +191,7 @@ void CpuMeter::shed_for_crowded_core() {
   pooled_epochs_ = std::max(pooled_epochs_ - 1, 0);
   const bool is_called_for = slot.span_s > kSmallPoolSpanS && can_spare_peers_;
   small_pool_epochs_ = is_called_for ? kHurriedEpochs : std::max(small_pool_epochs_ - 1, 0);
-  if (small_pool_epochs_ > 0 && !shedding_.most_peers) shedding_.most_peers = small_pool();
+  if (small_pool_epochs_ > 0 && !shedding_.most_peers) shedding_.most_peers = kSharedCorePeers;
 }
 
 // A search that loses its samples finds nothing, so devices that share a machine would keep one another

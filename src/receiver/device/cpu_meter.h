@@ -42,7 +42,6 @@ class CpuMeter {
   bool should_rest(LocalNs left_ns) const { return queue_.should_rest(left_ns); }
   // In place of note_answer().
   void note_rest(LocalNs waited_ns);
-  void note_neighbours(std::size_t count) { neighbours_ = count; }
   void note_processor(bool is_slow) { is_processor_slow_ = is_slow; }
   // The answer was a fix with so many peers, and this bound for sound signals.
   void note_fix(int peers, double sound_bound_m);
@@ -78,7 +77,6 @@ class CpuMeter {
     bool is_busy() const;
   };
   void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
-  std::size_t small_pool() const;
   void shed_for_crowded_core();
   void choose_searches(bool is_behind);
   void follow_haste(bool is_slow, bool is_behind);
@@ -93,10 +91,9 @@ class CpuMeter {
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
   Remedy own_part_{1, 2};
-  Remedy peers_{1, 5};      // they take seconds to win back
-  int hurried_epochs_ = 0;  // still to come
-  int short_epochs_ = 0;    // likewise
-  std::size_t neighbours_ = 100;
+  Remedy peers_{1, 5};            // they take seconds to win back
+  int hurried_epochs_ = 0;        // still to come
+  int short_epochs_ = 0;          // likewise
   int pooled_epochs_ = 0;         // for which its last large pool still counts
   int small_pool_epochs_ = 0;     // still to come
   bool can_spare_peers_ = false;  // by its last fix
