@@ -29,6 +29,11 @@ constexpr LocalNs kWarningPeriodNs = 20 * kNsPerSecond;
 constexpr LocalNs kCitationPatienceNs = 2500 * kNsPerMs;
 // A sender that is there echoes a challenge within this time, even on a witness's lossiest link.
 constexpr LocalNs kLongestProofNs = 60 * kNsPerSecond;
+// Of the neighbours that rank this far beyond the places, one beacon in so long a time is checked. A forged
+// one can keep a neighbour that has left on the list for no longer, which only adds to the count of the
+// wrong.
+constexpr std::size_t kPlacesInWaiting = 16;
+constexpr LocalNs kUncheckedNs = 12 * kNsPerSecond;
 // Between two samples. Replays can fill only half.
 constexpr std::size_t kMostVoices = 2048;
 // What arrives unasked counts extra, for its like that was lost on the way.
@@ -78,9 +83,19 @@ bool Admission::is_of_interest(const Sealed& sealed, LocalNs now) {
   if (header.cast == Cast::kUnicast) return true;
   if (header.from == end_.self) return false;
   const bool is_news = end_.discovers() && sealed.is_beacon() && end_.roll.note_beacon(header.from, now);
-  const Contact* contact = end_.roster.find(header.from);
-  if (contact != nullptr && contact->group.joined) {
-    if (!sealed.is_beacon() || !end_.discovers() || !contact->group.is_heard(now)) return true;
+  Contact* contact = end_.roster.find(header.from);
+  if (contact == nullptr) return is_news;
+  if (CANOPY_SAFEGUARD(refuse_repeats, !sealed.is_beacon() && Copies::is_copy(contact->group, header, now))) {
+    ++end_.counters.repeated;
+    return false;
+  }
+  if (contact->group.joined)
+    return !sealed.is_beacon() || !end_.discovers() || !contact->group.is_heard(now) || is_news;
+  // A neighbour that is far from getting a place matters only as one more of the crowd.
+  const bool is_far_back = std::cmp_greater(contact->rank, multicast_.places() + kPlacesInWaiting);
+  if (is_news && contact->listed && is_far_back && now - contact->heard_at < kUncheckedNs) {
+    end_.roll.keep_listed(header.from);
+    return false;
   }
   return is_news;
 }
@@ -232,6 +247,7 @@ std::optional<Received> Admission::take(const Sealed& sealed, std::size_t datagr
                !end_.knows_few(now.local)) {
       greeter_.challenge(*contact, header, now.local);
     }
+    if (contact->group.joined && opened->message) multicast_.note_message(*contact, header, now.local);
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
   } else if (end_.is_guest) {
     is_new = is_recent(header, now) && is_dated(header, now);

@@ -179,8 +179,10 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   bytes_s -= extra_ranging_load(now);
   const bool offered = end_.offer.multicast;
   const int sending = offered ? std::max(demand_, kLeastDemand) : 0;
-  places_ = offered ? std::min<std::size_t>(std::max(bytes_s - sending, 0) / sending, most_groups) : 0;
   update_typical_demand(now);
+  // Not all neighbours of a device that sends copies do so too.
+  const int each = copies_.are_planned() ? std::max(typical_demand_, kLeastDemand) : sending;
+  places_ = offered ? std::min<std::size_t>(std::max(bytes_s - sending, 0) / each, most_groups) : 0;
   // The first beacons of a large crowd come from all round the ring. Places are filled no faster than the
   // list, or most would soon have to change hands.
   if (const double listed_share = end_.age_s(now) - kUsualTransitS; end_.discovers() && listed_share < 1) {
@@ -292,7 +294,13 @@ void Multicast::join_groups() {
 }
 
 void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
-  offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()));
+  const int bytes = end_.wire_bytes(Cast::kMulticast, bodies.front().size());
+  // On a shared channel, copies would hold up the messages of others.
+  const int room = end_.offer.air_mbit_s == 0 && end_.offer.multicast ? planned_bytes_s_ : 0;
+  const bool doubles = copies_.plan({end_.self, room, std::max(bytes, kLeastDemand), sharers_,
+                                     end_.budget.rangings_per_second(), end_.roster.subscriptions()},
+                                    now.local);
+  offered_.offer(now.local, doubles ? 2 * bytes : bytes);
   started_at_ = started_at_.value_or(now.local);
   published_at_ = now.local;
   demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
@@ -400,20 +408,26 @@ bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
   introduction_bytes_ = 0;
   // The first rate has room for the citations of the first seconds.
   const std::size_t citation_bytes = is_starting(now.local) ? 0 : header.handshake_bytes();
-  used_.add(now.local, end_.wire_bytes(Cast::kMulticast, body.size() + citation_bytes));
+  const int bytes = end_.wire_bytes(Cast::kMulticast, body.size() + citation_bytes);
+  const bool has_room_for_copy = spare >= bytes + static_cast<int>(citation_bytes);
+  const int times = !body.empty() && copies_.are_due(now.local) && has_room_for_copy ? 2 : 1;
+  used_.add(now.local, times * bytes);
   stated_.emplace_back(now.local, demand_);
   if (stated_.size() > kStatementsKept) stated_.erase(stated_.begin());
-  send(end_.self, header, body, now);
+  send(end_.self, header, body, now, times);
   return true;
 }
 
-void Multicast::send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now) {
+void Multicast::send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now,
+                     int times) {
   const Bytes datagram = end_.sealer.seal(group, header, body);
   if (datagram.empty()) return;
   citations_.note_new(header, now.elapsed());
-  end_.budget.charge(now.local, static_cast<int>(datagram.size() + end_.offer.header_bytes));
-  end_.network.send_to_group(group, datagram);
-  ++end_.counters.sent;
+  for (int copy = 0; copy < times; ++copy) {
+    end_.budget.charge(now.local, static_cast<int>(datagram.size() + end_.offer.header_bytes));
+    end_.network.send_to_group(group, datagram);
+    ++end_.counters.sent;
+  }
 }
 
 }  // namespace canopy::link

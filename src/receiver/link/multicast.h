@@ -3,6 +3,7 @@
 #pragma once
 
 #include "link/citations.h"
+#include "link/copies.h"
 #include "link/demand.h"
 #include "link/endpoint.h"
 
@@ -14,6 +15,10 @@ class Multicast {
 
   // From an authentic, fresh datagram of a group that it has joined.
   void take_terms(Contact& contact, const Header& header, LocalNs now);
+  // Likewise, if it has a message.
+  void note_message(Contact& contact, const Header& header, LocalNs now) {
+    copies_.hear(contact.group, header, end_.discovers() ? 1 : 0, now);
+  }
   // Whether an authentic multicast that the replay guard has taken is known to be new. A recent stamp shows
   // that only if both devices have the time from the signal, since any other clock may be wrong by any
   // amount.
@@ -70,10 +75,11 @@ class Multicast {
   bool is_starting(LocalNs now) const;
   bool needs_citation(const LinkTime& now) const;
   bool send_within_rate(ByteView body, const LinkTime& now);
-  void send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now);
+  void send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now, int times = 1);
 
   Endpoint& end_;
   Citations citations_;
+  Copies copies_;
   bool is_introduced_ = false;
   int introduction_bytes_ = 0;  // until the first message has paid for them
   Demand offered_;

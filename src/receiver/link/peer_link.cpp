@@ -109,6 +109,7 @@ struct PeerLink::State {
   }
   double silence(LocalNs now) const;
   void call_roll(const LinkTime& now);
+  void send_pips(const LinkTime& now);
   void draw(Sample& sample, LocalNs now) const;
   void replan();
   void plan(const LinkTime& now);
@@ -181,6 +182,10 @@ void PeerLink::State::call_roll(const LinkTime& now) {
   setting.is_air_free = multicast.is_air_free(now.local, static_cast<double>(roll.likely_crowd()) * air_s);
   if (const std::optional<Beacon> beacon = announcer.tick(now.local, setting))
     multicast.send_beacon(*beacon, now);
+  send_pips(now);
+}
+
+void PeerLink::State::send_pips(const LinkTime& now) {
   if (!sends_pips()) return;
   while (const std::optional<hal::GroupId> group = pipper.take_due(now.local))
     multicast.send_pip(*group, now);
@@ -455,6 +460,11 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   }
   state.send_upkeep(now.after(end.spent_since(now)));
   return messages;
+}
+
+void PeerLink::keep_alive(const LinkTime& now) {
+  state_->send_pips(now);
+  state_->end.network.flush();
 }
 
 void PeerLink::publish(const Message& message, const LinkTime& now) {

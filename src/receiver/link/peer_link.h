@@ -87,6 +87,9 @@ class PeerLink {
   // upkeep of its own, such as a newcomer's first greeting.
   std::vector<Received> poll(const LinkTime& now);
 
+  // In place of poll(), for up to a quarter of a second: sends the pips that are due, and reads nothing.
+  void keep_alive(const LinkTime& now);
+
   // Sends to every chosen peer that has not had a grid of this epoch early. Called once a second.
   void publish(const Message& message, const LinkTime& now);
   // Sends a message with a grid early to those of `peers`, sorted by id, that are served by unicast.

@@ -264,6 +264,10 @@ void RollCall::hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs 
   if (age_s <= 1 && !beacon->is_hail && found_.size() > kCrowd) ++newcomers_;
 }
 
+void RollCall::keep_listed(DeviceId id) {
+  if (const auto found = found_.find(id); found != found_.end()) found->second.chances = chances_;
+}
+
 void RollCall::tick(LocalNs now, const Link& link) {
   link_ = link;
   if (!ticked_at_) {

@@ -41,6 +41,8 @@ class RollCall {
   void note_pip(PipWatch::IsFrom is_from, LocalNs now);
   // Any authentic datagram shows that its sender is there.
   void hear(DeviceId from, const std::optional<Beacon>& beacon, LocalNs now);
+  // A beacon that has gone unchecked puts off the forgetting of a listed neighbour.
+  void keep_listed(DeviceId id);
   // A sender that is not known yet may be there.
   void hear_news(LocalNs now) { news_at_ = now; }
 

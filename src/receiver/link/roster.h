@@ -51,6 +51,13 @@ struct Subscription {
   int demand = 0;                // as last stated
   int rangings = 0;              // a second, that the neighbour can answer
   int partners = 0;              // among whom it spreads as many of its own
+  struct Taken {
+    std::uint32_t session = 0;
+    std::uint32_t counter = 0;
+    double sent_s = 0;  // by its stamp
+  };
+  std::optional<Taken> taken;    // its last message
+  LocalNs copied_at = kLongAgo;  // when one of those last came twice
   // Of its latest multicast, which this device may cite.
   std::uint32_t digest = 0;
   LocalNs digest_at = kLongAgo;
