@@ -167,7 +167,6 @@ Line parse_line(Object object) {
     if (const auto estimate = optional_member<Object>(object, "estimate");
         estimate && output.status == hal::Status::kNoFix)
       output.estimate = parse_estimate(*estimate);
-    line.is_notice = optional_member<bool>(object, "epoch_is_rough").value_or(false);
   }
   output.unlisted_leap_seconds =
       static_cast<int>(in_range(optional_member<std::int64_t>(object, "unlisted_leap_seconds").value_or(0),
@@ -190,6 +189,21 @@ std::optional<std::string> parse_refusal(std::string_view text) {
   if (text.empty() || parser.parse(text.data(), text.size())["refused"].get(why) != simdjson::SUCCESS)
     return {};
   return std::string(why);
+}
+
+std::optional<Line> parse_starting(std::string_view text) try {
+  simdjson::dom::parser parser;
+  Object object;
+  if (text.empty() || parser.parse(text.data(), text.size()).get(object) != simdjson::SUCCESS ||
+      member<std::string_view>(object, "status") != "starting")
+    return {};
+  Line line;
+  line.output = hal::missed(decimal<DeviceId>(member<std::string_view>(object, "device"), "device"), 0,
+                            hal::parse_reason(member<std::string_view>(object, "reason_code")));
+  line.is_notice = true;
+  return line;
+} catch (const InputError&) {
+  return {};
 }
 
 Line parse_json(std::string_view text) {

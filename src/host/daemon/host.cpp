@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "client/geoid.h"
+#include "client/json.h"
 #include "daemon/all_clear_writer.h"
 #include "daemon/bulletin_files.h"
 #include "daemon/deadline_record.h"
@@ -18,6 +19,7 @@
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
+#include "daemon/record/recorder.h"
 #include "daemon/replay_guard.h"
 #include "daemon/stream_correlator.h"
 #include "device/device.h"
@@ -117,6 +119,7 @@ class Host {
   void sleep_until(LocalNs next);
   void take_order();
   void reload();
+  void say_starting();
   void review();
   Status status();
 
@@ -131,6 +134,7 @@ class Host {
   KeyWatcher keys_;
   std::unique_ptr<standalone::FrontEnd> standalone_;
   frontend::Receiver front_end_;
+  std::unique_ptr<Recorder> recorder_;
   InputMonitor inputs_;
   std::unique_ptr<hal::Correlator> correlator_;
   const frontend::RemoteCorrelator* remote_ = dynamic_cast<frontend::RemoteCorrelator*>(correlator_.get());
@@ -153,6 +157,7 @@ class Host {
   Diagnosis diagnosis_;
   std::int64_t started_ns_ = os::monotonic_ns();
   std::int64_t reviewed_ns_ = started_ns_;
+  std::int64_t starting_due_ns_ = started_ns_;
   std::string reported_;
 };
 
@@ -168,6 +173,9 @@ Host::Host(const Options& options, Supervisor& supervisor)
             [] { return gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds; }),
       standalone_(open_front_end(options, keys_.signers())),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
+      recorder_(options.record.empty() ? nullptr
+                                       : std::make_unique<Recorder>(
+                                             options, standalone_ ? standalone_->path() : options.frontend)),
       inputs_(front_end_, options.systems, options.correlator.empty() && !options.guest,
               standalone_ ? std::nullopt : options.sample_delay_s),
       correlator_(open_correlator(options, front_end_)),
@@ -181,7 +189,10 @@ Host::Host(const Options& options, Supervisor& supervisor)
            [this](DeviceId id) { front_end_.addresses().try_another(id); }},
           options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get(),
-                 [this](std::string_view lines) { supervisor_.take_lines(lines); }),
+                 [this](std::string_view lines) {
+                   supervisor_.take_lines(lines);
+                   if (recorder_) recorder_->add_outputs(lines);
+                 }),
       outputs_(standalone_.get(), log_, options.data, all_clear_),
       status_port_(options.data, poller_, [this] { return status(); }),
       device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
@@ -216,7 +227,6 @@ void Host::run() {
     const LocalNs next = device_.step();
     if (inputs_.take_has_requested() && standalone_) standalone_->send_requests();
     network_.flush();
-    publisher_.say_starting(options_.id, inputs_.assistance());
     publisher_.flush();
     deadline_.keep(front_end_.held_deadline());
     inputs_.follow(device_.bulletins().held());
@@ -229,6 +239,7 @@ void Host::run() {
     bulletins_.poll(os::monotonic_ns());
     if (remote_ == nullptr || remote_->is_answering()) inputs_.count_frames();
     if (nmea_port_) nmea_port_->stand_in(os::monotonic_ns());
+    say_starting();
     review();
     sleep_until(next);
   }
@@ -264,6 +275,14 @@ void Host::take_order() {
 void Host::reload() {
   keys_.reload();
   if (standalone_) standalone_->reload();
+}
+
+void Host::say_starting() {
+  if (publisher_.has_published() || os::monotonic_ns() < starting_due_ns_) return;
+  starting_due_ns_ = os::monotonic_ns() + kNsPerSecond;
+  const std::string line = client::starting_line(options_.id, why_no_fix(status()));
+  publisher_.say_starting(line);
+  supervisor_.take_lines(line);
 }
 
 void Host::review() {
@@ -304,6 +323,7 @@ Status Host::status() {
   status.members_old = keys_.is_list_old() || all_clear_.is_list_old();
   status.statements = all_clear_.statements();
   status.has_locked = has_locked_ || status.health.state == "locked";
+  if (recorder_) status.recording = !recorder_->has_stopped();
   status.log_failing = log_.failing();
   status.send_errors = network_.send_errors();
   publisher_.describe(status);

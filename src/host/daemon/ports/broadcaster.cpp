@@ -149,6 +149,15 @@ bool Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
   return any_sent || os::boottime_ns() < deadline_ns;
 }
 
+// The request stays in the socket, which thereby remembers it.
+void Broadcaster::send_to_askers(std::string_view request, std::string_view text) {
+  serve([&](Client& client) {
+    std::string said(request.size(), '\0');
+    ::recv(client.socket.get(), said.data(), said.size(), MSG_PEEK | MSG_DONTWAIT);
+    return said != request || send_after(client.socket, client.unsent, text);
+  });
+}
+
 void Broadcaster::flush() {
   if (std::ranges::any_of(clients_, [](const Client& client) { return !client.unsent.empty(); })) send("");
 }

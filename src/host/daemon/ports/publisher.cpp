@@ -12,8 +12,6 @@ namespace {
 
 // As in the client library.
 constexpr Epoch kMostGapEpochs = 3600;
-// Behind a wider limit on the rough time, the first word would come too late to be of use.
-constexpr double kMostStartingDoubtS = 0.25;
 constexpr std::string_view kNotAdmitted =
     "only root, the daemon's user and the group that its --readers names may read the position. The group's "
     "members are read when the daemon starts";
@@ -121,19 +119,8 @@ void Publisher::publish(const hal::Output& output, const Deadline& deadline) {
   last_due_ns_ = deadline.boottime_ns;
 }
 
-// An earlier run may have answered an epoch that ended before this one began, and this run may yet answer one
-// whose deadline has not passed. The line names neither, if the rough time is within its limit.
-void Publisher::say_starting(DeviceId device, const std::optional<hal::Assistance>& assistance) {
-  constexpr double kDeadlineS = 1.25;
-  if (last_ || !assistance) return;
-  const gnss::GpsTime present = assistance->time + static_cast<double>(clock_.now() - assistance->at) * 1e-9;
-  const double limit_s = std::min(assistance->time_limit_s, kMostStartingDoubtS);
-  const Epoch past = (present - limit_s - kDeadlineS).seconds;
-  if (!starting_said_) starting_said_ = (present + limit_s).seconds - 1;
-  // The rough time may step back.
-  if (past <= *starting_said_ && past > *starting_said_ - 5) return;
-  starting_said_ = past;
-  if (past >= 0) missed_lines_ += client::starting_line(device, past);
+void Publisher::say_starting(std::string_view line) {
+  if (json_port_) json_port_->send_to_askers(client::kAskForStartingLines, line);
 }
 
 void Publisher::flush() {

@@ -26,8 +26,9 @@ class Publisher final : public hal::OutputSink {
   // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
   void flush();
 
-  // Call after each step. Until the first output, it says once a second that the device is starting.
-  void say_starting(DeviceId device, const std::optional<hal::Assistance>& assistance);
+  bool has_published() const { return last_.has_value(); }
+  // Only to the readers of the port that have asked for such lines.
+  void say_starting(std::string_view line);
 
   // For its leap seconds. It may be null.
   void set_navigation(std::shared_ptr<const gnss::NavigationData> navigation) {
@@ -58,7 +59,6 @@ class Publisher final : public hal::OutputSink {
   std::optional<Broadcaster> json_port_;  // a device inside another program has none
   Reader reader_;
   std::string missed_lines_;
-  std::optional<Epoch> starting_said_;  // the latest epoch of such a line
   NmeaPort* nmea_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::optional<LastOutput> last_;
