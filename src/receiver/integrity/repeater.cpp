@@ -100,13 +100,17 @@ std::size_t count_fresh_finds(const Group& peers) {
 // The most such peers for an antenna at any of the `sharp` places. Its five are near it, or are among the
 // devices that are not on the layout. None if no antenna can have five.
 std::optional<std::size_t> most_near_an_antenna(const Group& all, const Group& sharp, const Group& on_layout,
-                                                std::size_t unlisted, double by_silence) {
+                                                std::size_t unlisted, double silence) {
   const Group others = without(all, on_layout);
   const bool others_suffice = may_hold_five(others, unlisted);
   std::optional<std::size_t> most;
   for (const Observed* centre : sharp) {
     const Group near = agreeing_with(on_layout, *centre->signal);
-    std::size_t count = count_unproven(near, on_layout.size(), *all.front(), by_silence);
+    std::size_t count = count_unproven(near, on_layout.size(), *all.front(), 0);
+    if (count > 0 && silence > 0) {
+      const double by_silence = odds_by_silence(joined(near, others), unlisted, silence);
+      count = count_unproven(near, on_layout.size(), *all.front(), by_silence);
+    }
     if (count > 0) count += count_fresh_finds(without(on_layout, joined(near, {all.front()})));
     if ((!most || count > *most) && (others_suffice || may_hold_five(joined(near, others), unlisted)))
       most = count;
@@ -137,8 +141,8 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   const Group compared =
       those_of(placed, [&](const Observed& device) { return !antenna || !may_be_from(*antenna, device); });
   const Group sharp = those_of(compared, is_sharp);
-  const double by_silence = antenna ? 0 : odds_by_silence(all, unlisted, silence);
-  const std::optional<LayoutFit> fit = prove_layout(sharp, by_silence);
+  if (antenna) silence = 0;
+  const std::optional<LayoutFit> fit = prove_layout(sharp, odds_by_silence(all, unlisted, silence));
   if (!fit) {
     verdict.reason = sharp.size() < kLeastCompared ? Reason::kFewPlaces : Reason::kOffLayout;
     return verdict;
@@ -153,7 +157,7 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
     });
   };
   Group cleared = clear(sharp);
-  const std::optional<std::size_t> near = most_near_an_antenna(all, sharp, cleared, unlisted, by_silence);
+  const std::optional<std::size_t> near = most_near_an_antenna(all, sharp, cleared, unlisted, silence);
   if (!near && !antenna) return {.reason = Reason::kSignalsApart};
 
   // A few vague places are too few to be tested. They weigh little, so they share the fifth as a minority

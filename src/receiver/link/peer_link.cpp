@@ -37,11 +37,8 @@ constexpr std::array kOtherDraws{0.25, 0.35, 0.5, 0.7, 1.25, 1.6, 2.2, 3.0};
 // With its signature.
 constexpr int kUsualMulticastBytes = 296;
 
-// A group listens to pips if it is so small and so tight that its signals may fail to show its shape. The
-// distances are from this device, and the farthest neighbour is left out.
-constexpr std::size_t kMostInHuddle = 24;
-constexpr double kHuddleM = 75;
-constexpr LocalNs kHuddleMemoryNs = 20 * kNsPerSecond;
+// A group of up to so many listens to pips. In a larger one the signals exclude a repeater by themselves.
+constexpr std::size_t kMostListeners = 24;
 // A device pips while it can be a witness: from the first budget on, and down to the second.
 constexpr double kWitnessKbitS = 30;
 constexpr double kLastingWitnessKbitS = 8;
@@ -84,7 +81,6 @@ struct PeerLink::State {
   int rangings_per_second = 0;
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   double drained_fraction = 0;        // of the second, by GPS time
-  LocalNs huddled_at = kLongAgo;
   bool has_had_wide_link = false;
   LocalNs tidied_at = kLongAgo;
   bool was_small_group = false;
@@ -174,7 +170,7 @@ void PeerLink::State::call_roll(const LinkTime& now) {
              .message_air_s = end.offer.air_s(kUsualMulticastBytes),
              .lapse = end.network.call_lapse(),
              .pip_bytes = end.pip_bytes(),
-             .wants_silence = now.local - huddled_at < kHuddleMemoryNs && air_s == 0 && !end.is_guest});
+             .wants_silence = end.roster.listed().size() <= kMostListeners && air_s == 0 && !end.is_guest});
   if (roll.take_found_changed()) merge_neighbours();
   if (roll.take_groups_changed()) multicast.replan();
   if (end.is_guest) return;
@@ -550,12 +546,6 @@ void PeerLink::note_signal(bool shows_signal) {
 void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
   State& state = *state_;
   Roster& roster = state.end.roster;
-  const auto is_far = [&](const Contact* contact) {
-    return distance_m(contact->id).value_or(INFINITY) > kHuddleM;
-  };
-  if (roster.listed().size() >= kCrowd && roster.listed().size() <= kMostInHuddle &&
-      std::ranges::count_if(roster.listed(), is_far) <= 1)
-    state.huddled_at = state.drained_at.value_or(kLongAgo);
   // The choice by distance depends on the fifth of the whole crowd.
   const bool knows_crowd = !state.end.discovers() || state.end.roll.knows_all();
   const std::span<Contact* const> crowd = knows_crowd ? roster.listed() : std::span<Contact* const>();

@@ -134,6 +134,19 @@ TEST(Silence, LeavesAHuddleUnderARepeaterOnlyTheRestOfTheRisk) {
   EXPECT_LE(huddles_passed(kSilence, repeated), 4);
 }
 
+// Four of a wide group stand so close together that their signals may be one antenna's.
+TEST(Silence, ClearsAKnotWithinAWideGroup) {
+  Devices devices = Ring{.count = 10, .ranged_m = 120, .signal_m = 120, .is_strong = false}.devices();
+  for (DeviceId id = 20; id < 24; ++id) {
+    Observed& peer = devices.emplace_back(devices[1]);
+    peer.ranged.device = id;
+    *peer.ranged.layout_m += Vec2(id % 2, id / 2 % 2);
+  }
+  EXPECT_GT(test_for_repeater(devices, 5).near_antenna, 0U);
+  EXPECT_EQ(test_for_repeater(devices, 5, kSilence).near_antenna, 0U);
+  EXPECT_GT(test_for_repeater(with_silent(devices, 3), 5, kSilence).near_antenna, 0U);
+}
+
 TEST(Silence, CountsForNothingWhereListedNeighboursCanMakeTheFive) {
   const auto beside_three = [](const Devices& devices) { return with_silent(devices, 3); };
   EXPECT_EQ(huddles_passed(kSilence, beside_three), huddles_passed(0, beside_three));

@@ -16,11 +16,9 @@ const double kWholeSilence = -8 * std::log(kMostPipLoss);
 // Twelve devices within 25 m of one point, which find each other by beacons. Each call of run() ends as an
 // answer is due.
 struct Huddle : MockCluster {
-  explicit Huddle(std::uint64_t seed, int count = 12, double radius_m = 25, double air_mbit_s = 0)
-      : MockCluster(seed) {
+  explicit Huddle(std::uint64_t seed, int count = 12, double air_mbit_s = 0) : MockCluster(seed) {
     offer = {.multicast = true, .needs_discovery = true, .air_mbit_s = air_mbit_s};
-    knows_distances = true;
-    add(count, 0, radius_m);
+    add(count, 0, 25);
     run(15.2);
   }
 
@@ -57,10 +55,10 @@ TEST(Pips, CountOnlyAsFarAsTheyCanHaveArrivedByAnEarlyAnswer) {
   EXPECT_DOUBLE_EQ(huddle.sample().silence, kWholeSilence * 7 / 8);
 }
 
-TEST(Pips, AreNotListenedToInAWideGroupASmallOneOrOnASharedChannel) {
-  EXPECT_FALSE(Huddle(3, 12, 120).listens());
+TEST(Pips, AreNotListenedToInALargeGroupASmallOneOrOnASharedChannel) {
+  EXPECT_FALSE(Huddle(3, 26).listens());
   EXPECT_FALSE(Huddle(3, 9).listens());
-  EXPECT_FALSE(Huddle(3, 12, 25, 20).listens());
+  EXPECT_FALSE(Huddle(3, 12, 20).listens());
 }
 
 // The newcomer stands where only device 1 is in reach, on a witness's lossiest link.
