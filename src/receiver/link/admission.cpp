@@ -85,7 +85,7 @@ bool Admission::is_of_interest(const Sealed& sealed, LocalNs now) {
   const bool is_news = end_.discovers() && sealed.is_beacon() && end_.roll.note_beacon(header.from, now);
   Contact* contact = end_.roster.find(header.from);
   if (contact == nullptr) return is_news;
-  if (CANOPY_SAFEGUARD(refuse_repeats, !sealed.is_beacon() && Copies::is_copy(contact->group, header, now))) {
+  if (CANOPY_SAFEGUARD(refuse_repeats, !sealed.is_beacon() && Copies::is_copy(contact->group, header))) {
     ++end_.counters.repeated;
     return false;
   }

@@ -15,7 +15,6 @@ constexpr double kMemory = 0.75;
 constexpr double kPriorMessages = 20;
 // After a longer gap the sender has more likely been away.
 constexpr int kLongestGapS = 5;
-constexpr LocalNs kCopiedNs = 5 * kNsPerSecond;
 constexpr LocalNs kNoticeNs = 1500 * kNsPerMs;
 // Copies fill this share of the room, and may stay until they fill the second. No peer must lose its place.
 constexpr double kFillToStart = 0.9;
@@ -23,10 +22,10 @@ constexpr double kFillToEnd = 0.97;
 
 }  // namespace
 
-bool Copies::is_copy(Subscription& group, const Header& header, LocalNs now) {
-  const std::optional<Subscription::Taken>& last = group.taken;
+bool Copies::is_copy(Subscription& group, const Header& header) {
+  std::optional<Subscription::Taken>& last = group.taken;
   if (!last || last->session != header.session || last->counter != header.counter) return false;
-  group.copied_at = now;
+  last->came_twice = true;
   return true;
 }
 
@@ -40,7 +39,7 @@ void Copies::hear(Subscription& group, const Header& header, int beacons, LocalN
   if (gap_s < 1 || gap_s > kLongestGapS) return;
   const double numbered = static_cast<double>(next.counter) - last->counter - beacons * gap_s;
   const double sent = std::clamp(numbered, 1.0, gap_s);
-  Tally& tally = now - group.copied_at < kCopiedNs ? doubled_ : single_;
+  Tally& tally = last->came_twice ? doubled_ : single_;
   tally.sent += sent;
   tally.lost += sent - 1;
 }

@@ -10,7 +10,7 @@ namespace canopy::link {
 class Copies {
  public:
   // Whether a multicast repeats the last one that was taken from its group. It need not be authentic.
-  static bool is_copy(Subscription& group, const Header& header, LocalNs now);
+  static bool is_copy(Subscription& group, const Header& header);
   // An authentic multicast with a message. `beacons` are those that its sender numbers in each second.
   void hear(Subscription& group, const Header& header, int beacons, LocalNs now);
 
@@ -36,7 +36,7 @@ class Copies {
   double loss() const;
 
   Tally single_;
-  Tally doubled_;            // of senders whose copies have come
+  Tally doubled_;            // of messages that follow one that came twice
   double room_bytes_s_ = 0;  // the least of late, since calls for beacons come and go
   std::optional<LocalNs> planned_since_;
 };

@@ -55,9 +55,9 @@ struct Subscription {
     std::uint32_t session = 0;
     std::uint32_t counter = 0;
     double sent_s = 0;  // by its stamp
+    bool came_twice = false;
   };
-  std::optional<Taken> taken;    // its last message
-  LocalNs copied_at = kLongAgo;  // when one of those last came twice
+  std::optional<Taken> taken;  // its last message
   // Of its latest multicast, which this device may cite.
   std::uint32_t digest = 0;
   LocalNs digest_at = kLongAgo;
