@@ -43,6 +43,7 @@ constexpr double kLeastIntakeGapS = 0.03;
 // much earlier costs a fortieth, since it adds 4 m to the reach of a ride.
 constexpr double kLeadAboveSpanS = 0.07;
 constexpr double kMostCrowdedLeadS = 0.1;
+constexpr double kShortestOnlyPartS = 0.75;
 constexpr double kLastSlotShare = 0.25;
 constexpr double kMostLastSlotLeadS = 0.03;
 
@@ -160,15 +161,19 @@ Timetable lay_out(const Situation& situation, const Budget& budget, bool is_alon
       situation.air_wait_s;
   table.given_head_start_s = head_start_s;
   double last_s = end_for(is_alone ? kLatestSendS
-                                   : kSendByS - crowded_lead_s(budget) - head_start_s -
+                                   : kSendByS - std::max(head_start_s, crowded_lead_s(budget)) -
                                          (table.takes_turns ? kTurnS / 2 : 0));
+  // A crowded core does not spare the own part where that holds much of the window.
+  const bool skips_own_part =
+      budget.shedding.own_part && (!budget.slot || is_hurried || last_s >= kShortestOnlyPartS);
   // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that
   // leaves time for both syncs. Without witnesses, that takes a peer who asks for an early part: the second
   // sync may be late, but the only other choice is a lone device's part, which would never reach that peer.
   const bool is_asked = std::ranges::any_of(head_starts.asked_s,
                                             [](const auto& entry) { return entry.second >= kLeastRequestS; });
   const double before_two_syncs_s = whole_blocks_s(durable_by_s - lag_s) - lag_s;
-  if (is_tracking && !is_alone && (situation.has_witnesses || is_asked) && before_two_syncs_s >= first_s)
+  if (is_tracking && !is_alone && (situation.has_witnesses || is_asked) && before_two_syncs_s >= first_s &&
+      !(skips_own_part && budget.slot))
     last_s = std::min(last_s, std::floor(before_two_syncs_s / gnss::kBitS) * gnss::kBitS);
   // A round cannot start before the first part ends. Where that keeps it from ending in time, its late turns
   // should at least carry all the signal that there is by then.
@@ -191,7 +196,7 @@ Timetable lay_out(const Situation& situation, const Budget& budget, bool is_alon
   const double early_s = end_for(kSendByS - most_s);
   if (most_s > 0 && table.sent_s.front() - early_s >= std::max(kShortestPartS, lag_s))
     table.sent_s.insert(table.sent_s.begin(), early_s);
-  table.end_s = budget.shedding.own_part ? last_s : std::max(table.end_s, last_s);
+  table.end_s = skips_own_part ? last_s : std::max(table.end_s, last_s);
 
   // Syncs come one at a time.
   const double own_s = std::min(whole_blocks_s(durable_by_s - lag_s), table.end_s);
