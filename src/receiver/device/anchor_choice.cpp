@@ -20,11 +20,10 @@ constexpr double kSearchM = 1000;
 constexpr int kSearchRestS = 3;
 constexpr int kMostCandidates = 12;
 // A round tries to exclude the points that are this far off, so that a blocked path or a lost result still
-// leaves a good fix. None comes of a round that cannot exclude those at the second distance.
+// leaves a good fix.
 constexpr double kAimM = 25;
-constexpr double kUselessM = 62;
-// More exchanges with one anchor gain less than those with another would if a result were lost.
-constexpr int kMostExchanges = 2;
+// No good fix comes of a round that cannot exclude the points at this distance.
+constexpr double kUselessM = 72;
 // A last range that is longer than a walk since explains is of a blocked or misplaced anchor, and will be so
 // again.
 constexpr double kWalkM = 15;
@@ -206,8 +205,8 @@ std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wi
   std::vector<Candidate> anchors = candidates(listed, wish);
   put_first(enough, anchors);
   // A majority of so many shows a jump, wherever the wrong ones stand.
-  const int watchers =
-      std::min({2 * anchors.front().disc.wrong + 1, wish.turns, static_cast<int>(anchors.size())});
+  const int watchers = std::min({std::max(2 * anchors.front().disc.wrong + 1, wish.watchers), wish.turns,
+                                 static_cast<int>(anchors.size())});
   std::vector<DeviceId> round;
   for (const Candidate& anchor : std::span(anchors).first(watchers)) round.push_back(anchor.id);
   if (wish.only_watches) return round;
@@ -226,7 +225,7 @@ std::vector<DeviceId> AnchorChoice::choose(const ListedAnchors& listed, const Wi
     std::optional<std::size_t> best;
     for (std::size_t index = 0; index < discs.size(); ++index) {
       const int exchanges = discs[index].exchanges;
-      if (exchanges >= (answers(anchors[index].contact) ? kMostExchanges : 1)) continue;
+      if (exchanges > 0 && !answers(anchors[index].contact)) continue;
       region.set_exchanges(index, exchanges + 1);
       if (const double then = shortfall(region, kAimM); !best || then < left) {
         best = index;

@@ -20,6 +20,7 @@ class AnchorChoice {
     // fix.
     bool only_watches = false;
     bool spares_turns = false;
+    int watchers = 0;  // that are asked once each, if that is more than would show a jump
   };
 
   // Once in each epoch.

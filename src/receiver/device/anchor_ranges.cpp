@@ -50,8 +50,8 @@ void AnchorRanges::begin(Epoch epoch, LocalNs fix_at) {
   });
 }
 
-std::optional<double> AnchorRanges::add(const hal::RangingResult& result, LocalNs now,
-                                        const hal::Assistance& assistance) {
+std::optional<AnchorRanges::Measured> AnchorRanges::add(const hal::RangingResult& result, LocalNs now,
+                                                        const hal::Assistance& assistance) {
   const double delay_s = std::min(assistance.sample_delay_s.value_or(INFINITY), hal::kMostSampleDelayS);
   const std::optional<relative_nav::Ranging> ranging = relative_nav::to_ranging(result);
   const auto span = ranging ? span_of(result, now, std::llround(delay_s * 1e9)) : std::nullopt;
@@ -61,7 +61,7 @@ std::optional<double> AnchorRanges::add(const hal::RangingResult& result, LocalN
   ranges_.insert(std::ranges::upper_bound(ranges_, span->first, std::greater(), &Range::earliest),
                  {result.peer, ranging->range_m + clock_m + kSurveyM, span->first, span->second, fix_at_});
   if (ranges_.size() > kMostKept) ranges_.pop_back();
-  return ranging->range_m;
+  return Measured{ranging->range_m, clock_m};
 }
 
 AnchorEvidence AnchorRanges::evidence(const ListedAnchors& listed, const Fix& fix) const {

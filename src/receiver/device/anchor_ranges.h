@@ -15,8 +15,13 @@ class AnchorRanges {
  public:
   // Opens an epoch whose fix is for the oscillator's reading `fix_at`.
   void begin(Epoch epoch, LocalNs fix_at);
+  struct Measured {
+    double range_m = 0;
+    double lengthening_m = 0;  // as AnchorClock gives it
+  };
   // Returns the range, unless the result is impossible or does not show its age.
-  std::optional<double> add(const hal::RangingResult& result, LocalNs now, const hal::Assistance& assistance);
+  std::optional<Measured> add(const hal::RangingResult& result, LocalNs now,
+                              const hal::Assistance& assistance);
 
   struct Fix {
     LocalNs at = 0;

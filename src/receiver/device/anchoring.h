@@ -1,5 +1,9 @@
 // A device's use of anchors from epoch to epoch: how many of the radio's turns they get, and when its bound
 // must rest on them alone.
+//
+// Anchors give their narrowest region if they are asked in a round of their own, just before the fix. That
+// round is too late for the message, and takes turns and sessions from the peers. So a device in a crowd asks
+// them among its peers instead, and they become points of everyone's layout.
 #pragma once
 
 #include "bulletin/venues.h"
@@ -7,6 +11,7 @@
 #include "device/anchor_exposure.h"
 #include "integrity/anchor_speed.h"
 #include "integrity/census.h"
+#include "relative_nav/measurements/anchor.h"
 #include "relative_nav/measurements/failure_value.h"
 
 namespace canopy::device {
@@ -15,14 +20,17 @@ class Anchoring {
  public:
   explicit Anchoring(bool solo) : solo_(solo) {}
 
-  // Null if no list is in force.
-  void set_venues(std::shared_ptr<const bulletin::Venues> venues);
-  // Takes the anchors' results out of the readings, and their sessions out of those that peers may have.
+  // Null if no list is in force. Returns whether that is a change.
+  bool set_venues(std::shared_ptr<const bulletin::Venues> venues);
+  std::vector<relative_nav::Anchor> layout_points() const;
+  // Takes the anchors' results out of the readings, but for those that the layout can use. Takes their
+  // sessions out of those that peers may have.
   void take_from(hal::Readings& readings, LocalNs now);
 
   struct Radio {
     int turns = 0;  // in a second, for anchors and peers together
     std::size_t peers = 0;
+    bool is_guests = false;
   };
   // Opens an epoch whose fix is for `fix_at`, and plans its round.
   void begin(Epoch epoch, LocalNs fix_at, const Radio& radio);
@@ -34,6 +42,9 @@ class Anchoring {
   int waiting() const { return static_cast<int>(round_.size()); }
   // The anchors to ask now, of which the radio has time for `most`.
   std::vector<DeviceId> take_round(int most);
+
+  // The next anchor to ask in a turn of the peers, or 0.
+  DeviceId take_among_peers();
 
   // Before the epoch's fix. `span_m` is the width of the layout of the device and its peers.
   void prepare(const integrity::Witnesses& witnesses, bool has_own_place, const integrity::FeltRide& felt,
@@ -53,6 +64,11 @@ class Anchoring {
   bool is_disputed() const { return disputed_epochs_ > 0 || exposure_.round(); }
   bool needs_every_round() const { return may_miss_crowd_ || is_disputed(); }
   bool keeps_sessions_free() const;
+  std::optional<hal::RangingResult> for_layout(const hal::RangingResult& result,
+                                               const AnchorRanges::Measured& range) const;
+  bool plan_among_peers(const Radio& radio);
+  void weigh_own_round(const AnchorFinding& finding);
+  AnchorSearch::Clues clues() const;
   bool save_turns(int round, double share);
   Vec3 likely_ecef() const;
 
@@ -67,6 +83,8 @@ class Anchoring {
   integrity::AnchorSpeed speed_;
   Epoch epoch_ = 0;
   std::vector<DeviceId> round_;
+  std::vector<DeviceId> among_peers_;
+  bool has_layout_use_ = false;
   int turns_ = 0;
   int saved_turns_ = 0;
   double savings_ = 0;
@@ -80,9 +98,11 @@ class Anchoring {
   std::optional<Vec3> fix_ecef_;
   int epochs_since_fix_ = 0;
   int emerging_epochs_ = 0;  // counts down from the end of a spell without fixes
+  int poor_fixes_ = 0;       // in a row, that would not be good without anchors
   // Each counts down from the last fix that was so.
   int wide_epochs_ = 0;
   int disputed_epochs_ = 0;
+  int resting_epochs_ = 0;
   int own_place_fixes_ = 0;
 };
 

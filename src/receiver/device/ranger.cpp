@@ -37,6 +37,7 @@ DeviceId Ranger::next_peer(Guest* guest, LocalNs present) {
     const DeviceId host = guest->next_host(present);
     return host != 0 ? context_.neighbourhood.next_ranging_target({&host, 1}) : 0;
   }
+  if (const DeviceId anchor = context_.anchors.take_among_peers()) return anchor;
   link::PeerLink& link = context_.link;
   const DeviceId peer = context_.neighbourhood.next_ranging_target(link.peers(), link.resting_peers(present));
   link.note_ranging(peer, present);

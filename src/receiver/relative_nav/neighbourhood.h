@@ -8,6 +8,7 @@
 
 #include "hal/hardware.h"
 #include "relative_nav/effort.h"
+#include "relative_nav/measurements/anchor.h"
 #include "relative_nav/measurements/slots.h"
 
 namespace canopy::relative_nav {
@@ -191,6 +192,9 @@ class Neighbourhood {
   // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly. The `resting` among
   // them may not be asked now. Both are sorted by id.
   DeviceId next_ranging_target(std::span<const DeviceId> peers, std::span<const DeviceId> resting = {});
+
+  // Sorted by id. Ranges to them, among the readings or in reports, then count in the layout.
+  void set_anchors(std::vector<Anchor> anchors);
 
   // This device's raw measurements of the last second. It may be called at any time.
   Bytes make_report(LocalNs now);

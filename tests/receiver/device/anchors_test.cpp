@@ -132,6 +132,21 @@ TEST(Anchors, ShareTheSessionsOfARadioThatGivesOnlyDistances) {
   EXPECT_THAT(outcome.fixes(24), ::testing::Contains(::testing::Field(&check::Second::peers, 2)));
 }
 
+// Anchors hold half of each radio's sessions. One of them is moved by 40 m while the layout rests on it.
+TEST(Anchors, HoldACrowdsLayoutTogetherOnRadiosWithFewSessions) {
+  const Outcome outcome = run(world::parse_scenario(R"(
+      duration_s = 26
+      link = {multicast = true, range_m = 130}
+      ranging = {range_m = 80, timestamps = false, partners = 8}
+      device = {accelerometer = true}
+      bulletin = {reach = 1}
+      venue = [{devices = 18, cn0_dbhz = [22, 26], radius_m = 58, floors = 1, churn_per_min = 0, anchors = 5, anchor_layout = "floor"}]
+      event = [{kind = "bad_anchor", at_s = 22.4, for_s = 9, share = 0.2, offset_m = 40}])"));
+  const auto narrow = std::ranges::count_if(outcome.fixes(14, 22),
+                                            [](const check::Second& fix) { return fix.bound_h_m <= 75; });
+  EXPECT_GT(static_cast<double>(narrow) / (8 * 18), 0.75);
+}
+
 // The share of the riders' seconds that have a narrow bound, from 3 to 11 s after a tunnel. They have ridden
 // 320 m, to a halt with six anchors.
 double narrow_share_after_a_tunnel(int riders) {

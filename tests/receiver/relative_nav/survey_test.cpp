@@ -54,6 +54,32 @@ TEST(Survey, ADeviceWithFewPartnersKeepsAFewRangesOfMostOfAMinute) {
   EXPECT_LE(ages_s.size(), 8);
 }
 
+TEST(Survey, AnAnchorHasASlotWhileRangesToItCome) {
+  Survey survey(1);
+  survey.set_anchors({{7, 0, 1}, {8, 0, 1}, {9, 1, 2}});
+  range(survey, 7, 20, kStart);
+  range(survey, 6, 20, kStart);
+  survey.add_report(2, {kStart, Vec2::Zero(), {}, {{8, kStart, {}, 30}, {9, kStart, {}, 40}}}, kStart);
+  survey.advance(kStart);
+  EXPECT_EQ(survey.edges().size(), 3);
+  EXPECT_FALSE(survey.slot_of(6));
+  EXPECT_EQ(survey.wrong_anchors(), 2);
+  survey.advance(kStart + 5 * kNsPerSecond);
+  EXPECT_FALSE(survey.slot_of(7));
+  EXPECT_EQ(survey.wrong_anchors(), 0);
+}
+
+TEST(Survey, AnchorsDisplaceNoPeer) {
+  Survey survey(1);
+  survey.set_anchors({{1000, 0, 1}});
+  for (DeviceId peer = 2; peer <= kSlots; ++peer)
+    survey.add_report(peer, {kStart, Vec2::Zero(), {}, {}}, kStart);
+  range(survey, 1000, 20, kStart);
+  survey.advance(kStart);
+  EXPECT_FALSE(survey.slot_of(1000));
+  EXPECT_TRUE(survey.slot_of(2));
+}
+
 TEST(Survey, ALateReportStillCarriesWhatNoneHas) {
   Survey survey(1);
   range(survey, 2, 20, kStart);

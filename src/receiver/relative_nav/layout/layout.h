@@ -84,6 +84,7 @@ struct Range {
   double rise_m = 0;  // of `to` above `from`
   Vec2 from_step_m = Vec2::Zero();  // what walking adds to the place of `from` alone
   double short_by_m = 0;            // at most, besides its noise
+  bool is_to_anchor = false;
 
   // As if the heights were right.
   double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }

@@ -89,6 +89,8 @@ BySlot<Vec3> embed_in_space(const RangeGraph& graph) {
 Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots) {
   const BySlot<int> rows = rows_of(graph);
   const Eigen::MatrixXf paths_m = shortest_paths_m(graph, rows, [](const Range& range) {
+    // The test for a repeater allows for no wrong anchor.
+    if (range.is_to_anchor) return double{kFarM};
     return std::max(range.range_m + range.short_by_m, 0.0) + range.step_m.norm();
   });
   return Eigen::MatrixXf::NullaryExpr(std::ssize(slots), std::ssize(slots),
@@ -150,7 +152,7 @@ BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout) {
   for (const Range& range : graph.ranges()) {
     if (range.dt_s <= kNewS) continue;
     const bool is_fitting = fits(range);
-    if (is_fitting) fitting.push_back(&range);
+    if (is_fitting && !range.is_to_anchor) fitting.push_back(&range);
     for (const int slot : {range.from, range.to}) balances[slot] += is_fitting ? 1 : -1;
   }
   const auto is_held = [&](int slot) {

@@ -332,7 +332,7 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
     ranges.push_back({edge.from, edge.to, 1, edge.fresh, 0, seconds(edge.at - instant_), edge.range_m,
                       height_m2, noise_m2, to_frame_ * step_m, rise_m,
                       to_frame_ * (edge.from_walked_m - walked_m_[edge.from]),
-                      inputs.clocks.turnaround_error_m(edge)});
+                      inputs.clocks.turnaround_error_m(edge), survey.node(edge.to).anchor.has_value()});
   }
   return RangeGraph(std::move(ranges));
 }

@@ -1,6 +1,7 @@
 #include "relative_nav/measurements/survey.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "hal/network.h"
@@ -258,8 +259,28 @@ std::optional<Calm> Survey::own_calm() const {
   return calm;
 }
 
+// An anchor takes no slot that a peer holds, so a forger that names many cannot displace anyone.
+void Survey::hear_anchors(LocalNs instant) {
+  if (anchors_.empty()) return;
+  for (const Waiting& waiting : waiting_) {
+    const DeviceId id = waiting.ranging.peer;
+    const auto anchor = std::ranges::lower_bound(anchors_, id, {}, &Anchor::id);
+    if (anchor == anchors_.end() || anchor->id != id || id == ids_[kSelf]) continue;
+    if (slot_of(id) || std::ranges::count(ids_, 0) > 0) nodes_[claim_slot(id, instant)].anchor = *anchor;
+  }
+}
+
+int Survey::wrong_anchors() const {
+  std::map<int, int> counts;  // by list
+  int wrong = 0;
+  for (const Node& node : nodes_)
+    wrong += node.anchor && ++counts[node.anchor->list] <= node.anchor->wrong ? 1 : 0;
+  return wrong;
+}
+
 Survey::Renewed Survey::advance(LocalNs instant) {
   nodes_[kSelf].calm = own_calm();
+  hear_anchors(instant);
   for (int slot = 1; slot < kSlots; ++slot) {
     if (nodes_[slot].id != 0 && std::abs(instant - nodes_[slot].heard_at) > kSilenceNs) forget(slot);
   }

@@ -1,6 +1,7 @@
 // The raw evidence of the last few seconds: who is there, and every ranging among them, on one time scale.
 #pragma once
 
+#include "relative_nav/measurements/anchor.h"
 #include "relative_nav/measurements/changes.h"
 #include "relative_nav/measurements/dead_reckoning.h"
 #include "relative_nav/measurements/failure_value.h"
@@ -31,6 +32,7 @@ struct Node {
   std::array<std::int64_t, 4> sent_bases_ns{};
   // The peer and the time of the rangings in its last reports, which may overlap.
   std::array<std::pair<DeviceId, LocalNs>, 2 * kMaxReportRangings> last_rangings{};
+  std::optional<Anchor> anchor;     // if it is one
   bool foreign_timestamps = false;  // by its own report
   bool refuted_timestamps = false;  // by the satellite signal
   DeadReckoning track;              // on its own oscillator
@@ -80,6 +82,12 @@ class Survey {
   // The results so far that were not used, because nothing showed when their exchanges took place.
   std::uint64_t undated_rangings() const { return undated_rangings_; }
   void add_report(DeviceId from, const Report& report, LocalNs now, std::optional<double> age_s = {});
+  // Sorted by id. Each has a slot while ranges to it come, from this device or in a peer's report.
+  void set_anchors(std::vector<Anchor> anchors) { anchors_ = std::move(anchors); }
+  const std::vector<Anchor>& anchors() const { return anchors_; }
+  bool is_anchor(DeviceId id) const { return std::ranges::binary_search(anchors_, id, {}, &Anchor::id); }
+  // How many of those that have a slot may be wrong.
+  int wrong_anchors() const;
   // This device's measurements of the last second, and any older ones that no report has carried yet.
   Report take_report(LocalNs now);
 
@@ -130,6 +138,7 @@ class Survey {
   // At a site, a request is answered from the survey, whose distances are constants.
   bool is_surveyed(const hal::RangingResult& result) const { return has_site_ && result.token; }
   int claim_slot(DeviceId id, LocalNs now);
+  void hear_anchors(LocalNs instant);
   void judge_own_timestamps();
   void drop_own_ranges(double range_m);
   void add_own_ranging(const hal::RangingResult& result, LocalNs now);
@@ -149,6 +158,7 @@ class Survey {
   Renewed renewed_;
   int most_rank_ = kUsualRank;
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
+  std::vector<Anchor> anchors_;
   FailureValue failure_value_;
   bool has_site_ = false;
   bool are_shifts_stale_ = false;  // a peer whose datum went into them has gone
