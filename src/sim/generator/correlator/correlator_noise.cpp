@@ -1,5 +1,6 @@
 #include "generator/correlator/correlator_noise.h"
 
+#include "generator/correlator/field_kernels.h"
 #include "generator/correlator/peak_shape.h"
 #include "generator/noise.h"
 
@@ -12,8 +13,8 @@ constexpr int kParts = 2 * hal::kQuarters;  // real and imaginary
 constexpr int kManyBlocks = 4;
 constexpr int kLags = hal::kSamplesPerMs;
 
-using Field = Eigen::Array<float, kLags, 1>;
-using Filter = std::array<float, 3>;  // the centre tap, then those on both sides
+using Lags = Eigen::Array<float, kLags, 1>;
+using Filter = decltype(Field::filter);
 
 // The symmetric filter that gives white noise the correlation `wanted` at 0, 1 and 2 lags.
 Filter filter_for(const Vec3& wanted) {
@@ -35,27 +36,25 @@ Vec3 lag_correlation() {
 
 // Normal values of unit variance around the circle of lags.
 Field draw_field(world::Key key, const Filter& filter) {
-  Eigen::Array<float, kLags + 4, 1> white;
-  fill_normal(key, {white.data(), kLags});
-  white.tail<4>() = white.head<4>();
-  return filter[0] * white.segment<kLags>(2) +
-         filter[1] * (white.segment<kLags>(1) + white.segment<kLags>(3)) +
-         filter[2] * (white.segment<kLags>(0) + white.segment<kLags>(4));
+  Field field;
+  field.filter = filter;
+  fill_normal(key, std::span(field.white).first(kLags));
+  std::copy_n(field.white.begin(), field.white.size() - kLags, &field.white[kLags]);
+  return field;
 }
 
-// |amplitude + noise|^2, with complex noise of this variance.
-Field draw_power(world::Key key, const Field& amplitude, float variance) {
+// Adds |amplitude + noise|^2, with complex noise of this variance.
+void add_power(world::Key key, const hal::LagProfile& amplitude, float variance, hal::LagProfile& sum) {
   static const Filter kFilter = filter_for(lag_correlation());
-  const float sigma = std::sqrt(variance / 2);
-  return (amplitude + sigma * draw_field(key.with(0), kFilter)).square() +
-         (sigma * draw_field(key.with(1), kFilter)).square();
+  add_squares(draw_field(key.with(0), kFilter), draw_field(key.with(1), kFilter), std::sqrt(variance / 2),
+              amplitude, sum);
 }
 
 // The gamma distribution, as the cube of a normal value (Wilson and Hilferty).
-Field draw_summed_power(world::Key key, int blocks, float variance) {
+void add_summed_power(world::Key key, int blocks, float variance, hal::LagProfile& sum) {
   static const Filter kFilter = filter_for(lag_correlation().cwiseAbs2());
   const float spread = 1.0F / (9.0F * blocks);
-  return blocks * variance * (1 - spread + std::sqrt(spread) * draw_field(key, kFilter)).max(0).cube();
+  add_cubes(draw_field(key, kFilter), 1 - spread, std::sqrt(spread), blocks * variance, sum);
 }
 
 }  // namespace
@@ -76,13 +75,12 @@ void draw_grid_noise(world::Key key, const PeakShape& shape, const Block& block,
 // The noise looks the same in every direction, so the signal's energy can all be put in one block.
 void add_noisy_power(world::Key key, const hal::LagProfile& energy, int blocks, float variance,
                      hal::LagProfile& sum) {
-  Eigen::Map<Field> total(sum.data());
-  total += draw_power(key.with(0), Eigen::Map<const Field>(energy.data()).sqrt(), variance);
-  if (blocks >= kManyBlocks) {
-    total += draw_summed_power(key.with(1), blocks - 1, variance);
-    return;
-  }
-  for (int block = 1; block < blocks; ++block) total += draw_power(key.with(block), Field::Zero(), variance);
+  static constexpr hal::LagProfile kNoSignal{};
+  alignas(Lags) hal::LagProfile amplitude;
+  Eigen::Map<Lags, Eigen::Aligned16>(amplitude.data()) = Lags::Map(energy.data()).sqrt();
+  add_power(key.with(0), amplitude, variance, sum);
+  if (blocks >= kManyBlocks) return add_summed_power(key.with(1), blocks - 1, variance, sum);
+  for (int block = 1; block < blocks; ++block) add_power(key.with(block), kNoSignal, variance, sum);
 }
 
 }  // namespace canopy::generator

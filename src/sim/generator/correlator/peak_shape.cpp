@@ -38,7 +38,8 @@ const PeakShape& PeakShape::of_pilot(hal::Band band) {
 
 PeakShape::PeakShape(Modulation modulation, hal::Band band)
     : modulation_(modulation),
-      tap_chips_(modulation == Modulation::kBpsk ? hal::kTapChips : hal::kPilotTapChips) {
+      tap_chips_(modulation == Modulation::kBpsk ? hal::kTapChips : hal::kPilotTapChips),
+      steps_per_chip_(kStepsPerTap / tap_chips_) {
   for (int line = 0; line * 1000 < hal::width_hz(band) / 2; ++line) {
     spectrum_.push_back((line == 0 ? 1 : 2) * power_in_line(modulation, line));
   }
@@ -95,11 +96,7 @@ void PeakShape::factor_noise() {
 }
 
 Taps PeakShape::taps(double lag_chips) const {
-  const auto last = static_cast<double>(table_.size() - 1);
-  const double position = lag_chips * (kStepsPerTap / tap_chips_) + last / 2;
-  if (!(position > 0 && position < last)) return Taps::Zero();
-  const auto row = static_cast<int>(position);
-  return table_[row] + static_cast<float>(position - row) * (table_[row + 1] - table_[row]);
+  return interpolate<Taps>(lag_chips, Taps::Zero(), std::identity());
 }
 
 double PeakShape::noise_correlation(double lag_chips) const {

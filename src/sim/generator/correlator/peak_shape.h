@@ -22,7 +22,9 @@ class PeakShape {
   static const PeakShape& of_pilot(hal::Band band);
 
   // The correlator's output for a unit signal, with the replica `lag_chips` ahead of it.
-  float at(double lag_chips) const { return taps(lag_chips)[hal::kPromptTap]; }
+  float at(double lag_chips) const {
+    return interpolate<float>(lag_chips, 0, [](const Taps& row) { return row[hal::kPromptTap]; });
+  }
   // The same for each tap, with the prompt tap at `lag_chips`. Taps that a pilot does not fill are zero.
   Taps taps(double lag_chips) const;
   // The correlation of the noise at two lags this far apart.
@@ -36,6 +38,15 @@ class PeakShape {
 
  private:
   PeakShape(gnss::Modulation modulation, hal::Band band);
+  template <typename Value, typename Part>
+  Value interpolate(double lag_chips, const Value& beyond, const Part& part) const {
+    const auto last = static_cast<double>(table_.size() - 1);
+    const double position = lag_chips * steps_per_chip_ + last / 2;
+    if (!(position > 0 && position < last)) return beyond;
+    const auto row = static_cast<int>(position);
+    return part(table_[row]) +
+           static_cast<float>(position - row) * (part(table_[row + 1]) - part(table_[row]));
+  }
   double autocorrelation(double lag_chips) const;
   bool fills(int tap) const;
   void tabulate(double reach_chips);
@@ -43,6 +54,7 @@ class PeakShape {
 
   gnss::Modulation modulation_;
   double tap_chips_;
+  double steps_per_chip_;         // of the table
   std::vector<double> spectrum_;  // at each kilohertz from the carrier
   std::vector<Taps> table_;
   NoiseMixing noise_mixing_;

@@ -3,6 +3,7 @@
 #include "generator/correlator/pilot_response.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "generator/noise.h"
 
@@ -12,6 +13,9 @@ namespace {
 constexpr std::size_t kMostCorrelationsHeld = 256;
 
 int wrap(std::int64_t value, int period) { return static_cast<int>((value % period + period) % period); }
+
+// As far as the end of their word.
+std::uint64_t bits_from(const gnss::Code& code, int chip) { return code.words()[chip / 64] >> chip % 64; }
 
 }  // namespace
 
@@ -83,12 +87,14 @@ const PilotResponse::PeriodCorrelation& PilotResponse::code_correlation(int lag_
   if (correlations_.size() >= kMostCorrelationsHeld) correlations_.clear();
   const auto [held, is_new] = correlations_.try_emplace(wrap(lag_chips, signal_.code_chips));
   if (!is_new) return held->second;
-  int later = held->first;
+  const int chips = signal_.code_chips;
   for (int ms = 0; ms < signal_.code_period_ms(); ++ms) {
-    int sum = 0;
-    for (int chip = ms * gnss::kChipsPerMs; chip < (ms + 1) * gnss::kChipsPerMs; ++chip) {
-      sum += primary_[chip] * primary_[later];
-      if (++later == signal_.code_chips) later = 0;
+    int sum = gnss::kChipsPerMs;
+    for (int chip = ms * gnss::kChipsPerMs, end = chip + gnss::kChipsPerMs; chip < end;) {
+      const int later = (chip + held->first) % chips;
+      const int count = std::min({end - chip, chips - later, 64 - chip % 64, 64 - later % 64});
+      sum -= 2 * std::popcount((bits_from(primary_, chip) ^ bits_from(primary_, later)) << (64 - count));
+      chip += count;
     }
     held->second[ms] = static_cast<float>(sum) / gnss::kChipsPerMs;
   }
@@ -107,10 +113,12 @@ PilotResponse::PieceValues PilotResponse::primary_correlation(const Overlap& ove
   const int reach = strong ? kLeakReachChips : 0;
   for (int chip = nearest - reach; chip <= nearest + reach; ++chip) {
     const PeriodCorrelation& code = code_correlation(ahead_ms % period_ms * gnss::kChipsPerMs + chip);
-    for (int ray = 0; ray < kRays; ++ray) {
-      const float level = shape_.at(overlap.ahead_chips[ray] + tap_chips - chip);
-      for (int k = 0; k < kMostPieces; ++k)
-        values[k] += level * code[pieces_[k].ms % period_ms] * pieces_[k].gains[ray];
+    std::array<float, kRays> levels{};
+    for (int ray = 0; ray < kRays; ++ray)
+      levels[ray] = shape_.at(overlap.ahead_chips[ray] + tap_chips - chip);
+    for (int k = 0; k < kMostPieces; ++k) {
+      const float likeness = code[pieces_[k].ms % period_ms];
+      for (int ray = 0; ray < kRays; ++ray) values[k] += levels[ray] * likeness * pieces_[k].gains[ray];
     }
   }
   return values;

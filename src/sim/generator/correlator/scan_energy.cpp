@@ -44,10 +44,13 @@ void ScanEnergy::add_peak(std::span<const Term> terms, float scale) {
   const auto [early, late] = std::ranges::minmax_element(rays, {}, &Term::lag_chips);
   const auto from = static_cast<int>(std::floor((-late->lag_chips - kPeakReachChips) / hal::kLagChips));
   const auto to = static_cast<int>(std::ceil((kPeakReachChips - early->lag_chips) / hal::kLagChips));
+  const PeakShape& shape = PeakShape::of_gps();
+  std::array<Complex, kRays> gains;
+  std::ranges::transform(rays, gains.begin(), block_gain);
   for (int lag = from; lag < to; ++lag) {
     Complex sum = 0;
-    for (const Term& ray : rays)
-      sum += block_gain(ray) * PeakShape::of_gps().at(ray.lag_chips + lag * hal::kLagChips);
+    for (int ray = 0; ray < kRays; ++ray)
+      sum += gains[ray] * shape.at(rays[ray].lag_chips + lag * hal::kLagChips);
     energy_[lag & (kLags - 1)] += scale * std::norm(sum);
   }
 }
