@@ -86,9 +86,7 @@ void LaneCorrelator::sweep(LaneFilter::Tuning tuning, std::span<Job> jobs) {
       end_frame = frame + hal::kMsPerBlock;
     }
     filter_.filter(frame, gps<active, gps> 0, frame + 1 < end_frame);
-    const std::size_t lines = filter_.upcoming_lines() / active + 1;
     for (std::size_t b = active; b-- > 0;) {
-      filter_.fetch_upcoming(lines);
       if (b > 0) blocks_[b - 1].block->prefetch();
       LaneBlock& block = *blocks_[b].block;
       if (block.add_frame()) continue;

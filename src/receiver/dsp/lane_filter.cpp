@@ -58,12 +58,12 @@ std::span<const hal::Sample> LaneFilter::mixed(std::span<const hal::Sample> samp
 }
 
 float LaneFilter::make_rows(std::int64_t index, std::span<const hal::Sample> samples, LaneRows* pilots,
-                            LaneRows* gps) {
+                            LaneRows* gps, std::span<const hal::Sample> upcoming) {
   if (band_ == hal::Band::kWide) {
-    filter_lanes(samples.first<kWideFrame>(), random_lanes(index), pilots, gps);
+    filter_lanes(samples.first<kWideFrame>(), random_lanes(index), pilots, gps, upcoming);
   } else {
     if (!chips_) chips_ = std::make_unique<ChipFrame>();
-    filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_);
+    filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band_), *chips_, upcoming);
     transpose_chips(*chips_, random_lanes(index), pilots_.rows);
   }
   const auto power = [](const LaneRows* rows) { return rows != nullptr ? rows->lags[0] : 0; };
@@ -77,19 +77,13 @@ void LaneFilter::begin_pass(Tuning tuning) {
 
 void LaneFilter::filter(std::int64_t index, bool for_pilots, bool for_gps, bool reads_on) {
   pilots_.noise = gps_.noise = {};
-  upcoming_ = {};
   const std::span<const hal::Sample> frame = source_.frame(index);
   if (std::ssize(frame) != hal::samples_per_ms(band_)) return;
-  if (reads_on) {
-    upcoming_ = source_.frame(index + 1);
-    // In a ring, the frame after that starts here. Its first sample is read before its turn, to see whether
-    // it is silent.
-    __builtin_prefetch(upcoming_.data() + upcoming_.size(), 0, 2);
-  }
+  const std::span<const hal::Sample> upcoming = reads_on ? source_.frame(index + 1) : frame;
   const Levels levels = tuning_.is_quiet ? kQuiet : kUsual;
   for (int tries = 1;; ++tries) {
-    const float rms =
-        make_rows(index, mixed(frame), for_pilots ? &pilots_.rows : nullptr, for_gps ? &gps_.rows : nullptr);
+    const float rms = make_rows(index, mixed(frame), for_pilots ? &pilots_.rows : nullptr,
+                                for_gps ? &gps_.rows : nullptr, upcoming);
     const bool needs_none = gain_ != 1 && std::abs(rms / gain_ / levels.best - 1) < kNearBest;
     if ((rms >= levels.least && rms <= levels.most && !needs_none) || tries == kMostTries) break;
     gain_ = needs_none ? 1 : std::clamp(gain_ * levels.best / std::max(rms, 0.5F), 1 / kMostGain, kMostGain);

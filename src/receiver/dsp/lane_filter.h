@@ -29,23 +29,12 @@ class LaneFilter {
   void begin_pass(Tuning tuning);
   // `reads_on` says that the next frame is wanted next.
   void filter(std::int64_t index, bool for_pilots, bool for_gps, bool reads_on);
-  // A front end's samples come from far memory, and a burst of requests for them stalls the processor. So the
-  // next frame is fetched a few cache lines at a time, between the blocks.
-  std::size_t upcoming_lines() const { return upcoming_.size() / kLineSamples; }
-  void fetch_upcoming(std::size_t lines) {
-    lines = std::min(lines, upcoming_lines());
-    for (std::size_t line = 0; line < lines; ++line)
-      __builtin_prefetch(&upcoming_[line * kLineSamples], 0, 2);
-    upcoming_ = upcoming_.subspan(lines * kLineSamples);
-  }
 
   const Output& output(gnss::Modulation modulation) const {
     return modulation == gnss::Modulation::kBpsk ? gps_ : pilots_;
   }
 
  private:
-  static constexpr std::size_t kLineSamples = 64 / sizeof(hal::Sample);
-
   // Only a front end that is off its level or its frequency needs this.
   struct Mixer {
     std::optional<int> shift_khz;
@@ -55,13 +44,13 @@ class LaneFilter {
 
   std::span<const hal::Sample> mixed(std::span<const hal::Sample> samples);
   // Returns the RMS of I or Q in the louder kind of rows.
-  float make_rows(std::int64_t index, std::span<const hal::Sample> samples, LaneRows* pilots, LaneRows* gps);
+  float make_rows(std::int64_t index, std::span<const hal::Sample> samples, LaneRows* pilots, LaneRows* gps,
+                  std::span<const hal::Sample> upcoming);
 
   Output pilots_;
   Output gps_;
   hal::SampleSource& source_;
   hal::Band band_;
-  std::span<const hal::Sample> upcoming_;  // what is left to fetch
   Tuning tuning_;
   float gain_ = 1;
   std::unique_ptr<Mixer> mixer_;

@@ -299,7 +299,11 @@ HWY_INLINE ByteVector negated_from(int lane, std::uint32_t negated_pairs) {
   return hn::BitCast(Bytes(), hn::VecFromMask(Shorts(), hn::LoadMaskBits(Shorts(), bits.data())));
 }
 
-void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRows* pilots, LaneRows* gps) {
+void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRows* pilots, LaneRows* gps,
+                  const hal::Sample* upcoming) {
+  // In a ring, the frame after the upcoming one starts here. Its first sample is read before its turn, to see
+  // whether it is silent.
+  __builtin_prefetch(upcoming + kWideFrame, 0, 2);
   Pair pairs[kPairs];
   slide_pairs(frame, negated_pairs, pairs, std::make_integer_sequence<int, kSlides>());
   for (int lane = 0; lane < kLanes; lane += kWidth) {
@@ -313,6 +317,12 @@ void filter_lanes(const hal::Sample* frame, std::uint32_t negated_pairs, LaneRow
           return &pairs[lane / 2 + (kBlock * block + k) / 2]
                       .bytes[(k % 2 * kLaneSamples + n) * sizeof(hal::Sample)];
         });
+      }
+      if (n < kLaneSamples) {
+        constexpr int kLineSamples = 64 / sizeof(hal::Sample);
+        CANOPY_UNROLL(16)
+        for (int at = 0; at < kWidth * kBlockSamples; at += kLineSamples)
+          __builtin_prefetch(upcoming + lane * kLaneSamples + n * kWidth + at, 0, 2);
       }
       transpose(rows);
       filters.take(rows);
@@ -606,9 +616,9 @@ HWY_EXPORT(choose_despread);
 HWY_EXPORT(take_cells);
 
 void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
-                  LaneRows* gps) {
+                  LaneRows* gps, std::span<const hal::Sample> upcoming) {
   HWY_DYNAMIC_DISPATCH(filter_lanes)
-  (frame.data(), negated, pilots, gps);
+  (frame.data(), negated, pilots, gps, upcoming.size() == frame.size() ? upcoming.data() : frame.data());
 }
 
 void transpose_chips(const ChipFrame& frame, std::uint32_t negated, LaneRows& pilots) {

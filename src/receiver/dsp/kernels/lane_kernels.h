@@ -63,12 +63,13 @@ inline constexpr std::array<std::array<int, 3>, 8> kSlideWeights = {
     {{8, 8, 0}, {7, 8, 1}, {5, 10, 1}, {4, 10, 2}, {2, 12, 2}, {2, 10, 4}, {1, 10, 5}, {1, 8, 7}}};
 
 // Filters a wide frame for the pilots and for GPS, either of which may be null. Pair p of lanes is negated if
-// bit p of `negated` is set.
+// bit p of `negated` is set. A front end's samples come from far memory, so the `upcoming` ones are fetched
+// meanwhile.
 //
 // After the slide, the pilots' filter is (1, 0, -1) / 2. That of GPS is (1, 0, 1) / 2 and then (9, 14, 9) /
 // 32, whose null keeps the code's first side lobe from aliasing.
 void filter_lanes(std::span<const hal::Sample, kWideFrame> frame, std::uint32_t negated, LaneRows* pilots,
-                  LaneRows* gps);
+                  LaneRows* gps, std::span<const hal::Sample> upcoming = {});
 
 // Row r is the frame's quarter chip r - kChipPhases. Lanes are negated as above.
 void transpose_chips(const ChipFrame& frame, std::uint32_t negated, LaneRows& pilots);
