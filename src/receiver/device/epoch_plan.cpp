@@ -15,6 +15,8 @@ constexpr double kHeldS = 0.3;
 constexpr double kCrowdedOpenS = 0.36;
 // A window that is opened later than this has lost its start.
 constexpr double kLatestOpenS = 0.4;
+// A first round of the search needs no more signal than this.
+constexpr double kFirstRoundS = 0.3;
 constexpr double kSearchersSpanS = 0.08;
 // Each 10 ms of a gap past the geometry's instant add a metre to the reach of a ride.
 constexpr double kLongestGapS = 0.66;
@@ -100,6 +102,11 @@ EpochPlan plan_epoch(Situation situation, Budget budget) {
   EpochPlan plan{.state = state, .table = make_timetable(situation, budget), .ranging = {}};
   const double skipped_s = plan.table.skips_start ? kSkippedS : 0;
   plan.takes_signal = situation.opened_s <= (has_lost_start ? skipped_s : 0) + kLatestOpenS;
+  // The rest of the second in which a device starts is too short for a window, but often not for a round.
+  if (state == State::kCold && situation.running_s < std::min(situation.opened_s, kHeldS)) {
+    plan.search_from_s = situation.opened_s - situation.running_s;
+    plan.takes_signal |= plan.search_from_s + kFirstRoundS <= plan.table.sent_s.back();
+  }
   plan.spare_s = situation.enough
                      ? spare_s(*situation.enough, plan.table, budget.shedding.own_part ? plan.table.end_s : 1)
                      : 0;
@@ -108,6 +115,7 @@ EpochPlan plan_epoch(Situation situation, Budget budget) {
   const bool lacks_only_time = !knows_time(state) && situation.has_clear_carrier;
   plan.may_search = (!budget.shedding.searches || lacks_only_time) && !has_lost_start;
   plan.awaits_beacons = situation.awaits_beacons;
+  plan.hears_signal = situation.hears_signal;
   plan.ranging = plan_ranging(situation, plan.table);
   plan.expects_waits = budget.is_short || budget.slot;
   plan.closes_after_deadline = budget.slot && !budget.is_hurried && state == State::kTracking;

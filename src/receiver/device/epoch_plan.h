@@ -23,7 +23,10 @@ struct EpochPlan {
   double spare_s = 0;        // of the start of the window, which no bound needs
   double gap_s = 0;          // that it sleeps through, unless a search needs the samples
   bool may_search = true;
-  bool awaits_beacons = false;  // as in Situation
+  double search_from_s = 0;  // a front end that has only just started has no earlier samples
+  // As in Situation.
+  bool awaits_beacons = false;
+  bool hears_signal = false;
   RangingPlan ranging;
   bool expects_waits = false;  // for a core, at any step
   // It steers by its answer only once the other answers on its core have left too.

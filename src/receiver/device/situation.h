@@ -1,6 +1,7 @@
 // All that an epoch's plan depends on, apart from the processor.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -36,8 +37,9 @@ struct EnoughSignal {
 struct Situation {
   State state = State::kTracking;
   bool has_clear_carrier = false;
-  double lead_s = 0;    // by which the deadline comes before kDeadlineS
-  double opened_s = 0;  // the present, from the start of the window
+  double lead_s = 0;            // by which the deadline comes before kDeadlineS
+  double opened_s = 0;          // the present, from the start of the window
+  double running_s = INFINITY;  // since its process started
   double log_lag_s = 0;
 
   // The link.
@@ -50,6 +52,7 @@ struct Situation {
   // The crowd.
   bool is_alone = false;
   bool awaits_beacons = false;  // a crowd may be searching too, and has yet to be heard
+  bool hears_signal = false;    // most neighbours have it, so they are not searching
   bool has_witnesses = true;    // its peers' signal makes up for what it gives up of its own
   bool has_guests = false;
   bool is_asked_for_rounds = false;  // by a peer without timestamps

@@ -492,6 +492,14 @@ bool PeerLink::awaits_first_beacons(LocalNs now) const {
   return state_->end.discovers() && state_->end.age_s(now) < 1;
 }
 
+bool PeerLink::hears_signal(LocalNs now) const {
+  int lead = 0;
+  for (const Contact* contact : state_->end.roster.listed()) {
+    if (now - contact->heard_at < kLeaseNs) lead += contact->has_signal ? 1 : -1;
+  }
+  return lead > 0;
+}
+
 double PeerLink::air_wait_s() const { return counters().multicast ? state_->multicast.air_wait_s() : 0; }
 
 std::size_t PeerLink::excess_bytes(const Message& message, const LinkTime& now) const {

@@ -94,6 +94,8 @@ class PeerLink {
 
   // Whether beacons make the list of neighbours, and have not had a second to fill it.
   bool awaits_first_beacons(LocalNs now) const;
+  // Whether most of the neighbours that have lately been heard say that their own grids show signal.
+  bool hears_signal(LocalNs now) const;
   // On a shared channel, a multicast waits this long for those of the neighbours.
   double air_wait_s() const;
   // By how much the message is too long for that wait to end in time.

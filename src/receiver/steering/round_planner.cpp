@@ -127,9 +127,11 @@ double RoundPlanner::budget_blocks(const SearchHints& hints, const Reference& no
   const bool has_fixed = last_ && last_->is_recent(now) && (last_->assisted || rounds > kNarrowRounds);
   if ((has_fixed && !hints.place) || rounds >= kUsualRounds) return kIdleBlocks;
   // Neighbours take a second or two to be heard.
-  const bool is_alone = hints.is_unaided || (hints.helpers == 0 && rounds_ >= kFirstWideRound);
-  return is_alone && rounds < kEagerRounds && !has_fixed ? (hints.has_place() ? 2 : 1) * kEagerBlocks
-                                                         : kUsualBlocks;
+  const bool is_alone =
+      hints.is_unaided || hints.joins_crowd || (hints.helpers == 0 && rounds_ >= kFirstWideRound);
+  return is_alone && rounds < kEagerRounds && !has_fixed
+             ? (hints.has_place() || hints.joins_crowd ? 2 : 1) * kEagerBlocks
+             : kUsualBlocks;
 }
 
 void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep, RoundPlan& plan) {
@@ -152,7 +154,8 @@ void RoundPlanner::deal(const SearchHints& hints, double limit_hz, Sweep& sweep,
   // A device has neighbours because the signal is weak. A crowd that starts together would waste its first
   // round on a pass that is too shallow for it, where a lone device loses little
   // (journal/signal/a-crowds-first-round.md).
-  const std::size_t least = hints.is_unaided || (hints.awaits_beacons && rounds_ == 0) ? 1 : 0;
+  const std::size_t least =
+      hints.is_unaided || hints.joins_crowd || (hints.awaits_beacons && rounds_ == 0) ? 1 : 0;
   std::size_t depth = least + static_cast<std::size_t>(sweep.passes) % (kDepths.size() - least);
   while (depth + 1 < kDepths.size() && 2 * searchers * affordable(depth + 1) >= all) ++depth;
   // A crowd gains little from trying each guess more than a few times in a second.

@@ -16,6 +16,7 @@ struct SearchHints {
   bool has_find = false;        // that is new, and likely to end the search
   std::size_t helpers = 0;      // neighbours whose find would give this device its clock
   bool awaits_beacons = false;  // which may list any number of them
+  bool joins_crowd = false;     // which has the signal, and has given this device no clock
   bool doubts_time = false;     // a few satellites give solutions, and the time has never shown
   // Where peers have the signal, if no range has reached any of them. Only some rounds go there as `place`.
   std::optional<Reference> heard_place{};

@@ -78,7 +78,9 @@ void SignalFinder::begin(const Situation& now) {
   hints_.had_deep_find = code_.may_be_sidelobe();
   hints_.doubts_time = need == Need::kOtherPlace && tracker.time().is_overdue();
   hints_.has_find = std::exchange(has_hunch_, false) || code_.has_new_find();
-  hints_.helpers = hints_.is_unaided || is_newcomer_ ? 0 : context.neighbours;
+  // Neighbours that have the signal are not searching, and their beacons say so before their grids come.
+  hints_.joins_crowd = !tracker.time().range() && !has_timestamps_ && (is_newcomer_ || context.hears_signal);
+  hints_.helpers = hints_.is_unaided || hints_.joins_crowd ? 0 : context.neighbours;
   hints_.awaits_beacons = context.awaits_beacons;
   if (const auto last_fix = likely_carrier_.last_fix()) planner_.recall(*last_fix);
   code_.open();
@@ -120,7 +122,8 @@ void SignalFinder::begin(const Situation& now) {
 void SignalFinder::begin_rounds(const Situation& now) {
   const Tracker& tracker = now.tracker;
   const Epoch epoch = now.context.epoch;
-  const auto run = [&](const RoundPlan& plan) {
+  const auto run = [&](RoundPlan plan) {
+    plan.from_s = std::max(plan.from_s, now.context.from_s);
     code_.begin_round(plan, tracker, now.navigation, epoch, now.context.to_s);
   };
   const auto is_among = [&](double searchers) {
@@ -232,6 +235,7 @@ void SignalFinder::hear_peers(const Tracker& tracker, Epoch epoch, int lost_epoc
     if (is_turn_of(apart_m, is_within_limit, planner_.rounds())) hints_.place = heard;
   }
   lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
+  has_timestamps_ = ranging == RangingState::kTimestamps;
   is_newcomer_ = lacks_clocks_ && !tracker.time().range() &&
                  std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
                    return named->grid.lock_state == LockState::kConfirmed;

@@ -20,6 +20,8 @@ struct SearchContext {
   gnss::SystemSet systems;
   bool may_search = true;
   bool awaits_beacons = false;  // `neighbours` may lack a whole crowd
+  bool hears_signal = false;    // most of them have the signal
+  double from_s = 0;            // the start of the signal that a round may take
 };
 
 // Why a device looks for its signal in an epoch.
@@ -95,7 +97,8 @@ class SignalFinder {
   SearchHints hints_;
   std::optional<Reference> call_;  // of the last epoch, if the device was waiting for one
   bool lacks_clocks_ = false;      // it has peers, and ranging has given none of their clocks so far
-  bool is_newcomer_ = false;       // those peers have fixes, so none of them shares its search
+  bool has_timestamps_ = false;
+  bool is_newcomer_ = false;  // those peers have fixes, so none of them shares its search
   bool has_hunch_ = false;
 
   // Of the open epoch.

@@ -11,7 +11,7 @@ namespace {
 // For one block of one satellite, with its share of the samples' conditioning and of the reading of its
 // result. They are about twice what dsp_bench measures, because a daemon's caches are cold.
 constexpr double kBlockUs = 5.5;
-constexpr double kWideBlockUs = 3.6;  // all satellites share one pass
+constexpr double kWideBlockUs = 3.0;  // all satellites share one pass
 constexpr double kScanUs = 7;
 constexpr double kSharedScanUs = 3;  // of a block whose spectrum the last scan has made
 // The same for each shift of a pilot's code.

@@ -213,5 +213,18 @@ TEST(EpochPlan, AHostThatSendsEarlyForItsPeersStillRangesJustBeforeItsMessage) {
   EXPECT_NEAR(ranging_lead_s(true), 0.13, 0.01);
 }
 
+TEST(EpochPlan, AColdDeviceSearchesWhatIsLeftOfItsFirstSecond) {
+  const auto plan = [](State state, double opened_s, double running_s) {
+    return plan_epoch({.state = state, .opened_s = opened_s, .running_s = running_s}, {});
+  };
+  EXPECT_TRUE(plan(State::kCold, 0.52, 0.02).takes_signal);
+  EXPECT_NEAR(plan(State::kCold, 0.52, 0.02).search_from_s, 0.5, 1e-9);
+  EXPECT_FALSE(plan(State::kCold, 0.8, 0.02).takes_signal);
+  // A device that is late for other reasons has no time to spare, and a window needs its start.
+  EXPECT_FALSE(plan(State::kCold, 0.52, 10).takes_signal);
+  EXPECT_FALSE(plan(State::kTiming, 0.52, 0.02).takes_signal);
+  EXPECT_EQ(plan(State::kCold, 0.2, 10).search_from_s, 0);
+}
+
 }  // namespace
 }  // namespace canopy::device

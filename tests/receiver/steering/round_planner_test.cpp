@@ -42,5 +42,23 @@ TEST(RoundPlanner, TheFirstRoundIsDeeperWhileBeaconsMayYetListACrowd) {
   EXPECT_EQ(deep_blocks(discovering, true), lone_blocks);
 }
 
+// Neighbours that have the signal search for no one, so a share of the guesses would most likely miss it.
+TEST(RoundPlanner, ANewcomerToACrowdWithSignalTriesEveryGuessOfANarrowSearchAtOnce) {
+  Tracker tracker;
+  tracker.assist({100 * kNsPerSecond, {kEpoch, 0.4}, 0.15, {47.6, -122.3, 20}, 1500, 0, 0.3, 100});
+  const auto first_round = [&](const SearchHints& hints) {
+    return RoundPlanner(1, 1).next(kEpoch, tracker, hints, false).back().guesses;
+  };
+  const auto all =
+      static_cast<std::size_t>(SearchPlanner::guesses_within(assisted_limit_hz(tracker.assistance())));
+  SearchHints hints;
+  hints.helpers = 10;
+  EXPECT_LT(first_round(hints).guesses.size(), all / 2);
+  hints.helpers = 0;
+  hints.joins_crowd = true;
+  EXPECT_GE(first_round(hints).guesses.size(), all);
+  EXPECT_EQ(first_round(hints).blocks, kWholeWindow);
+}
+
 }  // namespace
 }  // namespace canopy::device
