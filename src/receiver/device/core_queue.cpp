@@ -17,7 +17,7 @@ constexpr double kMostEpochWaitS = 0.1;
 constexpr double kEpochWaitGain = 0.4;
 
 // Of an answer. Single waits are three times the mean, and must fit the margin of the last slot.
-constexpr double kUsualWaitS = 0.02;
+constexpr double kUsualWaitS = 0.025;
 constexpr double kMostWaitS = 0.1;
 constexpr double kSpanGain = 0.5;
 // An answer that begins this early lacks only the slowest grids, which costs no good fix.
@@ -29,7 +29,7 @@ constexpr double kUsefulSpanS = 0.18;
 constexpr double kMostSpanS = 0.32;
 constexpr double kSpanPerMissS = 0.03;
 constexpr double kSpanPerEarlyMissS = 0.1;  // of a slot that was early because of the last miss
-constexpr double kExcessMemory = 0.97;
+constexpr double kExcessMemory = 0.955;
 // Once the device has had a core whenever it wanted one for two epochs. One such epoch is chance.
 constexpr double kIdleMemory = 0.4;
 // Of the span. A device that has missed a deadline takes one of these next.

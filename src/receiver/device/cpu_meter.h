@@ -91,6 +91,7 @@ class CpuMeter {
   Remedy bounds_{1, 1};  // they cost less than an earlier answer does, so they go at once
   Remedy signal_{1, 2};
   Remedy own_part_{1, 2};
+  Remedy swamped_{1, 4};          // signal and peers, on a crowded core
   Remedy peers_{1, 5};            // they take seconds to win back
   int hurried_epochs_ = 0;        // still to come
   int short_epochs_ = 0;          // likewise

@@ -288,8 +288,9 @@ void Handset::step(Process& process) {
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   show_time(process);
   if (cpu_factor_ || machine_ != nullptr)
-    slow_step_ = {cpu_factor_.value_or(1) * (machine_ != nullptr ? machine_->slowdown() : 1),
-                  work::counted_ns()};
+    slow_step_ = {
+        cpu_factor_.value_or(1) * (machine_ != nullptr ? SharedMachine::slowdown(machine_->size()) : 1),
+        work::counted_ns()};
   work::count_us(kStepUs);
   if (bulletins_ != nullptr && process.edition != bulletins_->edition(now_s_)) {
     process.edition = bulletins_->edition(now_s_);

@@ -23,8 +23,8 @@ void SharedMachine::advance(double until_s) {
   for (Handset* handset : handsets_) handset->advance(until_s);
 }
 
-double SharedMachine::slowdown() const {
-  const double runner_share = kRunnerShare * static_cast<double>(handsets_.size()) / kCores;
+double SharedMachine::slowdown(std::size_t devices) {
+  const double runner_share = kRunnerShare * static_cast<double>(devices) / kCores;
   return kUncountedFactor / (1 - std::min(runner_share, kMostRunnerShare));
 }
 

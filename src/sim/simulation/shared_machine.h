@@ -30,8 +30,8 @@ class SharedMachine {
   double free_s() const { return std::ranges::min(free_s_); }
   // A step has taken that core until then.
   void occupy(double until_s) { *std::ranges::min_element(free_s_) = until_s; }
-  // The time that a step takes here, over that which its work counts.
-  double slowdown() const;
+  // The time that a step takes among so many devices, over that which its work counts.
+  static double slowdown(std::size_t devices);
 
  private:
   std::vector<Handset*> handsets_;

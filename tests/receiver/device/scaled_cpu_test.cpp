@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/work.h"
+#include "simulation/shared_machine.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -104,6 +105,80 @@ TEST(OverloadedAtTheStart, ACrowdWithFourTimesTheSearchesThatFitShedsThemAndPool
   constexpr int kSearchS = 4;
   const double usual_s = Crowd(kSearchS).work_s() / kSearchS;
   EXPECT_GE(Crowd(20, slowed(4, usual_s, 0, 99)).pooling(14, 20), 0.9);
+}
+
+// One hall without timestamps, as in a metro, on one simulated machine of two cores.
+class CrowdedMachine : public ::testing::Test {
+ protected:
+  static constexpr int kHall = 24;
+  static constexpr int kLoadFromS = 12;
+  static constexpr int kLoadToS = 28;
+  static constexpr int kEndS = 38;
+
+  inline static const run::Options kOptions{
+      .signal = run::Signal::kCorrelator, .audit = true, .devices_per_core = kHall / 2.0};
+
+  struct Rates {
+    check::Rate good;
+    check::Rate fix;
+    check::Rate good_after;
+    int least_good = kEndS;  // of any device
+  };
+
+  static world::World hall(int duration_s, double factor) {
+    return world::World(
+        world::parse_scenario(fmt::format(R"(duration_s = {}
+      venue = [{{devices = {}, cn0_dbhz = [18, 23], radius_m = 50, floors = 1, churn_per_min = 0}}]
+      event = [{{kind = "slow_cpu", at_s = {}, for_s = {}, factor = {:.2f}}}]
+      link = {{multicast = true, listed = false}}
+      ranging = {{timestamps = false}}
+      assist = {{position_m = 100, time_ms = 5, frequency_ppm = 0.02}})",
+                                          duration_s, kHall, kLoadFromS, kLoadToS - kLoadFromS, factor)));
+  }
+
+  static Rates rates_of(const world::World& world) {
+    sweep::SecondsByDevice devices;
+    const check::Summary summary = sweep::simulate_and_check(world, kOptions, sweep::keep_in(devices));
+    EXPECT_EQ(summary.tally.breaches(), 0U);
+    Rates rates;
+    for (const auto& [id, seconds] : devices) {
+      int good = 0;
+      for (int second = kLoadFromS + 6; second < kEndS; ++second) {
+        const check::Second& answer = seconds.at(world.first_epoch() + second);
+        if (second >= kLoadToS + 5) rates.good_after.add(answer.good);
+        if (second >= kLoadToS) continue;
+        rates.good.add(answer.good);
+        rates.fix.add(answer.fix.has_value());
+        good += answer.good ? 1 : 0;
+      }
+      rates.least_good = std::min(rates.least_good, good);
+    }
+    fmt::print("{:.2f} good, {:.2f} with a fix, {:.2f} good afterwards\n", rates.good.value(),
+               rates.fix.value(), rates.good_after.value());
+    return rates;
+  }
+
+  // The factor under which the hall's tracking needs this share of the machine.
+  static double factor_for(double load) {
+    const auto work_s = [](int duration_s) {
+      const std::int64_t before_ns = work::counted_ns();
+      sweep::SecondsByDevice devices;
+      sweep::simulate_and_check(hall(duration_s, 1), kOptions, sweep::keep_in(devices));
+      return 1e-9 * static_cast<double>(work::counted_ns() - before_ns);
+    };
+    constexpr int kForS = 4;
+    const double second_s = (work_s(kLoadFromS + 1 + kForS) - work_s(kLoadFromS + 1)) / kForS;
+    return load * simulation::SharedMachine::kCores / (second_s * simulation::SharedMachine::slowdown(kHall));
+  }
+};
+
+// Its answers then need nearly twice the time between the usual slot's last grids and the deadline.
+TEST_F(CrowdedMachine, KeepsMostGoodFixesPastItsCapacitySharesThemAndRecovers) {
+  const Rates rates = rates_of(hall(kEndS, factor_for(0.5)));
+  EXPECT_GE(rates.good.value(), 0.5);
+  EXPECT_GE(rates.fix.value(), 0.9);
+  EXPECT_GE(rates.least_good, 2) << "of 10";
+  EXPECT_GE(rates.good_after.value(), 0.9);
 }
 
 }  // namespace
