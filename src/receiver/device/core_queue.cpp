@@ -35,9 +35,10 @@ constexpr double kIdleMemory = 0.4;
 // Of the span. A device that has missed a deadline takes one of these next.
 constexpr double kEarlySlots = 0.25;
 
+// A dropped slot costs a true fix, so slots stay dropped only while one answer in five is late.
 constexpr double kDroppingSpanS = 0.22;
-constexpr double kDroppedPerMiss = 0.12;
-constexpr double kRegainedPerAnswer = 0.015;
+constexpr double kDroppedPerMiss = 0.1;
+constexpr double kRegainedPerAnswer = 0.025;
 // Turns by the golden ratio then never drop three answers in a row.
 constexpr double kMostDroppedShare = 0.55;
 
@@ -77,7 +78,7 @@ void CoreQueue::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late) 
   if (is_late && was_interrupted && span_s_ > kDroppingSpanS) {
     dropped_share_ = std::min(dropped_share_ + kDroppedPerMiss, kMostDroppedShare);
   } else if (!is_late) {
-    dropped_share_ = std::max(dropped_share_ - (was_interrupted ? 0 : kRegainedPerAnswer), 0.0);
+    dropped_share_ = std::max(dropped_share_ - kRegainedPerAnswer, 0.0);
   }
   follow_wait(seconds(waited_ns), is_late);
   usual_work_ns_ += (std::min(worked_ns, kMostWorkNs) - usual_work_ns_) / kWorkMemoryEpochs;
@@ -110,7 +111,7 @@ bool CoreQueue::is_crowded() const { return epoch_wait_s_ > kCrowdedWaitS; }
 
 std::optional<Budget::Slot> CoreQueue::slot() const {
   if (!is_crowded()) return std::nullopt;
-  return Budget::Slot{span_s_, place(), usual_span_s_, place() < dropped_share_};
+  return Budget::Slot{span_s_, place(), usual_span_s_, turn_ < dropped_share_};
 }
 
 }  // namespace canopy::device

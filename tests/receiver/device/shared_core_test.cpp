@@ -70,7 +70,7 @@ TEST(SharedCore, AnswersThatInterruptOneAnotherAreLeftOutInTurnsAndComeBack) {
     EXPECT_FALSE(plan_epoch({.state = State::kRegaining}, meter.budget()).rests);
     EXPECT_GE(plan.table.sent_s.back(), 0.76);
     turns += plan.rests ? 'r' : 'a';
-    plan.rests ? close_epoch(meter, 200, 15) : run(meter, 1, 80, false, 300);
+    plan.rests ? close_epoch(meter, 200, 15) : run(meter, 1, 200, true, 300);
   }
   EXPECT_GE(std::ranges::count(turns, 'a'), 44) << turns;
   EXPECT_GE(std::ranges::count(turns, 'r'), 44) << turns;
