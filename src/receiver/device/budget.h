@@ -19,7 +19,6 @@ struct Budget {
     double span_s = 0;
     double place = 1;              // from 0 for the first answer to 1 for the last
     double usual_span_s = span_s;  // over the last ten seconds or so
-    bool is_dropped = false;       // the core has no time for so early an answer, which would be wide anyway
   };
   // Nothing if the device has a core whenever it wants one.
   std::optional<Slot> slot{};

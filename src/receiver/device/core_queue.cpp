@@ -35,13 +35,6 @@ constexpr double kIdleMemory = 0.4;
 // Of the span. A device that has missed a deadline takes one of these next.
 constexpr double kEarlySlots = 0.25;
 
-// A dropped slot costs a true fix, so slots stay dropped only while one answer in five is late.
-constexpr double kDroppingSpanS = 0.22;
-constexpr double kDroppedPerMiss = 0.1;
-constexpr double kRegainedPerAnswer = 0.025;
-// Turns by the golden ratio then never drop three answers in a row.
-constexpr double kMostDroppedShare = 0.55;
-
 // Only an answer steers the reference and shows the monitor its witnesses, so even a late one is then made.
 constexpr int kMostRestedEpochs = 2;
 // The devices that are last in a core's queue need this long to say, before the deadline, that they rest.
@@ -56,9 +49,7 @@ double seconds(LocalNs span_ns) { return static_cast<double>(span_ns) * 1e-9; }
 CoreQueue::CoreQueue(std::uint64_t entropy)
     : turn_(std::ldexp(static_cast<double>(std::mt19937_64(entropy)()), -64)) {}
 
-double CoreQueue::place() const {
-  return has_missed_ ? std::lerp(dropped_share_, 1.0, kEarlySlots * turn_) : turn_;
-}
+double CoreQueue::place() const { return has_missed_ ? kEarlySlots * turn_ : turn_; }
 
 // Only the end of the queue can miss the deadline. An early answer also waits for work that a longer span
 // would not move, so it counts for little.
@@ -72,14 +63,6 @@ void CoreQueue::follow_wait(double wait_s, bool has_missed) {
 }
 
 void CoreQueue::note_answer(LocalNs waited_ns, LocalNs worked_ns, bool is_late) {
-  // Answers that interrupt one another are all late together, however early they begin. Only fewer can mend
-  // that.
-  const bool was_interrupted = worked_ns > kMostWorkNs;
-  if (is_late && was_interrupted && span_s_ > kDroppingSpanS) {
-    dropped_share_ = std::min(dropped_share_ + kDroppedPerMiss, kMostDroppedShare);
-  } else if (!is_late) {
-    dropped_share_ = std::max(dropped_share_ - kRegainedPerAnswer, 0.0);
-  }
   follow_wait(seconds(waited_ns), is_late);
   usual_work_ns_ += (std::min(worked_ns, kMostWorkNs) - usual_work_ns_) / kWorkMemoryEpochs;
   rested_epochs_ = 0;
@@ -102,7 +85,6 @@ void CoreQueue::close_epoch(LocalNs waited_ns) {
   if (std::exchange(was_idle_, is_idle) && is_idle) {
     span_s_ *= kIdleMemory;
     usual_span_s_ *= kIdleMemory;
-    dropped_share_ = 0;
   }
   turn_ = std::fmod(turn_ + std::numbers::phi, 1);
 }
@@ -111,7 +93,7 @@ bool CoreQueue::is_crowded() const { return epoch_wait_s_ > kCrowdedWaitS; }
 
 std::optional<Budget::Slot> CoreQueue::slot() const {
   if (!is_crowded()) return std::nullopt;
-  return Budget::Slot{span_s_, place(), usual_span_s_, turn_ < dropped_share_};
+  return Budget::Slot{span_s_, place(), usual_span_s_};
 }
 
 }  // namespace canopy::device

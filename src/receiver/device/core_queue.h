@@ -3,7 +3,7 @@
 // A good answer needs the last grids, so all of a machine's answers want the same tenth of a second. The
 // devices cannot see one another, but each sees how long its own answer has waited. They spread their answers
 // over a span that grows until those waits are short. Past the core's capacity the last answers stay good,
-// the first are wide or left out, and every device has its share of both.
+// the first are wide, and every device has its share of both.
 #pragma once
 
 #include <cstdint>
@@ -24,8 +24,6 @@ class CoreQueue {
   bool should_rest(LocalNs left_ns) const;
   // In place of note_answer().
   void note_rest();
-  // The share of the slots that are dropped.
-  double dropped_share() const { return dropped_share_; }
   // In all its steps, the device has waited so long for a core.
   void close_epoch(LocalNs waited_ns);
 
@@ -39,7 +37,6 @@ class CoreQueue {
   double epoch_wait_s_ = 0;  // lately
   double span_s_ = 0;
   double usual_span_s_ = 0;
-  double dropped_share_ = 0;
   double turn_;  // from 0 to 1
   bool has_missed_ = false;
   bool was_idle_ = false;      // in the last epoch

@@ -42,7 +42,8 @@ constexpr double kFreeSheddingSpanS = 0.06;
 constexpr int kCarryingPeers = 16;
 constexpr int kPooledEpochs = 4;  // an early slot has few peers
 constexpr double kSmallPoolSpanS = 0.1;
-constexpr double kSwampedShare = 0.5;
+constexpr double kSwampedSpanS = 0.29;
+constexpr double kSwampedMarginS = 0.05;
 // In place of 100, these save a third of the answer and of the signatures, for about two good fixes in a
 // hundred. A fainter crowd needs all its peers, and shows that by its bound.
 constexpr std::size_t kSharedCorePeers = 64;
@@ -190,8 +191,8 @@ void CpuMeter::shed_for_crowded_core() {
     shedding_.own_part = shedding_.own_part || pooled_epochs_ > 0;
   }
   pooled_epochs_ = std::max(pooled_epochs_ - 1, 0);
-  // Many dropped answers show that the second has too much work for any order of it.
-  swamped_.follow(queue_.dropped_share() > kSwampedShare, queue_.dropped_share() < kSwampedShare / 2);
+  // The longest span still leaves deadlines missed, so the second has too much work for any order of it.
+  swamped_.follow(slot.span_s > kSwampedSpanS, slot.span_s < kSwampedSpanS - kSwampedMarginS);
   if (swamped_.level > 0) {
     shedding_.signal = true;
     shedding_.most_peers = kSlowProcessorPeers;

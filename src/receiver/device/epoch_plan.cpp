@@ -98,10 +98,6 @@ EpochPlan plan_epoch(Situation situation, Budget budget) {
   // companions.
   if (budget.slot && state != State::kTracking)
     budget.slot->span_s = std::min(budget.slot->span_s, kSearchersSpanS);
-  // A device that has yet to find the signal or the time needs every answer.
-  if (budget.slot) budget.slot->is_dropped &= state == State::kTracking && !budget.is_hurried;
-  const bool rests = budget.slot && budget.slot->is_dropped;
-  budget.shedding.own_part |= rests;
 
   EpochPlan plan{.state = state, .table = make_timetable(situation, budget), .ranging = {}};
   const double skipped_s = plan.table.skips_start ? kSkippedS : 0;
@@ -123,7 +119,6 @@ EpochPlan plan_epoch(Situation situation, Budget budget) {
   plan.ranging = plan_ranging(situation, plan.table);
   plan.expects_waits = budget.is_short || budget.slot;
   plan.closes_after_deadline = budget.slot && !budget.is_hurried && state == State::kTracking;
-  plan.rests = rests;
   return plan;
 }
 

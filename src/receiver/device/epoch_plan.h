@@ -31,8 +31,6 @@ struct EpochPlan {
   bool expects_waits = false;  // for a core, at any step
   // It steers by its answer only once the other answers on its core have left too.
   bool closes_after_deadline = false;
-  // It serves its peers and leaves out its own answer. It says so as soon as its window has ended.
-  bool rests = false;
 };
 
 EpochPlan plan_epoch(Situation situation, Budget budget);

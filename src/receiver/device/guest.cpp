@@ -29,8 +29,7 @@ void Guest::open_epoch(LocalNs now) {
 
 // A guest has only its ranges to limit a ride, so it makes all at once, as late as brings the results back.
 // Whatever its clock lags, none may be further from the fix's instant than it seems.
-EpochPlan Guest::plan(Situation situation, Budget budget, double result_delay_s) const {
-  if (budget.slot) budget.slot->is_dropped = false;
+EpochPlan Guest::plan(Situation situation, const Budget& budget, double result_delay_s) const {
   const double lag_s = navigator_.tracker().lag_s();
   situation.lead_s -= std::min(kHasteS, lag_s);
   EpochPlan plan = plan_epoch(std::move(situation), budget);

@@ -22,7 +22,7 @@ class Guest {
   // Takes the time from the latest passes, and tells the link what to ask of the hosts.
   void open_epoch(LocalNs now);
   // Nearly all its ranging results come back within `result_delay_s`.
-  EpochPlan plan(Situation situation, Budget budget, double result_delay_s) const;
+  EpochPlan plan(Situation situation, const Budget& budget, double result_delay_s) const;
   // The host to range with now, or 0.
   DeviceId next_host(LocalNs now);
   // Whether an answer that began `waited_ns` late was held up by a pause or by a step of the clock. No host

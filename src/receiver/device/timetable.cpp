@@ -44,8 +44,6 @@ constexpr double kLeastIntakeGapS = 0.03;
 constexpr double kLeadAboveSpanS = 0.07;
 constexpr double kMostCrowdedLeadS = 0.1;
 constexpr double kShortestOnlyPartS = 0.75;
-// No output may leave before its window has surely ended.
-constexpr double kRestS = 1.01;
 constexpr double kLastSlotShare = 0.25;
 constexpr double kMostLastSlotLeadS = 0.03;
 
@@ -102,7 +100,6 @@ void place_answer(Timetable& table, const Situation& situation, const Budget& bu
     const double span_s = budget.slot->span_s;
     const double last_s = std::clamp(kLastSlotShare * (span_s - kLeadAboveSpanS), 0.0, kMostLastSlotLeadS);
     table.fuse_s -= std::lerp(span_s, last_s, budget.slot->place);
-    if (budget.slot->is_dropped) table.fuse_s = std::min(kRestS, usual_s);
     table.sync_wait_s = std::clamp(usual_s - table.fuse_s, 0.0, kMostSyncWaitS);
     const double intake_s =
         std::min(kAnswersFromS - situation.lead_s - crowded_lead_s(budget), table.fuse_s - kLeastIntakeGapS);

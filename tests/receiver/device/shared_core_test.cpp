@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <string>
 
 #include "device/cpu_meter.h"
 #include "device/epoch_plan.h"
@@ -52,32 +51,13 @@ TEST(SharedCore, ADeviceThatGoesOnMissingAnswersEarlyAndAsksNothingOfItsPeers) {
   run(meter, 60, 250, true, 500);
   EXPECT_FALSE(meter.is_hurried());
   const Timetable table = plan_epoch({}, meter.budget()).table;
-  EXPECT_LT(table.fuse_s, 1.1);
+  EXPECT_LT(table.fuse_s, 0.95);
   EXPECT_GE(table.sent_s.back(), 0.76);
   EXPECT_DOUBLE_EQ(table.grids_by_s, 1.18);
   run(meter, 5, 10, false, 35);
   const Timetable after = plan_epoch({}, meter.budget()).table;
   EXPECT_GT(after.fuse_s, 1.16);
   EXPECT_DOUBLE_EQ(after.sent_s.back(), 0.86);
-}
-
-TEST(SharedCore, AnswersThatInterruptOneAnotherAreLeftOutInTurnsAndComeBack) {
-  CpuMeter meter(1);
-  run(meter, 20, 250, true, 500);
-  std::string turns;
-  for (int epoch = 0; epoch < 100; ++epoch) {
-    const EpochPlan plan = plan_epoch({}, meter.budget());
-    EXPECT_FALSE(plan_epoch({.state = State::kRegaining}, meter.budget()).rests);
-    EXPECT_GE(plan.table.sent_s.back(), 0.76);
-    turns += plan.rests ? 'r' : 'a';
-    plan.rests ? close_epoch(meter, 200, 15) : run(meter, 1, 200, true, 300);
-  }
-  EXPECT_GE(std::ranges::count(turns, 'a'), 44) << turns;
-  EXPECT_GE(std::ranges::count(turns, 'r'), 44) << turns;
-  EXPECT_EQ(turns.find("rrr"), std::string::npos) << turns;
-  run(meter, 2, 8, false, 35);
-  for (int epoch = 0; epoch < 10; ++epoch, run(meter, 1, 8, false, 35))
-    EXPECT_FALSE(plan_epoch({}, meter.budget()).rests);
 }
 
 TEST(SharedCore, CostsTheOwnPartOnlyWhereThePoolCarriesTheFixAndRangesLimitTheRide) {
