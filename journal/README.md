@@ -171,6 +171,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Crowds and overload: asked, measured, and why the rest is missed](system/crowds-asked-and-measured.md)
 - [The same answer for less, outside the correlator's kernels](system/same-answer-for-less.md)
 - [Half the CPU, and a deeper signal: asked and measured](system/cpu-results.md)
+- [A whole device in a shared library](system/library.md)
+- [Recording a live device, and a replay that matches it](system/record-and-replay.md)
+- [An estimate for the seconds without a fix](position/estimate.md)
 - [A manual of half the size](manual-redesign.md)
 
 ## The simulator and the checks

@@ -9,7 +9,6 @@ SIGUSR1 pauses it, and SIGUSR2 resumes it.
 """
 import argparse
 import ctypes
-import json
 import os
 import signal
 import sys
@@ -55,7 +54,7 @@ class Device:
     def resume(self) -> None:
         call(lib.canopy_resume, self.handle)
 
-    def push_samples(self, samples: bytes) -> None:
+    def push_samples(self, samples: "bytes | ctypes.Array[ctypes.c_char]") -> None:
         call(lib.canopy_push_samples, self.handle, samples, c_size_t(len(samples)))
 
     def push_reading(self, line: bytes, at_ns: int = 0) -> None:
@@ -74,8 +73,9 @@ class Device:
 
 def pump_samples(device: Device, path: str) -> None:
     # Whole reads keep the pieces to whole samples, so a pause never splits I from Q.
+    samples = ctypes.create_string_buffer(1 << 17)
     with open(0 if path == "-" else path, "rb") as radio:
-        while samples := radio.read(1 << 16):
+        while radio.readinto(samples) == len(samples):
             device.push_samples(samples)
 
 
@@ -90,7 +90,7 @@ def pump_readings(device: Device, path: str) -> None:
 def pump_requests(device: Device, path: str) -> None:
     pipe = os.open(path, os.O_RDWR)
     while request := device.next_request():
-        os.write(pipe, json.dumps({"peer": request.peer, "token": str(request.token)}).encode() + b"\n")
+        os.write(pipe, b'{"peer":%d,"token":"%d"}\n' % (request.peer, request.token))
 
 
 def main() -> None:

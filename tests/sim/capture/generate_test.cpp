@@ -148,6 +148,16 @@ TEST(RinexWriter, KeepsEveryMessageOfEverySystem) {
   }
 }
 
+TEST(Generate, RangesToNeighboursThatNoListNames) {
+  const Scratch scratch;
+  const auto scenario = scratch.write(
+      "hall.toml", "link = {multicast = true, listed = false}\nvenue = [{devices = 3, radius_m = 20}]\n");
+  const Outcome outcome =
+      testing::run_canopy({"generate", scenario, "--out", scratch / "sky", "--seconds", "2"});
+  ASSERT_EQ(outcome.status, 0) << outcome.err;
+  EXPECT_THAT(read_text(scratch / "sky.sensors.jsonl"), HasSubstr("ranging"));
+}
+
 TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
   const Scratch scratch;
   ASSERT_EQ(generate(scratch / "sky", {"--seconds", "0.01"}).status, 0);

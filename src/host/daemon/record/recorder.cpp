@@ -25,6 +25,10 @@ bool has_numbers(const hal::Assistance& assistance) {
          std::isfinite(assistance.time.fraction + assistance.time_limit_s + assistance.position_limit_m);
 }
 
+void add_line(std::multimap<LocalNs, std::string>& lines, const standalone::SensorLine& line) {
+  lines.emplace(line.at, standalone::sensor_json(line));
+}
+
 }  // namespace
 
 std::size_t Recorder::Batch::bytes() const {
@@ -80,8 +84,7 @@ void Recorder::copy_frames() {
   }
 }
 
-void Recorder::note_assistance(const hal::Assistance& assistance,
-                               std::vector<standalone::SensorLine>& lines) {
+void Recorder::note_assistance(const hal::Assistance& assistance, Lines& lines) {
   const LocalNs origin = first_frame_ * kNsPerMs;
   if (!settings_) {
     settings_ = playing_settings(options_, assistance, origin, front_end_.samples_per_frame());
@@ -92,9 +95,9 @@ void Recorder::note_assistance(const hal::Assistance& assistance,
   const LocalNs at = std::max<LocalNs>(assistance.at - origin, 0);
   if (gnss::to_ecef(place) != gnss::to_ecef(settings_->position) ||
       assistance.position_limit_m != settings_->position_limit_m) {
-    lines.push_back(
-        {at, standalone::RoughPosition{at, place.lat_deg, place.lon_deg, place.height_m,
-                                       std::clamp(assistance.position_limit_m, 1.0, kMostPositionLimitM)}});
+    add_line(lines, {at, standalone::RoughPosition{
+                             at, place.lat_deg, place.lon_deg, place.height_m,
+                             std::clamp(assistance.position_limit_m, 1.0, kMostPositionLimitM)}});
   }
 }
 
@@ -114,25 +117,24 @@ void Recorder::copy_readings() {
   const LocalNs origin = first_frame_ * kNsPerMs;
   const LocalNs now = front_end_.now() - origin;
   const LocalNs arrived_at = std::midpoint(std::max(std::exchange(polled_at_, now), now - 2 * kTurnNs), now);
-  std::vector<standalone::SensorLine> lines;
+  Lines lines;
   const auto add = [&](const auto& samples) {
     for (auto sample : samples) {
       sample.at -= origin;
-      lines.push_back({sample.at, sample});
+      add_line(lines, {sample.at, sample});
     }
   };
   add(readings.motion);
   add(readings.acceleration);
   add(readings.barometer);
   for (const hal::RangingResult& result : readings.ranging) {
-    if (const auto kept = on_recordings_count(result)) lines.push_back({arrived_at, *kept});
+    if (const auto kept = on_recordings_count(result)) add_line(lines, {arrived_at, *kept});
   }
   if (readings.assistance && has_numbers(*readings.assistance)) note_assistance(*readings.assistance, lines);
-  std::ranges::stable_sort(lines, {}, &standalone::SensorLine::at);
-  for (const standalone::SensorLine& line : lines) {
-    if (line.at < std::max<LocalNs>(latest_line_at_ - standalone::kMostDisorderNs, 0)) continue;
-    latest_line_at_ = std::max(latest_line_at_, line.at);
-    batch_.readings += standalone::sensor_json(line);
+  for (const auto& [at, text] : lines) {
+    if (at < std::max<LocalNs>(latest_line_at_ - standalone::kMostDisorderNs, 0)) continue;
+    latest_line_at_ = std::max(latest_line_at_, at);
+    batch_.readings += text;
   }
 
   if (readings.neighbours) {

@@ -25,6 +25,7 @@ class Recorder {
   bool has_stopped() const { return has_stopped_; }
 
  private:
+  using Lines = std::multimap<LocalNs, std::string>;  // of readings, by their time
   struct Frames {
     std::int64_t first = 0;  // from the recording's first
     std::string bytes;
@@ -42,7 +43,7 @@ class Recorder {
   void run(const std::stop_token& stop);
   void copy_frames();
   void copy_readings();
-  void note_assistance(const hal::Assistance& assistance, std::vector<standalone::SensorLine>& lines);
+  void note_assistance(const hal::Assistance& assistance, Lines& lines);
   std::optional<hal::RangingResult> on_recordings_count(hal::RangingResult result);
   void hand_over();
   // On the writer's thread.
