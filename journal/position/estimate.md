@@ -41,9 +41,17 @@ Eight receivers and three guests stood among eight anchors on a rim of 50 m, thr
 
 I changed the settings once, after the second and last rows. The rows for Wi-Fi were first run after that.
 
-## What is open
+## A moved anchor
 
-A moved anchor breaks the 95%. My guess, which I did not check: a device without a fix asks only a few anchors, and a wrong place that explains them all by blocked paths then beats the true one that needs a wild range. The prior then holds it there.
-A radius that covers every leave-one-out posterior would be several times wider in the usual case. Asking the anchors in turn, or learning the moved one while there are fixes, looks better.
+A moved anchor broke the 95%. A device without a fix asks only a few anchors. A wrong place that explains them all by blocked paths then beats the true one, which needs a wild range, and the prior holds it there.
+A radius that covers every leave-one-out posterior would be several times wider in the usual case. But no path makes a range too short, so fixes can expose the anchor, and three such ranges now leave it out.
+
+| Seed | Before | With that |
+|---|---|---|
+| 5 | 83%, 69% | 89%, 100% |
+| 11 | 68%, 68% | 99%, 80% |
+| 12 | 100%, 100% | 100%, 100% |
+
+It is still short of 95% for some devices. One that had no fix where the anchor's range was too short learns nothing, and neighbours do not tell it. Asking the anchors in turn looks like the next step.
 
 The estimate is not kept across a restart.

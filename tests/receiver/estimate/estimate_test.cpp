@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "device/estimate/estimator.h"
+#include "support/expected_failure.h"
 #include "support/program.h"
 
 namespace canopy::device {
@@ -126,6 +127,24 @@ TEST_F(Estimating, FiveAnchorsOutvoteOneThatHasBeenMoved) {
   place_anchors({{-30, -30}, {30, -30}, {30, 30}, {-30, 30}, {0, 45}, {45, 0}});
   anchors_m_.back() = {8, 0};
   EXPECT_LT(error_m(lose_signal(5)), 4);
+}
+
+// The anchors stand to one side, so blocked paths to the others would explain a nearer place too.
+class AnchorMovedNearer : public Estimating {
+ protected:
+  AnchorMovedNearer() {
+    place_anchors({{-10, 30}, {20, 0}, {30, 50}});
+    anchors_m_.back() = {17, 29};
+  }
+};
+
+TEST_F(AnchorMovedNearer, IsLeftOutOnceFixesHaveShownIt) {
+  for (int second = 0; second < 4; ++second) fix();
+  lose_signal(20);
+}
+
+TEST_F(AnchorMovedNearer, OpenMisleadsNoDeviceThatHasHadNoFixBesideIt) {
+  testing::expect_failure("radius95_m", [&] { lose_signal(20); });
 }
 
 TEST_F(Estimating, ARowOfAnchorsLeavesBothOfItsSidesOpen) {

@@ -24,6 +24,10 @@ constexpr std::size_t kSightings = 5;
 // A wider estimate says no more than the rough position does.
 constexpr double kWidestM = 3000;
 constexpr double kOldestRangeS = 1.5;
+// Noise hardly makes a range shorter than this, and no path does. An anchor with a few such ranges has been
+// moved.
+constexpr double kShortM = 6;
+constexpr int kShortRangesOfMoved = 3;
 constexpr std::size_t kMostRanges = 64;
 
 double seconds(LocalNs span_ns) { return static_cast<double>(span_ns) * 1e-9; }
@@ -63,6 +67,7 @@ void Estimator::add_readings(const hal::Readings& readings,
   if (venues != venues_) {
     venues_ = venues;
     anchors_.clear();
+    too_short_.clear();
     ranges_.clear();
     for (const bulletin::Venue& venue : venues ? std::span(*venues) : std::span<const bulletin::Venue>()) {
       for (const bulletin::Anchor& anchor : venue.anchors.anchors) anchors_[anchor.id] = anchor.ecef;
@@ -105,7 +110,16 @@ void Estimator::note_fix(Epoch epoch, const hal::Fix& fix) {
     seen.ride_m_s = fix.velocity_enu_m_s.head<2>() - walking_m_s_;
     seen.ride_doubt_m_s = kDopplerDoubtMS;
   }
+  note_moved_anchors(seen);
   keep(seen);
+}
+
+void Estimator::note_moved_anchors(const Sighting& fix) {
+  const double slack_m = kShortM + fix.radius95_m + fix.ride_m_s.norm();
+  for (const Range& range : ranges_) {
+    if (range.range_m + slack_m < level_offset_m(fix.ecef, anchors_.at(range.anchor)).norm())
+      ++too_short_[range.anchor];
+  }
 }
 
 Estimator::Sighting Estimator::sighting(Epoch epoch, const Vec3& ecef, double radius95_m) const {
@@ -168,6 +182,10 @@ std::optional<hal::Estimate> Estimator::by_anchors(Epoch epoch, LocalNs at) {
                                            range.walked_m + age_s * ride_m_s,
                                        range.range_m, std::abs(age_s) * doubt_m_s / 2});
   }
+  // If half of them seem to have been moved, it was more likely the fixes that were wrong.
+  const auto is_moved = [&](const auto& anchor) { return too_short_[anchor.first] >= kShortRangesOfMoved; };
+  if (2 * std::ranges::count_if(exchanges, is_moved) < std::ssize(exchanges))
+    std::erase_if(exchanges, is_moved);
   std::vector<AnchorRange> ranges;
   for (auto& [anchor, all] : exchanges) {
     std::ranges::sort(all, {}, &AnchorRange::range_m);

@@ -44,6 +44,7 @@ class Estimator {
   };
 
   void note_fix(Epoch epoch, const hal::Fix& fix);
+  void note_moved_anchors(const Sighting& fix);
   // With its ride by the way from earlier sightings.
   Sighting sighting(Epoch epoch, const Vec3& ecef, double radius95_m) const;
   void keep(const Sighting& sighting);
@@ -53,7 +54,8 @@ class Estimator {
 
   std::shared_ptr<const bulletin::Venues> venues_;
   std::map<DeviceId, Vec3> anchors_;
-  std::vector<Range> ranges_;  // since the last output
+  std::map<DeviceId, int> too_short_;  // how many of an anchor's ranges fixes have shown to be impossible
+  std::vector<Range> ranges_;          // since the last output
   Walk walk_;
   Vec2 walking_m_s_ = Vec2::Zero();  // over about the last second
   std::deque<Sighting> sightings_;   // the last few
