@@ -4,7 +4,7 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME programs)
 # The programs find each other and the disk shim by relative paths, so the tree can be moved.
 install(TARGETS canopy canopyd DESTINATION bin)
 install(TARGETS canopy_diskshim_preload DESTINATION lib/canopy)
-install(TARGETS canopy_shared EXPORT CanopyTargets LIBRARY DESTINATION lib NAMELINK_COMPONENT development)
+install(TARGETS canopy_shared LIBRARY DESTINATION lib NAMELINK_COMPONENT development)
 install(DIRECTORY scenarios DESTINATION share/canopy)
 install(DIRECTORY docs journal DESTINATION share/doc/canopy)
 install(FILES CHANGELOG.md DESTINATION share/doc/canopy)

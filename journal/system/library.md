@@ -46,9 +46,9 @@ Among twelve at 15 to 20 dB-Hz, the first fix after 3 s away took 3.6 to 5.8 s a
 |---|---|---|---|
 | A new `bytes` of 64 KiB for each read | 29.4, 29.6 ms a second | 26.5, 26.4 | 1.11, 1.12 |
 | One buffer of 128 KiB | 27.7 | 25.2 | 1.10 |
-LASTROW
+| And no `json.dumps` for a request | 27.6, 28.0 | 26.1, 26.0 | 1.06, 1.08 |
 
-The device's thread takes 18 to 19 ms in both, with no page faults, so the daemon's `mallopt` is not missed. The rest is Python's: 1.4 ms more for the samples, and 2.5 ms for its three other threads, against 1.4 ms saved by not polling for lines.
+The device's thread takes 18 to 19 ms in both, with no page faults, so the daemon's `mallopt` is not missed. The last two steps are hardly more than the noise between runs. In the second row, the rest is Python's: 1.4 ms more for the samples, and 2.5 ms for its three other threads, against 1.4 ms saved by not polling for lines.
 
 ## Saying that a device is starting
 

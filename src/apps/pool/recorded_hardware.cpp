@@ -56,6 +56,7 @@ void RecordedHardware::set_neighbours(std::vector<DeviceId> neighbours) {
   const std::optional<standalone::LiveFacts>& live = receiver_.live;
   if (live) std::erase_if(neighbours, [&](DeviceId id) { return !live->neighbours.contains(id); });
   if (live && live->neighbours_are_exact) neighbours.assign(live->neighbours.begin(), live->neighbours.end());
+  std::erase(neighbours, receiver_.id);
   pending_.neighbours = std::move(neighbours);
   pending_.neighbours_are_exact = !live || live->neighbours_are_exact;
 }

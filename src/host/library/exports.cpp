@@ -1,19 +1,16 @@
-// The C interface of libcanopy.so.
+// The C interface of libcanopy.so. exports.map hides every other symbol.
 #include <cxxabi.h>
 #include <fmt/core.h>
 
 #include <cmath>
 
-#pragma GCC visibility push(default)
-#include "library/canopy.h"
-#pragma GCC visibility pop
-
 #include "daemon/note.h"
 #include "daemon/version.h"
+#include "library/canopy.h"
 #include "library/hosted_device.h"
 
 // NOLINTBEGIN(readability-identifier-naming): these names are C's.
-struct __attribute__((visibility("hidden"))) canopy_device {
+struct canopy_device {
   canopy::library::HostedDevice hosted;
 };
 // NOLINTEND(readability-identifier-naming)

@@ -84,6 +84,31 @@ TEST_F(Pooling, SurveyedRecordingsThatStartApartPoolThoughOneStartTimeIsWrong) {
   EXPECT_THAT(run_canopy({"export", "nmea", run_, "--device", "2"}).out, HasSubstr(",A,4"));
 }
 
+TEST_F(Pooling, LiveDevicesFindTheirNeighboursAsTheyDidLive) {
+  generate(0, 16, "[38, 40]");
+  const auto replay = [&](const json& facts) {
+    for (int id = 1; id <= receivers_; ++id) {
+      const std::string name = fmt::format("{}.sigmf-meta", id);
+      json metadata = json::parse(testing::read_text(dir_ / name));
+      metadata["global"]["canopy:live"] = facts;
+      dir_.write(name, metadata.dump());
+    }
+    const testing::Outcome outcome = pool("systems = ['G']\n", [](int id) {
+      return fmt::format("sensors = '{0}.sensors.jsonl'\ntruth = '{0}.truth.jsonl'\n", id);
+    });
+    EXPECT_EQ(outcome.status, 0) << outcome.err;
+    EXPECT_THAT(outcome.out, ::testing::Not(HasSubstr("--search-effort")));
+    return figures()["bound_h_m"]["p50"].get<double>();
+  };
+  const double listed_m = replay({{"neighbours", {1, 2, 3}}, {"neighbours_are_exact", true}});
+  EXPECT_GE(pooled_epochs(1).size(), 2);
+  // Three whom beacons have found may be the spoofed fifth of a crowd.
+  EXPECT_GT(replay({{"multicast", true}, {"needs_discovery", true}}), 5 * listed_m);
+  EXPECT_GE(pooled_epochs(1).size(), 2);
+  replay(json::object());
+  EXPECT_EQ(pooled_epochs(1).size(), 0);
+}
+
 TEST_F(Pooling, AReceiverWithASlipInItsOffsetIsNamedAndStillRight) {
   generate(0);
   const testing::Outcome outcome = pool("", [&](int id) {

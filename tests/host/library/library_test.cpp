@@ -57,9 +57,8 @@ class Interface : public Daemons {
 };
 
 TEST_F(Interface, ExportsOnlyItsOwnSymbols) {
-  std::istringstream symbols(
-      testing::run_program({"nm", "-D", "--defined-only", "-j", CANOPY_BIN_DIR "/../lib/libcanopy.so.1"})
-          .out);
+  const fs::path library = fs::path(CANOPY_BIN_DIR) / "../lib/libcanopy.so.1";
+  std::istringstream symbols(testing::run_program({"nm", "-D", "--defined-only", "-j", library}).out);
   int count = 0;
   for (std::string symbol; symbols >> symbol; ++count)
     EXPECT_THAT(symbol, ::testing::MatchesRegex("(canopy_[a-z_]+@@)?CANOPY_1"));
@@ -184,7 +183,7 @@ class Apps : public Daemons {
  protected:
   static constexpr int kReceiver = 4;
   static constexpr int kGuest = 5;
-  static constexpr int kSeconds = 60;
+  static constexpr int kSeconds = 66;
 
   struct App {
     Handle device{nullptr, canopy_close};
@@ -192,9 +191,19 @@ class Apps : public Daemons {
     std::jthread radio{};
   };
 
-  void SetUp() override {
+  // An app's samples are dated by the wall clock, so the recordings must be made for a time that is to come.
+  void generate_for(double lead_s) {
+    start_ = {(gnss::gps_from_unix(standalone::wall_clock_unix_s()) + lead_s).seconds, 0};
+    fs::remove(dir_ / "network.key");
     generate(kReceiver, kSeconds, 40,
              fmt::format("start = {}\nranging.timestamps = false\n", gnss::utc_text(start_)), 1);
+  }
+
+  void SetUp() override {
+    generate_for(0);
+    // A slow machine has used up too much of them, but now knows how long they take.
+    if (played_s() > kSeconds / 3.0) generate_for(played_s());
+    eventually([&] { return played_s() > 0; });
     for (int id = 1; id <= kGuest; ++id) {
       for (const json& line : read_lines(file(id, ".truth.jsonl")))
         truth_[id][line["epoch"]] = {line["lat_deg"], line["lon_deg"], line["height_m"]};
@@ -285,7 +294,7 @@ class Apps : public Daemons {
     });
   }
 
-  gnss::GpsTime start_{gnss::gps_from_unix(standalone::wall_clock_unix_s()).seconds + 5, 0};
+  gnss::GpsTime start_;
   std::map<int, std::map<Epoch, gnss::Geodetic>> truth_;
   std::deque<Running> daemons_;
   std::map<int, App> apps_;
