@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "world/world.h"
+
 namespace canopy::plan {
 namespace {
 
@@ -29,13 +31,38 @@ world::Venue& next_to_equip(std::span<world::Venue> venues, const world::Venue& 
   });
 }
 
+world::AnchorLayout other(world::AnchorLayout layout) {
+  return layout == world::AnchorLayout::kRim ? world::AnchorLayout::kFloor : world::AnchorLayout::kRim;
+}
+
+std::string_view in_words(world::AnchorLayout layout) {
+  return layout == world::AnchorLayout::kRim ? "evenly on its rim" : "all over its floor";
+}
+
+// The ladder's last case, with the number of anchors that each venue needs.
+Case advised_case(const Request& request, const std::vector<Case>& ladder) {
+  const std::vector<AnchorNeed> needs = anchor_needs(request, ladder);
+  const Case& last = ladder.back();
+  Case advised{last.scenario, last.changes, last.venues, std::vector<Sky>(last.skies.size()), last.setting};
+  for (std::size_t k = 0; k < advised.setting.venues.size(); ++k)
+    advised.setting.venues[k].anchors = needs[k].anchors;
+  return advised;
+}
+
+// A broken promise in any further run fails the plan too.
+void add_faults(const Case& further, std::string_view label, Case& to) {
+  for (std::size_t k = 0; k < further.skies.size(); ++k) {
+    for (const std::string& fault : further.skies[k].faults)
+      to.skies[k].faults.push_back(fmt::format("{}: {}", label, fault));
+  }
+}
+
 // Each rate was measured with as many anchors in every venue, and may be owed to a neighbour's.
 void try_advice(const Request& request, std::vector<Case>& ladder,
                 const std::function<void(std::size_t, std::size_t)>& progress) {
   const std::vector<AnchorNeed> needs = anchor_needs(request, ladder);
-  Case advised = ladder.back();
+  Case advised = advised_case(request, ladder);
   std::vector<world::Venue>& venues = advised.setting.venues;
-  for (std::size_t k = 0; k < venues.size(); ++k) venues[k].anchors = needs[k].anchors;
   if (std::ranges::count(venues, venues.front().anchors, &world::Venue::anchors) == std::ssize(venues))
     return;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
@@ -48,11 +75,58 @@ void try_advice(const Request& request, std::vector<Case>& ladder,
       has_grown = true;
     }
   }
-  for (std::size_t k = 0; k < advised.skies.size(); ++k) {
-    for (const std::string& fault : advised.skies[k].faults)
-      ladder.back().skies[k].faults.push_back("with the advised anchors: " + fault);
-  }
+  add_faults(advised, "with the advised anchors", ladder.back());
   ladder.back().as_advised.push_back(std::move(advised));
+}
+
+void try_options(const Request& request, std::vector<Case>& ladder,
+                 const std::function<void(std::size_t, std::size_t)>& progress) {
+  const Case advised = advised_case(request, ladder);
+  Case& last = ladder.back();
+  if (std::ranges::any_of(advised.setting.venues, &world::Venue::anchors)) {
+    for (world::Venue& venue : last.in_other_layout.emplace_back(advised).setting.venues)
+      venue.anchor_layout = other(venue.anchor_layout);
+    run_cases(request, last.in_other_layout, progress);
+    add_faults(last.in_other_layout.front(), "with the anchors' other layout", last);
+  }
+  if (const world::BulletinSettings& bulletin = advised.setting.bulletin;
+      bulletin.reach > 0 && !bulletin.all_clear) {
+    last.with_roof.emplace_back(advised).setting.bulletin.all_clear = true;
+    run_cases(request, last.with_roof, progress);
+    add_faults(last.with_roof.front(), "with a roof receiver", last);
+  }
+}
+
+void take_options(const Case& last, std::span<AnchorNeed> needs) {
+  for (const Case& roofed : last.with_roof) {
+    for (AnchorNeed& need : needs) need.roof_rate = good_fix_rate(roofed, need.venue);
+  }
+  if (last.in_other_layout.empty()) return;
+  world::Scenario setting = last.setting;
+  for (std::size_t k = 0; k < setting.venues.size(); ++k) {
+    setting.venues[k].anchors = needs[k].anchors;
+    needs[k].layout = setting.venues[k].anchor_layout;
+    if (needs[k].anchors > 0)
+      needs[k].other_layout_rate = good_fix_rate(last.in_other_layout.front(), needs[k].venue);
+  }
+  const world::World world(setting);
+  for (const world::Site& site : world.population().sites) {
+    std::vector<gnss::Geodetic>& places = needs[site.venue].places;
+    if (!places.empty()) continue;
+    for (const world::Anchor& anchor : world.anchors().at(site.index))
+      places.push_back(gnss::to_geodetic(anchor.signed_ecef));
+  }
+}
+
+std::string describe_options(const AnchorNeed& need) {
+  std::string text;
+  if (need.other_layout_rate) {
+    text += fmt::format(" They stand {}, and would give {:.1f}% {}.", in_words(need.layout),
+                        100 * *need.other_layout_rate, in_words(other(need.layout)));
+  }
+  if (need.roof_rate)
+    text += fmt::format(" With a roof receiver's all-clear it has {:.1f}%.", 100 * *need.roof_rate);
+  return text;
 }
 
 // The guests come after the venues, and have no anchors of their own.
@@ -100,7 +174,10 @@ std::vector<Case> run_with_more_anchors(const Request& request,
     };
     if (std::ranges::none_of(anchor_needs(request, all_cases()), needs_more)) break;
   }
-  for (std::vector<Case>& ladder : ladders) try_advice(request, ladder, progress);
+  for (std::vector<Case>& ladder : ladders) {
+    try_advice(request, ladder, progress);
+    try_options(request, ladder, progress);
+  }
   return all_cases();
 }
 
@@ -124,6 +201,7 @@ std::vector<AnchorNeed> anchor_needs(const Request& request, std::span<const Cas
     }
     for (const Case& advised : one.as_advised)
       take_advice(request, advised, std::span(needs).last(one.venues.size()));
+    take_options(one, std::span(needs).last(one.venues.size()));
   }
   return needs;
 }
@@ -136,15 +214,17 @@ std::string describe(const AnchorNeed& need) {
   const std::string anchors = need.anchors == 0 ? "no" : std::to_string(need.anchors);
   if (!need.is_met) {
     return fmt::format(
-        "{}, falls short: its best is {:.1f}% good fixes, with {} anchors. Up to {} were tried{}.", where,
-        100 * need.good_fix_rate, anchors, need.most_tried,
-        need.most_tried == kCounts.back() ? "" : ", since narrower bounds alone would not be enough");
+               "{}, falls short: its best is {:.1f}% good fixes, with {} anchors. Up to {} were tried{}.",
+               where, 100 * need.good_fix_rate, anchors, need.most_tried,
+               need.most_tried == kCounts.back() ? "" : ", since narrower bounds alone would not be enough") +
+           describe_options(need);
   }
   return fmt::format("{}, needs {} anchors, and then has {:.1f}% good fixes.", where, anchors,
                      100 * need.good_fix_rate) +
          (need.harmful.empty()
               ? ""
-              : fmt::format(" It falls short again with {}.", fmt::join(need.harmful, ", ")));
+              : fmt::format(" It falls short again with {}.", fmt::join(need.harmful, ", "))) +
+         describe_options(need);
 }
 
 }  // namespace canopy::plan

@@ -1,4 +1,5 @@
-// Finds how many anchors each venue needs for a good-fix rate.
+// Finds how many anchors each venue needs for a good-fix rate, where they do best, and what a roof receiver
+// would add.
 #pragma once
 
 #include "plan/plan.h"
@@ -19,6 +20,13 @@ struct AnchorNeed {
   bool is_met = false;
   int most_tried = 0;
   std::vector<int> harmful;  // larger numbers, with which the rate was lost again
+
+  // Where they stand, in the venue's first copy.
+  world::AnchorLayout layout = world::AnchorLayout::kRim;
+  std::vector<gnss::Geodetic> places{};
+  // The good-fix rates with that many in the other layout, and with a roof receiver too, if those were tried.
+  std::optional<double> other_layout_rate{};
+  std::optional<double> roof_rate{};
 };
 
 // Of what run_with_more_anchors returned. Empty unless the request asks for a rate.

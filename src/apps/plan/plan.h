@@ -42,6 +42,9 @@ struct Case {
   world::Scenario setting;  // with those changes, and before a sky is chosen
   // The same with the anchors that are advised, if venues need different numbers. At most one.
   std::vector<Case> as_advised{};
+  // Likewise, with those anchors in each venue's other layout, and beside a roof receiver's all-clear.
+  std::vector<Case> in_other_layout{};
+  std::vector<Case> with_roof{};
 
   // Over skies. An empty name is the whole scenario.
   Figures figures(const std::string& venue, FiguresByVenue Sky::*mode) const;

@@ -226,10 +226,17 @@ std::string format_json(const Request& request, std::span<const Case> cases) {
               {"passed", passed(cases)},
               {"advice", advice_lines(request, cases)}};
   for (const AnchorNeed& need : anchor_needs(request, cases)) {
+    json places = json::array();
+    for (const gnss::Geodetic& place : need.places)
+      places.push_back({place.lat_deg, place.lon_deg, place.height_m});
+    const auto rate = [](const std::optional<double>& tried) { return tried ? json(*tried) : json(); };
     all["anchors_needed"].push_back({{"scenario", need.scenario},
                                      {"changes", need.changes},
                                      {"venue", need.venue},
-                                     {"anchors", need.is_met ? json(need.anchors) : json()}});
+                                     {"anchors", need.is_met ? json(need.anchors) : json()},
+                                     {"places", places},
+                                     {"rate_in_other_layout", rate(need.other_layout_rate)},
+                                     {"rate_with_roof", rate(need.roof_rate)}});
   }
   for (const Case& one : cases) {
     const auto modes = [&](const std::string& name, bool is_group = false) {

@@ -199,7 +199,20 @@ TEST(Plan, CountsTheAnchorsThatEachVenueNeeds) {
   EXPECT_THAT(describe(request, cases),
               ::testing::AllOf(HasSubstr("street, needs no anchors"), HasSubstr("hall, needs 3 anchors"),
                                HasSubstr("vault, falls short")));
-  EXPECT_EQ(nlohmann::json::parse(format_json(request, cases))["anchors_needed"][1]["anchors"], 3);
+  EXPECT_THAT(describe(request, cases),
+              ::testing::ContainsRegex("They stand evenly on its rim, and would give "
+                                       "[0-9.]+% all over its floor. With a roof"));
+  const nlohmann::json needs = nlohmann::json::parse(format_json(request, cases))["anchors_needed"];
+  EXPECT_EQ(needs[1]["anchors"], 3);
+  EXPECT_EQ(needs[0]["places"].size(), 0);
+  ASSERT_EQ(needs[1]["places"].size(), 3);
+  const auto place = [&](int k) {
+    const nlohmann::json& at = needs[1]["places"][k];
+    return gnss::to_ecef({at[0], at[1], at[2]});
+  };
+  EXPECT_NEAR((place(0) - place(2)).norm(), 15 * std::numbers::sqrt3, 0.1);
+  EXPECT_GT(needs[1]["rate_in_other_layout"], 0.7);
+  EXPECT_EQ(needs[2]["rate_with_roof"], 0);
   request.sets = {"venue.hall.anchors=4"};
   EXPECT_THROW(run_with_more_anchors(request, quietly), InputError);
 }
