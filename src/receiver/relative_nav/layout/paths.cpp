@@ -89,6 +89,8 @@ BySlot<Vec3> embed_in_space(const RangeGraph& graph) {
 Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots) {
   const BySlot<int> rows = rows_of(graph);
   const Eigen::MatrixXf paths_m = shortest_paths_m(graph, rows, [](const Range& range) {
+    // The test for a repeater allows for no wrong anchor.
+    if (range.is_to_anchor) return double{kFarM};
     return std::max(range.range_m + range.short_by_m, 0.0) + range.step_m.norm();
   });
   return Eigen::MatrixXf::NullaryExpr(std::ssize(slots), std::ssize(slots),
@@ -99,19 +101,20 @@ Eigen::MatrixXf chains_m(const RangeGraph& graph, std::span<const int> slots) {
                                       });
 }
 
+double most_distance_m(const Range& range, const Layout& layout, double ride_m_s) {
+  const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
+  return std::max(0.0, range.range_m + range.short_by_m) + kSigmas * std::sqrt(range.noise_m2) +
+         (kPartingMS + drift_m_s.norm() + ride_m_s) * std::abs(range.dt_s);
+}
+
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const BySlot<double>& ride_m_s) {
   BySlot<double> reach_m;
   reach_m.fill(std::numeric_limits<double>::infinity());
   reach_m[kSelf] = 0;
   std::vector<double> lengths_m;
   lengths_m.reserve(graph.ranges().size());
-  for (const Range& range : graph.ranges()) {
-    const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
-    lengths_m.push_back(std::max(0.0, range.range_m + range.short_by_m) +
-                        kSigmas * std::sqrt(range.noise_m2) +
-                        (kPartingMS + drift_m_s.norm() + std::max(ride_m_s[range.from], ride_m_s[range.to])) *
-                            std::abs(range.dt_s));
-  }
+  for (const Range& range : graph.ranges())
+    lengths_m.push_back(most_distance_m(range, layout, std::max(ride_m_s[range.from], ride_m_s[range.to])));
   for (int pass = 0; pass < kMostPasses; ++pass) {
     for (std::size_t i = 0; i < lengths_m.size(); ++i) {
       const Range& range = graph.ranges()[i];
@@ -149,7 +152,7 @@ BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout) {
   for (const Range& range : graph.ranges()) {
     if (range.dt_s <= kNewS) continue;
     const bool is_fitting = fits(range);
-    if (is_fitting) fitting.push_back(&range);
+    if (is_fitting && !range.is_to_anchor) fitting.push_back(&range);
     for (const int slot : {range.from, range.to}) balances[slot] += is_fitting ? 1 : -1;
   }
   const auto is_held = [&](int slot) {
@@ -157,12 +160,16 @@ BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout) {
   };
   BySlot<int> parties;
   std::iota(parties.begin(), parties.end(), 0);
+  const auto leader_of = [&](int slot) {
+    while (parties[slot] != slot) slot = parties[slot] = parties[parties[slot]];
+    return slot;
+  };
   for (const Range* range : fitting) {
-    const int kept = parties[range->from];
-    const int joined = parties[range->to];
-    if (kept != joined && is_held(range->from) && is_held(range->to))
-      std::ranges::replace(parties, joined, kept);
+    if (!is_held(range->from) || !is_held(range->to)) continue;
+    const int kept = leader_of(range->from);
+    parties[leader_of(range->to)] = kept;
   }
+  for (int slot = 0; slot < kSlots; ++slot) parties[slot] = leader_of(slot);
   return parties;
 }
 
