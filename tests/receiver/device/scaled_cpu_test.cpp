@@ -148,7 +148,7 @@ class CrowdedMachine : public ::testing::Test {
         if (second >= kLoadToS + 5) rates.good_after.add(answer.good);
         if (second >= kLoadToS) continue;
         rates.good.add(answer.good);
-        rates.fix.add(answer.fix.has_value());
+        rates.fix.add(answer.fix);
         good += answer.good ? 1 : 0;
       }
       rates.least_good = std::min(rates.least_good, good);
