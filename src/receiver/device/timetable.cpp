@@ -43,7 +43,9 @@ constexpr double kLeastIntakeGapS = 0.03;
 // much earlier costs a fortieth, since it adds 4 m to the reach of a ride.
 constexpr double kLeadAboveSpanS = 0.07;
 constexpr double kMostCrowdedLeadS = 0.1;
+// A sent part that ends earlier leaves too much of the window for the own part to be shed.
 constexpr double kShortestOnlyPartS = 0.75;
+// The last slot moves earlier by this share of a long span.
 constexpr double kLastSlotShare = 0.25;
 constexpr double kMostLastSlotLeadS = 0.03;
 
@@ -98,7 +100,8 @@ void place_answer(Timetable& table, const Situation& situation, const Budget& bu
   if (budget.slot && !budget.is_hurried) {
     // Answers that share a core interrupt one another, so the last of a long queue needs a wider margin.
     const double span_s = budget.slot->span_s;
-    const double last_s = std::clamp(kLastSlotShare * (span_s - kLeadAboveSpanS), 0.0, kMostLastSlotLeadS);
+    const double last_s = std::clamp(kLastSlotShare * (budget.slot->usual_span_s - kLeadAboveSpanS), 0.0,
+                                     std::min(span_s, kMostLastSlotLeadS));
     table.fuse_s -= std::lerp(span_s, last_s, budget.slot->place);
     table.sync_wait_s = std::clamp(usual_s - table.fuse_s, 0.0, kMostSyncWaitS);
     const double intake_s =

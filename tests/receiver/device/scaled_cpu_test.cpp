@@ -113,7 +113,7 @@ class CrowdedMachine : public ::testing::Test {
   static constexpr int kHall = 24;
   static constexpr int kLoadFromS = 12;
   static constexpr int kLoadToS = 28;
-  static constexpr int kEndS = 38;
+  static constexpr int kEndS = 36;
 
   inline static const run::Options kOptions{
       .signal = run::Signal::kCorrelator, .audit = true, .devices_per_core = kHall / 2.0};
@@ -166,15 +166,14 @@ class CrowdedMachine : public ::testing::Test {
       sweep::simulate_and_check(hall(duration_s, 1), kOptions, sweep::keep_in(devices));
       return 1e-9 * static_cast<double>(work::counted_ns() - before_ns);
     };
-    constexpr int kForS = 4;
-    const double second_s = (work_s(kLoadFromS + 1 + kForS) - work_s(kLoadFromS + 1)) / kForS;
+    const double second_s = (work_s(10) - work_s(7)) / 3;
     return load * simulation::SharedMachine::kCores / (second_s * simulation::SharedMachine::slowdown(kHall));
   }
 };
 
-// Its answers then need nearly twice the time between the usual slot's last grids and the deadline.
+// Its answers then need about three times the usual margin.
 TEST_F(CrowdedMachine, KeepsMostGoodFixesPastItsCapacitySharesThemAndRecovers) {
-  const Rates rates = rates_of(hall(kEndS, factor_for(0.5)));
+  const Rates rates = rates_of(hall(kEndS, factor_for(0.62)));
   EXPECT_GE(rates.good.value(), 0.5);
   EXPECT_GE(rates.fix.value(), 0.9);
   EXPECT_GE(rates.least_good, 2) << "of 10";
