@@ -25,24 +25,6 @@ double all_lost(double beacons) {
 
 double odds_of(double part, double whole) { return part < whole ? part / (whole - part) : INFINITY; }
 
-// The most neighbours that can be hidden though each has sent `pips`, of which `strangers` have come in all.
-// They may be any of the `news` more that were unlisted at first. The tail is Chernoff's.
-std::size_t most_by_pips(double pips, std::size_t strangers, std::size_t news, double tail) {
-  constexpr std::size_t kMostUseful = 400;
-  constexpr double kArrives = 1 - kMostPipLoss;
-  double log_choices = 0;
-  for (std::size_t hidden = 1; hidden < kMostUseful; ++hidden) {
-    const auto count = static_cast<double>(hidden);
-    log_choices += std::log1p(static_cast<double>(news) / count);
-    const double share = static_cast<double>(strangers) / (count * pips);
-    if (share >= kArrives) continue;
-    const double surprise = (share > 0 ? share * std::log(share / kArrives) : 0) +
-                            (1 - share) * std::log((1 - share) / kMostPipLoss);
-    if (count * pips * surprise - log_choices >= -std::log(tail)) return hidden - 1;
-  }
-  return CallRecord::kAnyNumber;
-}
-
 }  // namespace
 
 std::size_t most_failures(std::size_t successes, double odds, double tail) {
@@ -77,8 +59,6 @@ struct CallRecord::Window {
   bool is_whole = false;      // each cell of the arc was listened to for a beacon's time
   double missed_young = 0;    // the expected number that began within the window, in cells that were not
   std::size_t forgotten = 0;  // within it. These were known at its start, and are hidden too
-  double pips = 0;            // that each has sent to this device
-  std::size_t strangers = 0;  // pips that no listed neighbour has sent. `news` and `forgotten` include them
 };
 
 void CallRecord::add(const Call& call) {
@@ -153,7 +133,7 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
     const auto cells = static_cast<double>(arc);
     all.push_back({now - from, old + strangers, odds_of(lost, cells), unlistened == 0,
                    is_start || young == 0 ? 0 : static_cast<double>(young) * odds_of(unlistened, cells),
-                   forgotten + strangers, std::floor(pips), strangers});
+                   forgotten + strangers});
     if (from <= first_call_at) break;
   }
   return all;
@@ -172,15 +152,8 @@ CallRecord::Hidden CallRecord::least_of(std::span<const Window> all, double tail
   }
   Hidden least;
   for (const Window& window : std::span(whole, all.end())) {
-    const double each_tail = window.strangers > 0 ? tail / 2 : tail;
-    std::size_t most = most_failures(window.news + 1, window.odds, each_tail) + window.forgotten;
-    // A few strangers send many pips, and not each of those can stand for another.
-    if (window.strangers > 0 && window.pips > 0) {
-      const std::size_t by_pips =
-          most_by_pips(window.pips, window.strangers, window.news - window.strangers, each_tail);
-      most = std::min(most, by_pips + window.forgotten - window.strangers);
-    }
-    most = std::max(most, arrivals);
+    const std::size_t most =
+        std::max(most_failures(window.news + 1, window.odds, tail) + window.forgotten, arrivals);
     // A neighbour's first beacon leaves within a second of its start.
     if (most < least.most) least = {most, to_s(window.length) + 1};
     if (most == arrivals) break;
@@ -194,7 +167,7 @@ CallRecord::Hidden CallRecord::hidden(std::size_t arc, const Call& open) const {
 
 std::size_t CallRecord::worth_seeking(std::size_t arc, const Call& open) const {
   std::vector<Window> all = windows(arc, open);
-  for (Window& window : all) window.forgotten = window.strangers;
+  for (Window& window : all) window.forgotten = 0;
   return least_of(all, kRoughTail).most;
 }
 

@@ -23,8 +23,8 @@ inline constexpr double kUsualTransitS = 0.3;
 // The limits of a witness's link.
 inline constexpr double kMostLoss = 0.6;
 inline constexpr LocalNs kTransitNs = 700 * kNsPerMs;
-// A stranger's pip can also pass for that of one of up to 300 listed neighbours, by chance.
-inline constexpr double kMostPipLoss = kMostLoss + 0.006;
+// A stranger's pip can also pass for that of a listed neighbour, by chance.
+inline constexpr double kMostPipLoss = kMostLoss + 0.001;
 
 // The count of failures that is passed with at most the chance `tail` before so many successes, if a trial
 // fails `odds` times as often as it succeeds: a quantile of the negative binomial distribution.

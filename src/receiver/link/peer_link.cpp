@@ -37,6 +37,8 @@ constexpr std::array kOtherDraws{0.25, 0.35, 0.5, 0.7, 1.25, 1.6, 2.2, 3.0};
 // With its signature.
 constexpr int kUsualMulticastBytes = 296;
 
+// A group of up to so many listens to pips. In a larger one the signals exclude a repeater by themselves.
+constexpr std::size_t kMostListeners = 24;
 // A device pips while it can be a witness: from the first budget on, and down to the second.
 constexpr double kWitnessKbitS = 30;
 constexpr double kLastingWitnessKbitS = 8;
@@ -79,7 +81,6 @@ struct PeerLink::State {
   int rangings_per_second = 0;
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   double drained_fraction = 0;        // of the second, by GPS time
-  std::size_t hidden_in_all = 0;      // by the last sample
   bool has_had_wide_link = false;
   LocalNs tidied_at = kLongAgo;
   bool was_small_group = false;
@@ -169,8 +170,7 @@ void PeerLink::State::call_roll(const LinkTime& now) {
              .message_air_s = end.offer.air_s(kUsualMulticastBytes),
              .lapse = end.network.call_lapse(),
              .pip_bytes = end.pip_bytes(),
-             .has_pips = air_s == 0 && !end.is_guest,
-             .hidden = hidden_in_all});
+             .wants_silence = end.roster.listed().size() <= kMostListeners && air_s == 0 && !end.is_guest});
   if (roll.take_found_changed()) merge_neighbours();
   if (roll.take_groups_changed()) multicast.replan();
   if (end.is_guest) return;
@@ -576,7 +576,6 @@ Sample PeerLink::sample(LocalNs now) {
                 .age_s = state.end.age_s(now),
                 .voices = state.admission.take_voices()};
   state.draw(sample, now);
-  state.hidden_in_all = sample.yet_to_find;
   return sample;
 }
 

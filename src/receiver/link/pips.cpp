@@ -12,6 +12,8 @@ namespace {
 
 // After a long step, so many pips are made up for.
 constexpr int kMostOverdue = 3;
+// Three newcomers send this many in the second that their beacons take.
+constexpr std::size_t kMostStrangers = 8;
 constexpr double kArrivalsS = 0.2;
 
 // A witness has been in reach for this long.
@@ -44,8 +46,7 @@ std::optional<hal::GroupId> Pipper::take_due(LocalNs now) {
   return hal::pip_group(sent_++ % hal::kPipGroups);
 }
 
-void PipWatch::listen(std::size_t groups, std::size_t most_strangers, LocalNs now) {
-  if (groups > 0) most_strangers_ = most_strangers;
+void PipWatch::listen(std::size_t groups, LocalNs now) {
   for (std::size_t group = groups_; group < groups; ++group) joined_at_.at(group) = now;
   groups_ = groups;
 }
@@ -68,7 +69,7 @@ std::vector<LocalNs> PipWatch::strangers() const {
   return times;
 }
 
-bool PipWatch::is_swamped() const { return strangers_.size() > most_strangers_; }
+bool PipWatch::is_swamped() const { return strangers_.size() > kMostStrangers; }
 
 double PipWatch::arrivals(LocalNs now) const {
   const double each = kArrivalsS * kPipsPerSecondInGroup * static_cast<double>(groups_);

@@ -40,8 +40,8 @@ class PipWatch {
   // Whether a device can have sent a certain pip.
   using IsFrom = std::function<bool(DeviceId)>;
 
-  // Joins the first so many groups, and leaves the others. More than `most_strangers` pips swamp it.
-  void listen(std::size_t groups, std::size_t most_strangers, LocalNs now);
+  // Joins the first so many groups, and leaves the others.
+  void listen(std::size_t groups, LocalNs now);
   std::size_t groups() const { return groups_; }
   // Pips may have gone unread until now.
   void note_gap(LocalNs now);
@@ -51,7 +51,7 @@ class PipWatch {
   void explain(DeviceId id);
   // When each pip came that is still a stranger's, oldest first.
   std::vector<LocalNs> strangers() const;
-  // Whether there are too many of those to keep.
+  // Whether there are more of those than a few newcomers send before their beacons list them.
   bool is_swamped() const;
   // The senders that the strangers' pips of the last moment stand for, if none is lost.
   double arrivals(LocalNs now) const;
@@ -70,7 +70,6 @@ class PipWatch {
   };
 
   std::size_t groups_ = 0;
-  std::size_t most_strangers_ = 0;
   std::array<LocalNs, hal::kPipGroups> joined_at_{};
   std::deque<Stranger> strangers_;
   LocalNs stranger_at_ = kLongAgo;

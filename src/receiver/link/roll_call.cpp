@@ -80,18 +80,6 @@ constexpr LocalNs kWithoutPipsNs = 30 * kNsPerSecond;
 // Pips do not name a stranger, so wide calls take over for this long to find many.
 constexpr LocalNs kSeekingStrangersNs = 4 * kNsPerSecond;
 
-// A group of up to so many always listens to pips, for their silence. In a larger one the signals exclude a
-// repeater by themselves. Three newcomers send the second number of pips before their beacons list them.
-constexpr std::size_t kMostInGroup = 24;
-constexpr std::size_t kMostStrangersInGroup = 8;
-// A crowd that is listed whole listens to one group of pips for a while, if the count of the hidden is still
-// over this share of the list. For the same bytes, pips give four times as many chances as beacons do.
-constexpr std::size_t kLargestCountedCrowd = 300;
-constexpr double kHiddenShareToCount = 0.3;
-constexpr LocalNs kCountingNs = 7 * kNsPerSecond;
-constexpr LocalNs kBetweenCountsNs = 20 * kNsPerSecond;
-constexpr std::size_t kMostStrangersInCrowd = 400;
-
 double real(std::size_t count) { return static_cast<double>(count); }
 
 int to_all_of(int capacity) { return std::min(kToAllBytesS, capacity / kToAllDivisor); }
@@ -149,7 +137,6 @@ CallRecord::Rates RollCall::rates_among(double neighbours, double crowds_to_all)
 
 int RollCall::reserve() const {
   if (std::max(likely_, real(found_.size())) < kCrowd) return 0;
-  if (is_counting(call_.to)) return static_cast<int>(beacons_for_pips() * link_.beacon_bytes) + 1;
   const double crowd = std::max({likely_, real(found_.size()), density_ * kCells});
   const bool is_listing = is_eager_ || (tracked_ == kCells && !knows_all_ && !seems_too_large_);
   const bool is_starting = call_.to - started_at_ < kStartNs;
@@ -179,31 +166,17 @@ double RollCall::listed_pips() const { return real(found_.size() * pips_.groups(
 
 // What one group of pips may cost, with those of the unforeseen.
 double RollCall::beacons_for_pips() const {
-  const double senders = std::max(remembered_, real(found_.size())) +
-                         (found_.size() > kMostInGroup ? kUnforeseenIfEager : kUnforeseen);
+  const double senders = std::max(remembered_, real(found_.size())) + kUnforeseen;
   return senders * kPipsPerSecondInGroup * link_.pip_bytes / link_.beacon_bytes;
 }
 
 // Pips take the room of all but a few cells. A group of under ten needs its cells, since only a beacon shows
 // for how long a passer-by has stayed.
 std::size_t RollCall::choose_pip_groups(LocalNs now) const {
-  if (is_counting(now)) return link_.has_pips && affordable_beacons() >= beacons_for_pips() ? 1 : 0;
-  if (!link_.has_pips || found_.size() > kMostInGroup || found_.size() < kCrowd || now < pips_from_ ||
-      is_urgent_ || to_s(now - flooded_at_) < kWindowSeconds || (pips_.groups() == 0 && is_finding(now)))
+  if (!link_.wants_silence || found_.size() < kCrowd || now < pips_from_ || is_urgent_ ||
+      to_s(now - flooded_at_) < kWindowSeconds || (pips_.groups() == 0 && is_finding(now)))
     return 0;
   return std::min(static_cast<std::size_t>(affordable_beacons() / beacons_for_pips()), hal::kPipGroups);
-}
-
-// A count takes places from peers. It may take more of them where so many are hidden that none is of use.
-void RollCall::plan_count(LocalNs now) {
-  const double listed = real(found_.size());
-  const double share = real(link_.hidden) > 1.5 * listed ? kStartShare : kUrgentShare;
-  if (link_.has_pips && knows_all_ && found_.size() > kMostInGroup && found_.size() <= kLargestCountedCrowd &&
-      real(link_.hidden) > kHiddenShareToCount * listed + kCrowd && now >= pips_from_ &&
-      growth_.since(now - kGrowthNs) < kGrowthNews && to_s(now - flooded_at_) > kWindowSeconds &&
-      now - counting_until_ > kBetweenCountsNs &&
-      beacons_for_pips() * link_.beacon_bytes <= share * link_.capacity)
-    counting_until_ = now + kCountingNs;
 }
 
 // The open call ends at the next step.
@@ -227,7 +200,7 @@ void RollCall::note_pip(PipWatch::IsFrom is_from, LocalNs now) {
     return;
   }
   pips_.hear_stranger(std::move(is_from), now);
-  if (pips_.is_swamped() || pips_.arrivals(now) > kUnforeseenIfEager) stop_pips(now + kSeekingStrangersNs);
+  if (pips_.is_swamped()) stop_pips(now + kSeekingStrangersNs);
 }
 
 // Beacons come all through a second and messages at its end, so peers wait a second for the room that a call
@@ -335,7 +308,6 @@ void RollCall::tick(LocalNs now, const Link& link) {
   forget(now);
   size_up(now);
   choose_pace(now);
-  plan_count(now);
   begin_call(now, unlisted);
 }
 
@@ -520,8 +492,8 @@ void RollCall::begin_call(LocalNs now, double unlisted) {
       (is_eager_ ? kUnforeseenIfEager : kUnforeseen) * (now == started_at_ ? kFirstCallDivisor : 1) / kCells;
   const std::size_t pip_groups = choose_pip_groups(now);
   groups_changed_ |= pip_groups != pips_.groups();
-  pips_.forget(now < pips_from_ ? now + 1 : now - CallRecord::kMostWindows * kNsPerSecond);
-  pips_.listen(pip_groups, is_counting(now) ? kMostStrangersInCrowd : kMostStrangersInGroup, now);
+  pips_.listen(pip_groups, now);
+  pips_.forget(pips_.is_swamped() ? now + 1 : now - CallRecord::kMostWindows * kNsPerSecond);
   const double affordable = affordable_beacons() - real(pip_groups) * beacons_for_pips();
   const double feared = to_s(now - flooded_at_) < kWindowSeconds ? kLargestCrowd / kCells : 0;
   CallRecord::Cells cells;

@@ -28,8 +28,7 @@ class RollCall {
     double message_air_s = 0;
     std::optional<hal::CallLapse> lapse{};
     int pip_bytes = 0;
-    bool has_pips = false;   // every neighbour that can be a witness sends them
-    std::size_t hidden = 0;  // of the last count, in all
+    bool wants_silence = false;  // calls should then listen to pips, as far as they can afford to
   };
   // Call at every step.
   void tick(LocalNs now, const Link& link);
@@ -113,8 +112,6 @@ class RollCall {
   double listed_pips() const;
   double beacons_for_pips() const;
   std::size_t choose_pip_groups(LocalNs now) const;
-  bool is_counting(LocalNs now) const { return now < counting_until_ && now >= pips_from_; }
-  void plan_count(LocalNs now);
   void stop_pips(LocalNs until);
 
   double tolerated_rate() const;
@@ -170,8 +167,7 @@ class RollCall {
   LocalNs flooded_at_ = kLongAgo;  // when the network last had to end one for that
 
   PipWatch pips_;
-  LocalNs pips_from_ = kLongAgo;       // no call listens to pips before then
-  LocalNs counting_until_ = kLongAgo;  // a crowd listens to them until then
+  LocalNs pips_from_ = kLongAgo;  // no call listens to pips before then
 
   bool hears_all_ = true;  // the group of all is joined
   double allowance_of_all_ = 0;
