@@ -111,6 +111,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A sound bound that rests only on its own premise](position/sound-premise.md)
 - [Partners in three dimensions](position/partners-in-three-dimensions.md)
 - [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
+- [Silence as evidence: pips](position/silence.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)
 - [A pool is not one room](position/rooms.md)
@@ -158,6 +159,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)
 - [Finding a fair draw of any crowd: the roll call](system/roll-call.md)
+- [A crowd that the link cannot carry](system/crowds-beyond-the-link.md)
 - [When calls may take the peers' places](system/urgent-calls.md)
 - [Bulletins: signed items that any device passes on](system/bulletins.md)
 - [Guests](system/guests.md)

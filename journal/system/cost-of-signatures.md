@@ -33,3 +33,15 @@ The times in this table are estimates.
 
 1. **Batch verification** keeps the wire and the keys, and is known to cost about half for 64 signatures. A step reads 10 to 25 messages, so it would save about 2 ms. It needs a kept library that has it, such as ed25519-dalek, which is Rust. Its rule for points of small order must be the single check's, and a failed batch must fall back to single checks within the poll's limit.
 2. **Move the checks out of the answers' way.** They cost good fixes only between 0.9 and 1.25 s. Check only those grids before the answer that it needs, and the rest after the deadline. The grids must be chosen by their place in the draw, and nothing unchecked may change any state.
+
+## A second look
+
+| Try | Result |
+|---|---|
+| libsodium 1.0.22, from conda-forge | 105 µs, where 1.0.18 took 96 in the same minute |
+| A table for each peer's key, by libdecaf's own `precomputed_scalarmul` | Two products of 30 µs and a decoding of 7, against 96. That is no better than Crypto++, and the equation would be ours |
+| A smaller pool | [It costs good fixes](crowds-beyond-the-link.md#the-pools-size) where ranging has no timestamps |
+| Checking one beacon in 12 s of a neighbour that is far from a place, for one in 1.7 s | Kept. It bounds what the wider calls of a small pool can cost. A hall of 160 with 64 places made 73 checks a second, start included. Its gain was not measured by itself |
+
+Debian 12 has no library with batch verification. A message that is [sent twice](crowds-beyond-the-link.md#lossy-links-a-second-copy) is checked once, and a [pip](../position/silence.md) not at all.
+**A message still costs one check, so the 3.3 ms of the metro's lines stand.**
