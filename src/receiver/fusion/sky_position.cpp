@@ -201,10 +201,10 @@ bool locate(Fit& fit, double scale) {
     if (!has_power(fit.readings)) fit.readings = wide;
     if (!has_power(fit.readings)) return false;
   }
-  const auto lost = std::ranges::remove_if(fit.readings, [](const Reading& reading) {
+  const auto end = std::remove_if(fit.readings.begin(), fit.readings.end(), [](const Reading& reading) {
     return reading.slice->taps.maxCoeff() + reading.noise_sigma < kLeastPowerShare * reading.level;
   });
-  fit.readings = {fit.readings.begin(), lost.begin()};
+  fit.readings = {fit.readings.begin(), end};
   climb(fit, fit.readings, scale);
   return fit.sigma_m() < kMostStepM && fit.state.norm() < kMostStepM + kElsewhereSigmas * fit.sigma_m();
 }
