@@ -27,9 +27,6 @@ constexpr double kMedianSigmas = 0.67;
 constexpr double kContradictingShare = 0.5 / kPeersPerWrong;
 // One range in this many has a larger excess than Residuals::rare_excess_m.
 constexpr std::size_t kRangesPerExcess = 20;
-// Near ranges have an excess of their own if so many pairs show it to be under this share of the whole one.
-constexpr std::ptrdiff_t kLeastNearPairs = 20;
-constexpr double kMostNearShare = 0.5;
 
 struct Losses {
   double count = 0;
@@ -129,14 +126,12 @@ bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout
   return has_too_many(seen);
 }
 
-Residuals residuals_of(const RangeGraph& graph, const Layout& layout, double near_m) {
+Residuals residuals_of(const RangeGraph& graph, const Layout& layout) {
   Residuals result;
   std::vector<double> sigmas(graph.pairs());
   std::vector<double> residuals_m;
   residuals_m.reserve(graph.ranges().size() + 1);
   residuals_m.push_back(0);
-  std::vector<double> near_residuals_m;
-  std::vector<bool> is_near(graph.pairs());
   double longest_m2 = 0;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range)) continue;
@@ -146,19 +141,9 @@ Residuals residuals_of(const RangeGraph& graph, const Layout& layout, double nea
         longest_m2, std::min(layout.offset_m(range).squaredNorm(), range.range_m * std::abs(range.range_m)));
     sigmas[range.pair] += misfit.residual_m / std::sqrt(range.repeats * misfit.variance_m2);
     residuals_m.push_back(misfit.residual_m);
-    if (misfit.distance_m >= near_m) continue;
-    near_residuals_m.push_back(misfit.residual_m);
-    is_near[range.pair] = true;
   }
   result.longest_m = std::sqrt(longest_m2);
-  const auto rare_m = [](std::vector<double>& of_m) {
-    return ranked(of_m, of_m.size() - 1 - of_m.size() / kRangesPerExcess);
-  };
-  result.rare_excess_m = rare_m(residuals_m);
-  if (std::ranges::count(is_near, true) >= kLeastNearPairs) {
-    result.near_excess_m = rare_m(near_residuals_m);
-    result.near_m = result.near_excess_m < kMostNearShare * result.rare_excess_m ? near_m : 0;
-  }
+  result.rare_excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
   result.variance_factor = variance_factor(std::move(sigmas), layout);
   return result;
 }

@@ -26,16 +26,12 @@ struct Residuals {
   SlotSet too_short;         // the devices with such a range
   double longest_m = 0;      // of the distances that the ranges and the layout agree on
   double rare_excess_m = 0;  // few ranges are longer than the layout by more
-  // The same among those that are shorter in the layout than `near_m`. That is zero unless the excess plainly
-  // grows with the distance.
-  double near_excess_m = 0;
-  double near_m = 0;
   // The variance of the pairs' errors over the one that the fit gives them, and at least 1. A fit takes up
   // most of the excess where pairs are few, and its ranges then repeat so well that they seem better than
   // they are.
   double variance_factor = 1;
 };
-Residuals residuals_of(const RangeGraph& graph, const Layout& layout, double near_m = 0);
+Residuals residuals_of(const RangeGraph& graph, const Layout& layout);
 
 // The covariance of the places.
 Mat2 extent_m2(const Layout& layout, bool with_drifting);

@@ -50,8 +50,6 @@ constexpr double kLatelyS = 1.5;
 constexpr double kLongS = 5;
 // Noise makes no range this short, but real radios now and then give one that is wrong by tens of metres.
 constexpr double kImpossibleM = -10;
-// Of the longest range. Real radios are seldom blocked within this share of it.
-constexpr double kNearShare = 0.4;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // The biases and noise of two barometers in one venue.
@@ -228,7 +226,7 @@ void LayoutTracker::test_and_mend() {
 
 void LayoutTracker::read_residuals() {
   joined_ = lately_joined(graph_, layout_, seconds(kUnconfirmedWindowNs));
-  residuals_ = residuals_of(graph_, layout_, kNearShare * residuals_.longest_m);
+  residuals_ = residuals_of(graph_, layout_);
 }
 
 void LayoutTracker::assess() {
