@@ -16,9 +16,8 @@ constexpr LocalNs kPatienceNs = 2 * kNsPerSecond;
 constexpr LocalNs kMemoryNs = 60 * kNsPerSecond;
 // The turns of a second do not serve more partners than this.
 constexpr int kMostPlaces = 2 * hal::kRangingsPerSecond;
-// This share of the places is for partners that are kept. Those join the layout while the visitors change. A
-// visitor's place gives no range for two thirds of its time, while its session opens and lapses.
-constexpr double kKeptShare = 0.6;
+// One place in this many is for a partner that is kept. Those join the layout while the visitors change.
+constexpr int kPlacesPerKept = 3;
 // A pair's later ranges share the excess of its first ones, and add less than a new partner's would.
 constexpr LocalNs kVisitNs = 4 * kNsPerSecond;
 // This long after an invitation, or after its session has lapsed, a peer is worth as much as any other.
@@ -99,7 +98,7 @@ DeviceId Partners::choose(std::span<const DeviceId> peers, std::span<const Devic
   }
   std::ranges::sort(partners);
 
-  const auto kept = static_cast<int>(std::lround(kKeptShare * places));
+  const int kept = (places + kPlacesPerKept - 1) / kPlacesPerKept;
   const Candidate candidate = best_candidate(peers, reach_share, now);
   const int turns = turns_since_invitation_ = std::min(turns_since_invitation_ + 1, kTurnsPerInvitation);
   const int urgency = free_places * (std::ssize(partners) < kept ? 2 : 1);
