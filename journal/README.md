@@ -15,6 +15,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Fold first, then correlate](signal/correlator.md)
 - [Pilots at one value a chip](signal/pilot-correlator.md)
 - [All satellites in one pass, on lanes](signal/lanes.md)
+- [The work around the correlator's kernels](signal/around-the-kernels.md)
 - [Slices of Galileo's and BeiDou's pilots](signal/pilot-slices.md)
 - [Cancelling carriers in the samples](signal/jammer.md)
 - [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)
@@ -52,6 +53,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A tunnel beside a platform](signal/a-tunnel-beside-a-platform.md)
 - [Scans in 16 bits that share a spectrum](signal/scans-that-share-a-spectrum.md)
 - [The time in a find's first window](signal/the-time-in-the-first-window.md)
+- [A newcomer's first round](signal/a-newcomers-first-round.md)
 
 ## Geometry, fusion and the bounds
 
@@ -181,6 +183,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Weak signals on sixteen sparse combs](testing/sparse-combs.md)
+- [A satellite's two codes on one comb](testing/two-codes-on-one-comb.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
 - [Spreading devices over machines](testing/runner-teams.md)

@@ -55,7 +55,7 @@ Two and three bit planes with a population count would be quicker, and lose 0.65
 - **GPS reads up to a metre off in a single block,** with a mean of zero. A frame's edges cut two or three chips, and the code repeats with the frame,
   so that does not average out until the code has moved. It is far under the noise of any signal that lanes serve.
 - **The kernels cannot be sanitized as they are.** GCC had not compiled the unrolled loops after seven minutes. With the pragmas taken out it needs one, and the
-  tests of `dsp` then found nothing, but an epoch took 158 ms. The sanitized build leaves that file plain, so repeat this check after changing its addresses.
+  tests of `dsp` then found nothing, but an epoch took 158 ms. The sanitized programs leave that file plain, and [the tests now link a checked copy](around-the-kernels.md#the-sanitizers).
 - **I expected the overhead around the loops to matter most.** With both threads of a core busy, the time is the count of vector operations
   at one a cycle, and little else.
 - **Looking up sums of four chips,** with satellites in the lanes, does four times the work of a mask with AVX2. On paper, building its tables takes all of that back.

@@ -3,3 +3,6 @@ target_include_directories(generator_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests/s
 target_link_libraries(generator_bench PRIVATE canopy_generator benchmark::benchmark_main)
 add_executable(real_bits_bench real_bits_bench.cpp)
 target_link_libraries(real_bits_bench PRIVATE canopy_gnss)
+add_executable(fidelity_bench fidelity_bench.cpp)
+target_include_directories(fidelity_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests/sim/generator)
+target_link_libraries(fidelity_bench PRIVATE canopy_dsp canopy_generator)
