@@ -12,7 +12,6 @@ namespace {
 
 // In a whole epoch. An idle machine takes a few milliseconds to wake a device so often.
 constexpr double kCrowdedWaitS = 0.012;
-// A pause counts for no more than this.
 constexpr double kMostEpochWaitS = 0.1;
 constexpr double kEpochWaitGain = 0.4;
 
@@ -30,8 +29,12 @@ constexpr double kMostSpanS = 0.32;
 constexpr double kSpanPerMissS = 0.03;
 constexpr double kSpanPerEarlyMissS = 0.1;  // of a slot that was early because of the last miss
 constexpr double kExcessMemory = 0.955;
-// Once the device has had a core whenever it wanted one for two epochs. One such epoch is chance.
-constexpr double kIdleMemory = 0.4;
+// A load has ended once the device has hardly waited for two epochs, or for this share of what it used to.
+// One such epoch is chance. The span then shrinks at once.
+constexpr double kRelievedShare = 0.4;
+constexpr double kLongWaitGain = 0.1;
+constexpr double kMostLongWaitS = 0.3;
+constexpr double kIdleMemory = 0.5;
 // Of the span. A device that has missed a deadline takes one of these next.
 constexpr double kEarlySlots = 0.25;
 
@@ -79,9 +82,15 @@ void CoreQueue::note_rest() {
 
 // Steps of the golden ratio give each device early and late slots evenly.
 void CoreQueue::close_epoch(LocalNs waited_ns) {
-  epoch_wait_s_ += kEpochWaitGain * (std::min(seconds(waited_ns), kMostEpochWaitS) - epoch_wait_s_);
+  // A single long wait is a pause, and says nothing of the next epoch.
+  const double wait_s = std::min(seconds(waited_ns), kMostEpochWaitS);
+  const auto [least_s, most_s] = std::minmax(last_waits_s_[0], last_waits_s_[1]);
+  epoch_wait_s_ += kEpochWaitGain * (std::clamp(wait_s, least_s, most_s) - epoch_wait_s_);
+  last_waits_s_ = {wait_s, last_waits_s_[0]};
   usual_span_s_ += kUsualSpanGain * (span_s_ - usual_span_s_);
-  const bool is_idle = seconds(waited_ns) < kCrowdedWaitS && !has_missed_;
+  const bool is_idle =
+      seconds(waited_ns) < std::max(kCrowdedWaitS, kRelievedShare * long_wait_s_) && !has_missed_;
+  long_wait_s_ += kLongWaitGain * (std::min(seconds(waited_ns), kMostLongWaitS) - long_wait_s_);
   if (std::exchange(was_idle_, is_idle) && is_idle) {
     span_s_ *= kIdleMemory;
     usual_span_s_ *= kIdleMemory;

@@ -6,6 +6,7 @@
 // the first are wide, and every device has its share of both.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/types.h"
@@ -34,7 +35,9 @@ class CoreQueue {
   double place() const;
   void follow_wait(double wait_s, bool has_missed);
 
+  std::array<double, 2> last_waits_s_{};
   double epoch_wait_s_ = 0;  // lately
+  double long_wait_s_ = 0;   // the same over ten seconds or so
   double span_s_ = 0;
   double usual_span_s_ = 0;
   double turn_;  // from 0 to 1
