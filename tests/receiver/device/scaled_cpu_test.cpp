@@ -123,6 +123,7 @@ class CrowdedMachine : public ::testing::Test {
     check::Rate fix;
     check::Rate good_after;
     int least_good = kEndS;  // of any device
+    std::string worst;
   };
 
   static world::World hall(int duration_s, double factor) {
@@ -143,6 +144,7 @@ class CrowdedMachine : public ::testing::Test {
     Rates rates;
     for (const auto& [id, seconds] : devices) {
       int good = 0;
+      std::string bounds;
       for (int second = kLoadFromS + 6; second < kEndS; ++second) {
         const check::Second& answer = seconds.at(world.first_epoch() + second);
         if (second >= kLoadToS + 5) rates.good_after.add(answer.good);
@@ -150,7 +152,9 @@ class CrowdedMachine : public ::testing::Test {
         rates.good.add(answer.good);
         rates.fix.add(answer.fix);
         good += answer.good ? 1 : 0;
+        bounds += fmt::format(" {:.0f} m by {};", answer.bound_h_m, answer.peers);
       }
+      if (good < rates.least_good) rates.worst = fmt::format("device {}:{}", id, bounds);
       rates.least_good = std::min(rates.least_good, good);
     }
     fmt::print("{:.2f} good, {:.2f} with a fix, {:.2f} good afterwards\n", rates.good.value(),
@@ -176,7 +180,7 @@ TEST_F(CrowdedMachine, KeepsMostGoodFixesPastItsCapacitySharesThemAndRecovers) {
   const Rates rates = rates_of(hall(kEndS, factor_for(0.62)));
   EXPECT_GE(rates.good.value(), 0.5);
   EXPECT_GE(rates.fix.value(), 0.9);
-  EXPECT_GE(rates.least_good, 2) << "of 10";
+  EXPECT_GE(rates.least_good, 2) << "of 10, on " << rates.worst;
   EXPECT_GE(rates.good_after.value(), 0.9);
 }
 
