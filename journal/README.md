@@ -153,6 +153,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
 - [A device that only waits for a core](system/waiting-for-a-core.md)
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
+- [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
 - [The cost of signatures](system/cost-of-signatures.md)
 - [A radio that the daemon opens itself, and ephemerides that it fetches](system/radio.md)
 - [Motion and acceleration from raw sensors](system/dead-reckoning.md)

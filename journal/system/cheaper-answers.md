@@ -18,6 +18,8 @@ Fewer ranges in a solve were not tried again. They gained nothing at 57 peers, a
 
 ## What stands in the way
 
+[A later entry](the-answers-cost.md) follows these leads.
+
 After [the signatures](cost-of-signatures.md), no routine outside the correlator has 1% of the samples. Four modules built for AVX-512 once saved 1.8 ms, but Eigen then sums in another order, so a replay on another processor would differ. What is left needs less work, and not faster work.
 These are shares of a call graph in virtual time with 57 peers, before the changes above. Signatures were 18 there, and are 5 ms.
 
