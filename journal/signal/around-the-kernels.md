@@ -9,11 +9,11 @@ Times are from `perf` on 56 real daemons, on a Xeon (Sapphire Rapids) whose othe
 
 | Change | Functions, in ms for each device-second | Before | After |
 |---|---|---|---|
-| A block picks its kernel once, follows its code without a division, and has its chips fetched ahead | Bookkeeping | 1.10 | 0.71 |
+| A block picks its kernel once, follows its code without a division, and has its chips fetched ahead | Bookkeeping | 1.09 | 0.69 |
 | A quarter's cells are made in vectors, and their scale does not wait for their peak | Taps to cells, and the test for loudness | 0.54 | 0.22 |
 | One instruction looks up a lane's carrier, with VBMI. This includes the gain of fetching ahead | Despreading | 2.74 | 2.20 |
 | The frame after next has its first line fetched | The test for silence | 0.17 | 0.07 |
-| Scans keep frames in pairs, as the fold multiplies them: 2,800 operations for 5,100 | Folding, and its frames | 1.75 | 1.73 |
+| Scans keep frames in pairs, as the fold multiplies them: 2,800 operations for 5,100 | Folding, and its frames | 1.75 | 1.68 |
 | The word decoder scores by a table, and prunes without branches | Decoding | 0.19 | 0.10 |
 | **All of `dsp`** | | **12.5** | **11.2** |
 
