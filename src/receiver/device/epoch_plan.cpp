@@ -31,9 +31,9 @@ constexpr double kHurriedRangingLeadS = 0.2;
 constexpr double kHostRangingLeadS = 0.13;
 constexpr LocalNs kHostRangingStepNs = 18 * kNsPerMs;
 // Without timestamps a receiver needs new ranges among all its peers, so its round is early and short enough
-// for three results in four to come back for its message.
-constexpr double kDistancesLeadS = 0.15;
-constexpr LocalNs kDistancesStepNs = 9 * kNsPerMs;
+// for five results in six to come back for its message.
+constexpr double kDistancesLeadS = 0.135;
+constexpr LocalNs kDistancesStepNs = 3 * kNsPerMs;
 
 // Some peers get only the first part, so that must meet every request.
 double spare_s(const EnoughSignal& enough, const Timetable& table, double end_s) {

@@ -81,11 +81,11 @@ std::vector<relative_nav::Faults> ladder_of(const FusionInput& input, const Sett
     const std::size_t wrong = input.trusts_no_signal ? std::min(input.monitor.witnesses().wrong_peers.most(),
                                                                 most_wrong_if_sound(input, sum))
                                                      : rung.count;
-    ladder.push_back({static_cast<int>(wrong + input.monitor.repeater().strays),
-                      input.monitor.witnesses().is_crowd, !input.monitor.trusts_own_signal(), ride_m_s,
-                      own.is_dated ? own.reach_m : own.within_m,
-                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m,
-                      own.felt_m, unwatched_s, integrity::must_bound_a_ride(rung.share / rung.chance)});
+    ladder.push_back(
+        {static_cast<int>(wrong + input.monitor.repeater().strays), input.monitor.witnesses().is_crowd,
+         !input.monitor.trusts_own_signal(), ride_m_s, own.is_dated ? own.reach_m : own.within_m,
+         own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m, own.felt_m,
+         unwatched_s, integrity::must_bound_a_ride(rung.share / rung.chance), false, own.from_s});
   }
   return ladder;
 }

@@ -113,6 +113,8 @@ struct Faults {
   // The signal of every device with a share is sound, so none loses its share. The wrong `peers` can still
   // have misled the layout and its rotation.
   bool pool_is_sound = false;
+  // The own window shows nothing of so much of its second.
+  double own_gap_s = 0;
 };
 
 // The largest term of a bound.

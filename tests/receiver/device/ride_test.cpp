@@ -78,6 +78,19 @@ TEST(LossyLink, LeavesAStandingCrowdItsGoodFixes) {
   testing::expect_failure("worse", [&] { EXPECT_GT(worse, 0.88); });
 }
 
+// Partners seem silent in most seconds, and no ten seconds of windows in a row are all clear.
+TEST(LossyLink, ThatLosesAThirdLeavesAFaintCrowdWithTimestampsMostOfItsGoodFixes) {
+  const world::World world(world::parse_scenario(R"(
+duration_s = 24
+link = {multicast = true, loss = 0.35}
+ranging = {range_m = 60, sigma_m = 1.5}
+venue = [{devices = 26, cn0_dbhz = [15, 20], radius_m = 50, floors = 1, churn_per_min = 0}])"));
+  const check::Verdict verdict = check::conclude(sweep::simulate_and_check(
+      world, {.signal = run::Signal::kCorrelator, .audit = true}, {}, {.from_s = 14}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_GT(verdict.tally.good.value(), 0.93);
+}
+
 // All four companions may be the wrong fifth of the crowd that has gone, but not while they are all sound.
 TEST(SoundBound, StaysNarrowInASmallGroupWhoseCrowdHasGone) {
   const world::World world(world::parse_scenario(R"(

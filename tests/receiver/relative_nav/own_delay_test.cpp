@@ -16,6 +16,7 @@ class OwnDelayTest : public testing::Test {
     for (int slot = 0; slot <= peers; ++slot)
       times.push_back({slot, now + (slot <= kWrong ? std::llround(delay_m / kLightSpeed * 1e9) : 0), 25});
     delay.observe(times, now);
+    delay.observe_residual(residual);
     delay.note(faults);
   }
   void stand(int epochs) {
@@ -25,6 +26,7 @@ class OwnDelayTest : public testing::Test {
 
   OwnDelay delay;
   LocalNs now = 0;
+  std::optional<SkyPlace> residual = SkyPlace{Vec2::Zero(), 9};
 };
 
 TEST_F(OwnDelayTest, WrongPeersWithTheSameDelayDoNotHideIt) {
@@ -51,6 +53,38 @@ TEST_F(OwnDelayTest, ARideThatAWindowLeftOpenCounts) {
   pass(0, {.peers = kWrong, .own_ride_m = 12, .older_ride_before_s = -0.43});
   stand(3);
   EXPECT_EQ(of_last(10).way_m, INFINITY);
+}
+
+TEST_F(OwnDelayTest, TheLastWindowsLimitTheWayWhateverCameBefore) {
+  stand(5);
+  pass(0, {.peers = kWrong, .own_ride_m = 90});
+  stand(2);
+  EXPECT_NEAR(of_last(10).parted_m(-0.2, 100), 13, 0.1);
+  // A ride of 22 m/s may have gone on through both windows.
+  EXPECT_GT(of_last(10).parted_m(-1.4, 100), 22 * 1.4);
+  EXPECT_LT(of_last(10).parted_m(-1.4, 100), 40);
+  EXPECT_GT(of_last(10).parted_m(-1.5, 100), 90);
+  EXPECT_EQ(of_last(10).parted_m(-3, 100), INFINITY);
+}
+
+TEST_F(OwnDelayTest, ARideMayFillTheGapBeforeAWindowOrCrossTheLineToADistantRepeater) {
+  stand(3);
+  pass(0, {.peers = kWrong, .own_ride_m = 12, .own_gap_s = 0.4});
+  EXPECT_GT(of_last(10).parted_m(-0.43, 100), 40);
+  pass(900);
+  EXPECT_GT(of_last(10).parted_m(-0.2, 100), 90);
+}
+
+TEST_F(OwnDelayTest, PeersThatHaveMovedAgainstTheOwnSignalHavePartedFromIt) {
+  residual->position_m = {0, 80};
+  stand(11);
+  residual->position_m = {0, 0};
+  stand(1);
+  EXPECT_GE(of_last(10).parted_m(-0.2, 100), 80);
+  EXPECT_GE(of_last(10).way_m, 80);
+  residual.reset();
+  stand(1);
+  EXPECT_EQ(of_last(10).parted_m(-0.2, 100), INFINITY);
 }
 
 TEST_F(OwnDelayTest, AMissedEpochEndsTheHistory) {

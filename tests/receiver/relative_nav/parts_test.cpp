@@ -52,8 +52,10 @@ TEST(RangingSchedule, MeasuresEachPairOnceAndAsksEachDeviceAlike) {
     std::vector<DeviceId> peers(kDevices);
     std::iota(peers.begin(), peers.end(), 1);
     std::erase(peers, self);
-    for (int turn = 0; turn < 20; ++turn) {
-      const DeviceId target = ranging_target(self, peers, 1000 + turn);
+    RangingSchedule schedule;
+    for (int turn = 0; turn < 1020; ++turn) {
+      const DeviceId target = schedule.next(self, peers, [](DeviceId) { return true; });
+      if (turn < 1000) continue;
       pairs.insert({std::min(self, target), std::max(self, target)});
       ++asked[target];
     }
@@ -63,8 +65,38 @@ TEST(RangingSchedule, MeasuresEachPairOnceAndAsksEachDeviceAlike) {
 }
 
 TEST(RangingSchedule, ServesOnePeerOrNone) {
-  EXPECT_EQ(ranging_target(5, {}, 0), 0);
-  EXPECT_EQ(ranging_target(5, std::array<DeviceId, 1>{3}, 7), 3);
+  const auto is_near = [](DeviceId) { return true; };
+  EXPECT_EQ(RangingSchedule().next(5, {}, is_near), 0);
+  EXPECT_EQ(RangingSchedule().next(5, std::array<DeviceId, 1>{3}, is_near), 3);
+}
+
+// Sixty stand on a circle, and each reaches the twenty-four nearest. Those near the limit count as silent
+// until their answers come, which is after the round.
+TEST(RangingSchedule, SeldomAsksAPairTwiceInARoundThoughEachReachesOthers) {
+  constexpr DeviceId kDevices = 60;
+  const auto apart = [](DeviceId a, DeviceId b) {
+    const DeviceId steps = (a + kDevices - b) * 23 % kDevices;
+    return std::min<DeviceId>(steps, kDevices - steps);
+  };
+  std::multiset<std::pair<DeviceId, DeviceId>> pairs;
+  for (DeviceId self = 1; self <= kDevices; ++self) {
+    std::vector<DeviceId> peers(kDevices);
+    std::iota(peers.begin(), peers.end(), 1);
+    std::erase(peers, self);
+    RangingSchedule schedule;
+    for (int round = 0; round < 20; ++round) {
+      std::array<DeviceId, 8> targets{};
+      for (DeviceId& target : targets)
+        target = schedule.next(self, peers, [&](DeviceId peer) { return apart(self, peer) <= 9; });
+      for (const DeviceId target : targets) {
+        if (apart(self, target) > 12) continue;
+        schedule.note_answer(target);
+        if (round == 19) pairs.emplace(std::min(self, target), std::max(self, target));
+      }
+    }
+  }
+  EXPECT_GT(pairs.size(), 6 * kDevices);
+  EXPECT_GT(50 * std::set(pairs.begin(), pairs.end()).size(), 49 * pairs.size());
 }
 
 TEST(DeadReckoning, BridgesALostSampleAndIgnoresALateOne) {

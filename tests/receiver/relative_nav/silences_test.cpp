@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 
 namespace canopy::relative_nav {
 namespace {
@@ -13,6 +14,7 @@ constexpr int kTurns = 800;
 struct Outcome {
   int deserted = 0;  // turns
   int lasting = 0;
+  bool is_lasting_at_end = false;
   std::map<DeviceId, int> repeats;
 };
 
@@ -30,6 +32,7 @@ Outcome range(const std::function<bool(DeviceId, int turn)>& answers) {
     if (answers(peer, turn)) silences.note_answer(peer, now, now);
     const Desertion desertion = silences.desertion(near, now);
     outcome.deserted += desertion == Desertion::kNone ? 0 : 1;
+    outcome.is_lasting_at_end = desertion == Desertion::kLasting;
     outcome.lasting += desertion == Desertion::kLasting ? 1 : 0;
   }
   return outcome;
@@ -43,6 +46,24 @@ TEST(Silences, PartnersThatHaveGoneAreLostAndGetFewRequestsOutOfTurn) {
   const Outcome outcome = range([](DeviceId peer, int turn) { return peer > 2 || turn < kTurns - 100; });
   EXPECT_GT(outcome.lasting, 60);
   EXPECT_EQ(outcome.repeats, (std::map<DeviceId, int>{{1, 3}, {2, 3}}));
+}
+
+bool is_lost(int turn) { return std::minstd_rand(turn * 7919 + 1)() / 7 % 100 < 35; }
+
+TEST(Silences, ARadioThatLosesAThirdSeldomSeemsToHaveLostItsPartners) {
+  const Outcome outcome = range([](DeviceId, int turn) { return !is_lost(turn); });
+  EXPECT_GT(outcome.deserted, kTurns / 20);
+  EXPECT_LT(outcome.lasting, kTurns / 50);
+}
+
+// A layout has ten seconds to follow a ride.
+TEST(Silences, SuchARadioStillKnowsWithinSevenSecondsThatPartnersHaveGone) {
+  for (const DeviceId gone : {2, 10, kPartners}) {
+    const auto answers = [&](DeviceId peer, int turn) {
+      return !is_lost(turn) && (peer > gone || turn < kTurns - 56);
+    };
+    EXPECT_TRUE(range(answers).is_lasting_at_end) << gone;
+  }
 }
 
 TEST(Silences, AnAnswerThatIsAsLateAsUsualIsNotAskedForAgain) {

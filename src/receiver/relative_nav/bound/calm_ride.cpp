@@ -25,10 +25,6 @@ void doubt_own_antenna(const Problem& problem, Doubts& doubts) {
     doubts.at_own_antenna[slot] = sky[slot] && may_be_one_antenna(*sky[kSelf], *sky[slot]);
 }
 
-void widen(Parting& parting_m, double by_m) {
-  parting_m.topRows<kTieDirections>() += static_cast<float>(by_m);
-}
-
 class CalmSearch {
  public:
   CalmSearch(const Problem& problem, const Doubts& doubts, const Steadiness& steadiness, double untied_m,
@@ -68,15 +64,16 @@ class CalmSearch {
     const double speed_m_s =
         ranked(speeds_m_s, static_cast<std::size_t>(kLimitedShare * static_cast<double>(speeds_m_s.size())));
     if (speed_m_s >= problem_.faults.ride_m_s) return;
-    Ties ties(problem_, doubts_, {.until_s = until_s, .limit = {{SpeedLimit::kFromS, speed_m_s}}}, untied_m_,
-              0);
+    const auto way_m = [=](double since_s) {
+      return since_s >= SpeedLimit::kFromS ? speed_m_s * std::abs(until_s - since_s) : INFINITY;
+    };
+    Ties ties(problem_, doubts_, {.until_s = until_s, .way_m = way_m}, untied_m_, 0);
     search_m(problem_, ties, kFirstCalmSinceM, kUnknownReachM, partings_of, allowance_);
     const Ties::Partings& limited_m = partings_of(ties);
     for (int slot = 1; slot < kSlots; ++slot) {
       if (!limits[slot] || limits[slot]->m_s > speed_m_s) continue;
-      Parting parting_m = limited_m[slot];
-      widen(parting_m, unfelt_m(*limits[slot], until_s));
-      partings_m[slot] = partings_m[slot].min(parting_m);
+      partings_m[slot] =
+          partings_m[slot].min(limited_m[slot] + static_cast<float>(unfelt_m(*limits[slot], until_s)));
     }
   }
 
@@ -87,7 +84,7 @@ class CalmSearch {
       double way_m = problem_.faults.ride_m_s * after_s;
       if (const auto& limit = limits[slot])
         way_m = std::min(way_m, limit->m_s * after_s + unfelt_m(*limit, after_s));
-      widen(partings_m[slot], way_m);
+      partings_m[slot] += static_cast<float>(way_m);
     }
   }
 

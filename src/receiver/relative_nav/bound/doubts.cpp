@@ -56,6 +56,16 @@ double repeated_ride_m(const Faults& faults, const IfRepeated& if_repeated) {
 
 }  // namespace
 
+std::optional<SkyPlace> own_sky_residual(const LayoutTracker& tracker, const Orientation& orientation) {
+  const SkyPlaces& sky = orientation.evidence().latest_sky;
+  const std::optional<SkyPlace>& own = sky[kSelf];
+  if (!own || !tracker.quality(kSelf).continuous) return std::nullopt;
+  const Mat2& turn = orientation.rotation().best;
+  return SkyPlace{own->position_m - median_shift_m(matches_of(sky, tracker.layout()), turn) -
+                      turn * tracker.layout().places[kSelf].position_m,
+                  own->usual_share * own->variance_m2};
+}
+
 Doubts doubts_of(const Problem& problem, const IfRepeated& if_repeated) {
   Doubts doubts;
   doubts.too_near = problem.tracker.fits() ? problem.tracker.residuals().too_short : SlotSet().set();

@@ -21,6 +21,10 @@ struct Doubts {
   BySlot<Vec2> sky_residuals_m;  // in the frame
 };
 
+// Where the own sky position lies from this device's place, east and north, with its usual noise. None if
+// there is no such position, or if the place has leapt.
+std::optional<SkyPlace> own_sky_residual(const LayoutTracker& tracker, const Orientation& orientation);
+
 Doubts doubts_of(const Problem& problem, const IfRepeated& if_repeated = {});
 
 }  // namespace canopy::relative_nav

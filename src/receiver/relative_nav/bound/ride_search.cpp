@@ -15,6 +15,16 @@ constexpr double kLeastSoundWeight = 0.5;
 
 }  // namespace
 
+bool add_ranges(const Problem& problem, Ties& ties, double from_m, double to_m) {
+  bool has_older = false;
+  for (const Range& range : problem.graph().ranges()) {
+    const double since_m = ties.since_m(range);
+    if (since_m >= from_m && since_m < to_m) ties.add(range);
+    has_older |= since_m >= to_m;
+  }
+  return has_older;
+}
+
 double least_weight_of(const Problem& problem) {
   std::vector<double> weights;
   weights.reserve(kSlots);
@@ -48,21 +58,35 @@ double worst_error_m(const Problem& problem, const Ties::Partings& partings_m, d
   for (int slot = 1; slot < kSlots; ++slot) {
     if (problem.lever.coefficients[slot] < 0) slots.push_back(slot);
   }
+  const auto parting_m = [&](int slot) { return partings_m[slot].min(static_cast<float>(longest_m)); };
+  // No error passes the longest parting, or the partings' sum over the least weight. So the columns are taken
+  // by that limit, and most need no sorting.
+  Parting widest_m = Parting::Zero();
+  Parting moment_m = Parting::Zero();
+  for (const int slot : slots) {
+    widest_m = widest_m.max(parting_m(slot));
+    moment_m -= static_cast<float>(problem.lever.coefficients[slot]) * parting_m(slot);
+  }
+  constexpr float kRounding = 1.001F;
+  Parting limits_m =
+      widest_m.min(moment_m * (kRounding / std::max(static_cast<float>(least_weight), 1e-20F)));
   double most_m = 0;
   BySlot<Weighted> longer;
-  for (int column = 0; column < kTieDirections * kTieGroups; ++column) {
+  for (Eigen::Index direction = 0, group = 0; limits_m.maxCoeff(&direction, &group) > most_m;) {
+    limits_m(direction, group) = 0;
     // Only partings beyond the largest error so far can give a larger one.
     std::size_t count = 0;
+    double longer_m = 0;
     for (const int slot : slots) {
-      const double parting_m =
-          std::min<double>(partings_m[slot](column % kTieDirections, column / kTieDirections), longest_m);
-      longer[count] = {parting_m, -problem.lever.coefficients[slot]};
-      count += parting_m > most_m ? 1 : 0;
+      const Weighted each{std::min<double>(partings_m[slot](direction, group), longest_m),
+                          -problem.lever.coefficients[slot]};
+      longer[count] = each;
+      const bool is_longer = each.metres > most_m;
+      count += is_longer ? 1 : 0;
+      longer_m += is_longer ? each.metres * each.weight : 0;
     }
-    const std::span some = std::span(longer).first(count);
-    double moment_m = 0;
-    for (const auto [metres, weight] : some) moment_m += metres * weight;
-    if (moment_m > most_m * least_weight) most_m = std::max(most_m, lever_error_m(some, least_weight));
+    if (longer_m > most_m * least_weight)
+      most_m = std::max(most_m, lever_error_m(std::span(longer).first(count), least_weight));
   }
   return most_m;
 }

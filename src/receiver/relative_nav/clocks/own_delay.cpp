@@ -12,6 +12,10 @@ constexpr double kUnrangedS = 1;
 constexpr LocalNs kLongestStepNs = 1500 * kNsPerMs;
 // Longer than a silent partner is remembered.
 constexpr std::size_t kMostEpochs = 35;
+// Over more, the windows add up to more than a good fix can afford.
+constexpr std::size_t kMostSeconds = 3;
+// From the start of an epoch to the solved instant. A window's reach covers a steady ride for the rest.
+constexpr double kInstantS = 0.43;
 
 }  // namespace
 
@@ -21,6 +25,19 @@ double IfRepeated::ride_m(double window_m, double distance_m) {
   constexpr double kFastestMS = 100;
   const double stretch_m2_s = 2 * kUnseenMS * distance_m;
   return std::max(window_m + stretch_m2_s / kFastestMS, std::sqrt(stretch_m2_s * kUnrangedS));
+}
+
+// Either side may be the one that rides. An antenna stands still, so the peers' way shows against it.
+double IfRepeated::parted_m(double since_s, double ride_m_s) const {
+  double own_m = 0;
+  for (double start_s = -kInstantS; const Second& second : seconds) {
+    const double from_s = std::max(since_s, start_s);
+    own_m += second.reach_m * std::max((std::min(start_s + 1, 0.0) - from_s) / (1 - kInstantS), 1.0) +
+             ride_m_s * std::max(start_s + second.gap_s - from_s, 0.0);
+    if (since_s >= start_s) return std::max(own_m, second.crowd_m);
+    start_s -= 1;
+  }
+  return INFINITY;
 }
 
 void OwnDelay::observe(std::span<const SignalTime> times, LocalNs instant) {
@@ -56,7 +73,7 @@ void OwnDelay::note(const Faults& faults) {
     const double last_m = history_.front().delay_m;
     most_m = std::max(most_m, last_m + IfRepeated::ride_m(faults.own_ride_m, last_m));
   }
-  history_.push_front({instant_, most_m, faults.own_ride_m});
+  history_.push_front({instant_, most_m, faults.own_ride_m, faults.own_gap_s, residual_});
   if (history_.size() > kMostEpochs) history_.pop_back();
 }
 
@@ -65,9 +82,22 @@ void OwnDelay::note(const Faults& faults) {
 IfRepeated OwnDelay::if_repeated(int wrong_peers, LocalNs since) const {
   IfRepeated result{delay_m(wrong_peers)};
   if (history_.empty() || history_.front().instant != instant_) return result;
+  const std::optional<SkyPlace>& residual = history_.front().residual;
+  double crowd_m = 0;
+  for (std::size_t i = 0; residual && i < kMostSeconds && i + 1 < history_.size(); ++i) {
+    const std::optional<SkyPlace>& before = history_[i + 1].residual;
+    if (!before) break;
+    crowd_m = std::max(crowd_m, (residual->position_m - before->position_m).norm() +
+                                    kNoiseSigmas * std::sqrt(residual->variance_m2 + before->variance_m2));
+    result.seconds.push_back(
+        {IfRepeated::ride_m(history_[i].window_m, history_[i].delay_m), history_[i].gap_s, crowd_m});
+  }
   double way_m = 0;
   for (double later_window_m = 0; const Epoch& epoch : history_) {
     way_m = std::max({way_m, history_.front().delay_m + epoch.delay_m, later_window_m + epoch.window_m});
+    // The peers may have left this device instead, and so have come to agree with a distant antenna.
+    if (residual && epoch.residual)
+      way_m = std::max(way_m, (residual->position_m - epoch.residual->position_m).norm());
     later_window_m = epoch.window_m;
     if (epoch.instant > since) continue;
     result.way_m = way_m;

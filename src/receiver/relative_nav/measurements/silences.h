@@ -13,7 +13,7 @@ namespace canopy::relative_nav {
 enum class Desertion : std::uint8_t {
   kNone,
   kPossible,  // each has missed a request
-  kLasting,   // each has missed several in a row
+  kLasting,   // each has missed more in a row than this radio often loses
 };
 
 class Silences {
@@ -22,8 +22,10 @@ class Silences {
   void note_answer(DeviceId peer, LocalNs ranged_at, LocalNs now);
   // A partner that is well within reach and owes an answer, if the next request should go to it. Only an
   // answer ends a silence, and in a crowd a partner's next turn is seconds away.
+  // One that `is_unheard` on the link too is asked only until it counts as lost.
   std::optional<DeviceId> take_repeat(const std::function<bool(DeviceId)>& may_ask,
-                                      const ReachShare& reach_share, LocalNs now);
+                                      const ReachShare& reach_share, LocalNs now,
+                                      const std::function<bool(DeviceId)>& is_unheard = {});
   // Also forgets the partners of long ago.
   Desertion desertion(const ReachShare& reach_share, LocalNs now);
   // When the longest silent of the partners that the last desertion() counted had last answered.
@@ -40,9 +42,13 @@ class Silences {
     int repeats = 0;  // the requests that it got out of turn
   };
 
+  // How many requests in a row a partner must have missed to count as lost.
+  int lasting_run() const;
+
   FlatMap<DeviceId, Partner> partners_;
   std::optional<LocalNs> deserted_since_;
   LocalNs usual_wait_ns_ = 0;  // for an answer
+  double losses_per_answer_ = 0;
   bool has_repeated_ = false;  // with the last request
 };
 
