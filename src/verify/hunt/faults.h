@@ -58,6 +58,9 @@ class Faults {
   // Rides that accelerometers take for calm, or hops between their readings, where only ranges show them. The
   // riders are often under a repeater, or beside forgers who state that they are calm.
   void calm_ride();
+  // Hops, abrupt and gentle rides of a room under a repeater, or of the hall around it, in a venue whose
+  // bounds are narrow. The link is often lossy, and forgers state that they are calm.
+  void narrow_ride();
   // Any phase of a storm that rises in 600 s to 50 m and 3.7 m a degree, often behind reflections.
   void storm();
   // Such a storm of up to 7 m a degree, beside a surveyed receiver whose statements age or are withheld.

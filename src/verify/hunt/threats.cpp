@@ -18,6 +18,8 @@ struct Threat {
   bool needs_ten;  // it needs a hall: the envelope covers most only among ten sound neighbours
 };
 
+constexpr std::string_view kNarrowRide = "narrow_ride";
+
 constexpr auto kThreats = std::to_array<Threat>({
     {"noise", &Faults::nothing, false},
     {"satellites", &Faults::reflections, false},
@@ -49,6 +51,7 @@ constexpr auto kThreats = std::to_array<Threat>({
     {"guests", &Faults::guests, true},
     {"all_clear", &Faults::all_clear, false},
     {"rooms", &Faults::rooms, false},
+    {kNarrowRide, &Faults::narrow_ride, true},
 });
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {
@@ -122,12 +125,14 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
   const world::Interval span_s = draw_span(genome, scenario.duration_s);
   for (const world::Interval spell_s : draw_spells(genome, span_s))
     (Faults(genome, scenario, spell_s).*threat->add)();
+  // Any further fault would widen the bounds that this threat is aimed at.
+  if (name == kNarrowRide) return scenario;
   Faults faults(genome, scenario, span_s);
   if (genome.chance("has second threat", 0.3)) {
     const Threat& second = *std::ranges::find(
         kThreats, others[genome.integer("second threat", 0, static_cast<int>(others.size()) - 1)],
         &Threat::name);
-    if (second.add != threat->add) (faults.*second.add)();
+    if (second.add != threat->add && second.name != kNarrowRide) (faults.*second.add)();
   }
   const int covers = genome.pick("covers", {5, 3, 2});
   for (int k = 0; k < covers; ++k) faults.cover(fmt::format("cover {}", k));
