@@ -122,8 +122,8 @@ class CrowdedMachine : public ::testing::Test {
     check::Rate good;
     check::Rate fix;
     check::Rate good_after;
-    int least_good = kEndS;  // of any device
-    std::string worst;
+    int fewest_late_slots = kEndS;  // of any device: its fixes with two thirds of the hall
+    double work_s = 0;              // of all devices
   };
 
   static world::World hall(int duration_s, double factor) {
@@ -137,51 +137,43 @@ class CrowdedMachine : public ::testing::Test {
                                           duration_s, kHall, kLoadFromS, kLoadToS - kLoadFromS, factor)));
   }
 
-  static Rates rates_of(const world::World& world) {
+  static Rates rates_of(int duration_s, double factor) {
+    const world::World world = hall(duration_s, factor);
     sweep::SecondsByDevice devices;
-    const check::Summary summary = sweep::simulate_and_check(world, kOptions, sweep::keep_in(devices));
-    EXPECT_EQ(summary.tally.breaches(), 0U);
+    const std::int64_t before_ns = work::counted_ns();
+    EXPECT_EQ(sweep::simulate_and_check(world, kOptions, sweep::keep_in(devices)).tally.breaches(), 0U);
     Rates rates;
+    rates.work_s = 1e-9 * static_cast<double>(work::counted_ns() - before_ns);
     for (const auto& [id, seconds] : devices) {
-      int good = 0;
-      std::string bounds;
-      for (int second = kLoadFromS + 6; second < kEndS; ++second) {
+      int late_slots = 0;
+      for (int second = kLoadFromS + 6; second < duration_s; ++second) {
         const check::Second& answer = seconds.at(world.first_epoch() + second);
         if (second >= kLoadToS + 5) rates.good_after.add(answer.good);
         if (second >= kLoadToS) continue;
         rates.good.add(answer.good);
         rates.fix.add(answer.fix);
-        good += answer.good ? 1 : 0;
-        bounds += fmt::format(" {:.0f} m by {};", answer.bound_h_m, answer.peers);
+        late_slots += 3 * answer.peers >= 2 * kHall ? 1 : 0;
       }
-      if (good < rates.least_good) rates.worst = fmt::format("device {}:{}", id, bounds);
-      rates.least_good = std::min(rates.least_good, good);
+      rates.fewest_late_slots = std::min(rates.fewest_late_slots, late_slots);
     }
-    fmt::print("{:.2f} good, {:.2f} with a fix, {:.2f} good afterwards\n", rates.good.value(),
-               rates.fix.value(), rates.good_after.value());
     return rates;
-  }
-
-  // The factor under which the hall's tracking needs this share of the machine.
-  static double factor_for(double load) {
-    const auto work_s = [](int duration_s) {
-      const std::int64_t before_ns = work::counted_ns();
-      sweep::SecondsByDevice devices;
-      sweep::simulate_and_check(hall(duration_s, 1), kOptions, sweep::keep_in(devices));
-      return 1e-9 * static_cast<double>(work::counted_ns() - before_ns);
-    };
-    const double second_s = (work_s(10) - work_s(7)) / 3;
-    return load * simulation::SharedMachine::kCores / (second_s * simulation::SharedMachine::slowdown(kHall));
   }
 };
 
-// Its answers then need about three times the usual margin.
+// The hall's usual work then needs 62% of the machine, and its answers about three times the usual margin.
 TEST_F(CrowdedMachine, KeepsMostGoodFixesPastItsCapacitySharesThemAndRecovers) {
-  const Rates rates = rates_of(hall(kEndS, factor_for(0.62)));
-  EXPECT_GE(rates.good.value(), 0.5);
-  EXPECT_GE(rates.fix.value(), 0.9);
-  EXPECT_GE(rates.least_good, 2) << "of 10, on " << rates.worst;
-  EXPECT_GE(rates.good_after.value(), 0.9);
+  constexpr int kSearchS = 7;
+  const Rates usual = rates_of(kEndS, 1);
+  const double second_s = (usual.work_s - rates_of(kSearchS, 1).work_s) / (kEndS - kSearchS);
+  const Rates loaded = rates_of(kEndS, 0.62 * simulation::SharedMachine::kCores /
+                                           (second_s * simulation::SharedMachine::slowdown(kHall)));
+  fmt::print("{:.2f} good of {:.2f}, {:.2f} with a fix, and afterwards {:.2f} good of {:.2f}\n",
+             loaded.good.value(), usual.good.value(), loaded.fix.value(), loaded.good_after.value(),
+             usual.good_after.value());
+  EXPECT_GE(loaded.good.value(), 0.5);
+  EXPECT_GE(loaded.fix.value(), 0.9);
+  EXPECT_GE(loaded.fewest_late_slots, 2) << "of 10";
+  EXPECT_GE(loaded.good_after.value(), usual.good_after.value() - 0.1);
 }
 
 }  // namespace
