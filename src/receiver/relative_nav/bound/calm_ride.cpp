@@ -37,7 +37,7 @@ class CalmSearch {
 
   // At the time of the signal, whatever the accelerometers show.
   Ties::Partings at_any_speed_m() const {
-    Ties ties(problem_, doubts_, {problem_.faults.unwatched_s}, untied_m_, 0);
+    Ties ties(problem_, doubts_, Ties::Times::of_signal(problem_.faults), untied_m_, 0);
     search_m(problem_, ties, kFirstSinceM, kUnknownReachM, std::mem_fn(&Ties::with_sky_m), allowance_);
     return ties.with_sky_m();
   }
