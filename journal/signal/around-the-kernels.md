@@ -22,6 +22,18 @@ ARM's vector kernels have as many instructions as before, 84 and 80 million, and
 
 A front end that is off its frequency or its level is now mixed in 16 bits, in 13 operations for 32 samples, where it went through floats. An epoch with the oscillator 40 kHz off fell from 9.7 to 6.1 ms, and the tests of the loss hold as they were.
 
+## A cold start
+
+Twelve real daemons start cold at 15 to 20 dB-Hz and the default limits, by `bench/receiver/steering/phases.py`, with the builds in turn on four cores. Every answer was checked. The last build also has other changes to the daemon, of the same day.
+
+| Mean CPU to the first fix, ms | Four seeds | Mean | Ratio | First fix |
+|---|---|---|---|---|
+| 2a8cfd6a | 2,020, 2,004, 1,870, 2,075 | 1,992 | | 11.5 s |
+| 8a684e8c | 675, 667, 715, 608 | 666 | 0.33 | 7.4 s |
+| 35bfc9cf | 641, 633, 710, 537 | 630 | 0.32 | 7.5 s |
+
+These seeds are kinder than [the earlier four](scans-that-share-a-spectrum.md#result), which gave 0.39. So the gain is 5%, and the ratio lies between 0.32 and 0.37, for an aim of 0.35.
+
 ## What went wrong
 
 - **The first version gained nothing that real daemons showed,** though the benchmark gained 14%. We had counted instructions, and the time was in chains of loads: a block, then its code, then the code's table, each evicted from the first cache by 75 kB of rows and sums. Blocks now hold a copy of what they need, and each fetches for the next.
