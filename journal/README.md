@@ -153,6 +153,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [An epoch whose cost is bounded](system/bounded-epoch.md)
 - [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
 - [A device that only waits for a core](system/waiting-for-a-core.md)
+- [Good fixes that level off under load](system/levelling-off.md)
+- [One plan for each epoch](system/one-plan.md)
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
 - [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
 - [The cost of signatures](system/cost-of-signatures.md)

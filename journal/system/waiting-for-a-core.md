@@ -119,6 +119,8 @@ A stall of the whole machine would explain three at once, but that is not shown.
 
 ## What is left
 
+[A later design](levelling-off.md) replaces the pressure, the overrun and the slots of this one.
+
 - Past capacity, good fixes go to zero. Once a tenth of a venue is hurried, its head start ages everyone's ranges. Hurried devices that sent at the usual time, and asked for nothing, might let the others stay good.
 - Near capacity 1 to 5% of epochs are missed.
 - The last design has not run on many machines, or under `--stagger`.
