@@ -202,18 +202,16 @@ Eigen::MatrixX3d storm_errors_of(std::span<const Pseudorange> ranges) {
   return errors_m;
 }
 
-// `evidence_of` gives the log odds by which a fit of the storm raises its prior. Returns those odds.
-template <typename Evidence>
-double cover_storm(const CalmFit& base, StormSize size, const Evidence& evidence_of,
-                   const SeparationInput& question, const Venue& venue, Separation& separation) {
+// `calm` is the fit that does without a storm and without its bend.
+void cover_storm(const CalmFit& base, StormSize size, const Subset& calm, const SeparationInput& question,
+                 const Venue& venue, Separation& separation) {
   constexpr Threat kStorm = Threat::kIonosphere;
   // Any share keeps the risk. A large one leaves much of the storm, and a small one magnifies the ranges'
   // errors. So it is a typical venue's, or what the region of a harsher one rests on.
   double share = venue.expected_share;
   Downdates fit = base.with_storm(share, size);
-  const double evidence = evidence_of(fit.all());
-  const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, evidence);
-  if (risk >= 1) return evidence;
+  const double risk = row_of(kStorm).risk * question.risk_factor / chance_of(kStorm, fit.all(), calm, venue);
+  if (risk >= 1) return;
   const int freedom = fit.all().freedom - wrong_in_all_views(question);
   // The misfit holds the storm's own three terms, so no more residuals than that cannot show a harsh venue.
   // No subset fits worse than all ranges do, so the best one is sought only if those show one.
@@ -225,7 +223,6 @@ double cover_storm(const CalmFit& base, StormSize size, const Evidence& evidence
     }
   }
   Regions(question, venue, freedom, risk, kStorm, share).cover_each(fit, separation);
-  return evidence;
 }
 
 // A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
@@ -234,26 +231,13 @@ double cover_storm(const CalmFit& base, StormSize size, const Evidence& evidence
 void cover_storms(std::span<const Pseudorange> ranges, const Downdates& fit, const SeparationInput& question,
                   const Venue& venue, Separation& separation) {
   const Eigen::MatrixX3d errors_m = storm_errors_of(ranges);
-  const auto over_calm = [&](const Subset& stormy) {
-    return rare_evidence(misfit_of(stormy), misfit_of(fit.all()), venue);
-  };
-  cover_storm({fit, errors_m}, {}, over_calm, question, venue, separation);
-  const double by_plane =
-      cover_storm({fit, errors_m}, {kMostSteepness}, over_calm, question, venue, separation);
+  const Subset& calm = fit.all();
+  cover_storm({fit, errors_m}, {}, calm, question, venue, separation);
+  cover_storm({fit, errors_m}, {kMostSteepness}, calm, question, venue, separation);
   const StormSize widest = widest_storm(question.earlier.storm, question.wrong_satellites);
   std::vector<Pseudorange> off_plane(ranges.begin(), ranges.end());
   add_bend(off_plane, widest.bend_m_deg, venue.expected_share);
-  // The bend's larger variances lower the misfit under a calm sky too, so the likelihood must pay for them. A
-  // storm that the plane shows may be bent in any case.
-  double growth = 0;
-  for (std::size_t i = 0; i < ranges.size(); ++i)
-    growth += std::log(off_plane[i].fit_m2() / ranges[i].fit_m2());
-  const auto with_bend = [&](const Subset& stormy) {
-    const double cost = growth / 2 * std::max(stormy.freedom, 0) / static_cast<double>(ranges.size());
-    const double plain = over_calm(stormy);
-    return std::clamp(by_plane, plain - cost, plain);
-  };
-  cover_storm({fit_of(off_plane, question.time_limit_s), errors_m}, widest, with_bend, question, venue,
+  cover_storm({fit_of(off_plane, question.time_limit_s), errors_m}, widest, calm, question, venue,
               separation);
 }
 
