@@ -15,6 +15,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Fold first, then correlate](signal/correlator.md)
 - [Pilots at one value a chip](signal/pilot-correlator.md)
 - [All satellites in one pass, on lanes](signal/lanes.md)
+- [The work around the correlator's kernels](signal/around-the-kernels.md)
 - [Slices of Galileo's and BeiDou's pilots](signal/pilot-slices.md)
 - [Cancelling carriers in the samples](signal/jammer.md)
 - [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)
@@ -52,6 +53,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A tunnel beside a platform](signal/a-tunnel-beside-a-platform.md)
 - [Scans in 16 bits that share a spectrum](signal/scans-that-share-a-spectrum.md)
 - [The time in a find's first window](signal/the-time-in-the-first-window.md)
+- [A newcomer's first round](signal/a-newcomers-first-round.md)
 
 ## Geometry, fusion and the bounds
 
@@ -111,6 +113,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A sound bound that rests only on its own premise](position/sound-premise.md)
 - [Partners in three dimensions](position/partners-in-three-dimensions.md)
 - [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
+- [Silence as evidence: pips](position/silence.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)
 - [A pool is not one room](position/rooms.md)
@@ -151,6 +154,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
 - [A device that only waits for a core](system/waiting-for-a-core.md)
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
+- [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
 - [The cost of signatures](system/cost-of-signatures.md)
 - [A radio that the daemon opens itself, and ephemerides that it fetches](system/radio.md)
 - [Motion and acceleration from raw sensors](system/dead-reckoning.md)
@@ -158,6 +162,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)
 - [Finding a fair draw of any crowd: the roll call](system/roll-call.md)
+- [A crowd that the link cannot carry](system/crowds-beyond-the-link.md)
 - [When calls may take the peers' places](system/urgent-calls.md)
 - [Bulletins: signed items that any device passes on](system/bulletins.md)
 - [Guests](system/guests.md)
@@ -184,6 +189,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Weak signals on sixteen sparse combs](testing/sparse-combs.md)
+- [A satellite's two codes on one comb](testing/two-codes-on-one-comb.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
 - [Spreading devices over machines](testing/runner-teams.md)
