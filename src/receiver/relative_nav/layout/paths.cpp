@@ -150,9 +150,9 @@ BySlot<int> parties_of(const RangeGraph& graph, const Layout& layout) {
   BySlot<int> balances{};
   std::vector<const Range*> fitting;
   for (const Range& range : graph.ranges()) {
-    if (range.dt_s <= kNewS) continue;
+    if (range.dt_s <= kNewS || range.is_to_anchor) continue;
     const bool is_fitting = fits(range);
-    if (is_fitting && !range.is_to_anchor) fitting.push_back(&range);
+    if (is_fitting) fitting.push_back(&range);
     for (const int slot : {range.from, range.to}) balances[slot] += is_fitting ? 1 : -1;
   }
   const auto is_held = [&](int slot) {
