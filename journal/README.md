@@ -110,6 +110,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A fallback that an app can use](position/sound-bound.md)
 - [A sound bound that rests only on its own premise](position/sound-premise.md)
 - [Partners in three dimensions](position/partners-in-three-dimensions.md)
+- [A layout whose range errors last](position/lasting-range-errors.md)
+- [The reach within which a radio answers surely](position/sure-reach.md)
 - [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
 - [The own signal's delay limits a ride under a repeater](position/own-delay.md)
@@ -184,6 +186,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Weak signals on sixteen sparse combs](testing/sparse-combs.md)
+- [Real Wi-Fi ranging in the world](testing/wifi-ranging.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
 - [Spreading devices over machines](testing/runner-teams.md)

@@ -104,21 +104,23 @@ void Adjustment::add_ranges(const RangeGraph& graph) {
   with_shared.fill(Eigen::Matrix<double, 2, kShared>::Zero());
   Eigen::Matrix4d among_shared = Eigen::Matrix4d::Zero();
   Eigen::Vector4d shared_right = Eigen::Vector4d::Zero();
+  const std::array<int, kShared> shared = shared_columns();
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     if (!uses(i)) continue;
     const Range& range = graph.ranges()[i];
     const Row& row = rows_[i];
     normals_.add_difference(columns_.position[range.from], columns_.position[range.to], row.gradient,
                             row.residual_m, row.weight);
-    const Eigen::Vector4d weighted = row.weight * row.shared();
+    const Eigen::Vector4d by_shared = row.shared();
     for (int a = 0; a < kShared; ++a) {
-      with_shared[range.to].col(a) += weighted[a] * row.gradient;
-      with_shared[range.from].col(a) -= weighted[a] * row.gradient;
-      shared_right[a] += weighted[a] * row.residual_m;
-      for (int b = 0; b <= a; ++b) among_shared(a, b) += weighted[a] * row.shared()[b];
+      if (shared[a] < 0) continue;
+      const double weighted = row.weight * by_shared[a];
+      with_shared[range.to].col(a) += weighted * row.gradient;
+      with_shared[range.from].col(a) -= weighted * row.gradient;
+      shared_right[a] += weighted * row.residual_m;
+      for (int b = 0; b <= a; ++b) among_shared(a, b) += weighted * by_shared[b];
     }
   }
-  const std::array<int, kShared> shared = shared_columns();
   for (int a = 0; a < kShared; ++a) {
     if (shared[a] < 0) continue;
     normals_.right(shared[a]) += shared_right[a];

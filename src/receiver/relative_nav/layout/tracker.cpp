@@ -127,7 +127,8 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     const bool afresh = known < kLeastToBuildOn && 2 * known <= count;
     if (afresh) start_afresh(survey, inputs);
     doubt_heights(graph_, layout_);
-    is_guided_ = !afresh && (is_loose() || layout_.doubts_scale) && sky_has_extent(sky_, graph_);
+    const bool has_extent = sky_has_extent(sky_, graph_);
+    is_guided_ = !afresh && (is_loose() || layout_.doubts_scale) && has_extent;
     if (is_guided_) {
       frame_sky();
       layout_.guides = &guides_;
@@ -137,7 +138,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     if (!changes.empty() || most_drift(graph_, layout_)) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
     test_and_mend();
-    if (sky_has_extent(sky_, graph_)) doubt_scale(framed_sky_, layout_);
+    if (has_extent) doubt_scale(framed_sky_, layout_);
     // The variances must be those of the ranges alone, since the sky is later held against the layout.
     if (std::exchange(layout_.guides, nullptr) != nullptr) adjustment_ = linearise(graph_, layout_);
   }
