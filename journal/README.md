@@ -112,6 +112,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A fallback that an app can use](position/sound-bound.md)
 - [A sound bound that rests only on its own premise](position/sound-premise.md)
 - [Partners in three dimensions](position/partners-in-three-dimensions.md)
+- [A layout whose range errors last](position/lasting-range-errors.md)
+- [The reach within which a radio answers surely](position/sure-reach.md)
 - [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
 - [Silence as evidence: pips](position/silence.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
@@ -153,6 +155,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [An epoch whose cost is bounded](system/bounded-epoch.md)
 - [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
 - [A device that only waits for a core](system/waiting-for-a-core.md)
+- [Good fixes that level off under load](system/levelling-off.md)
+- [One plan for each epoch](system/one-plan.md)
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
 - [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
 - [The cost of signatures](system/cost-of-signatures.md)
@@ -189,6 +193,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Weak signals on sixteen sparse combs](testing/sparse-combs.md)
+- [Real Wi-Fi ranging in the world](testing/wifi-ranging.md)
 - [A satellite's two codes on one comb](testing/two-codes-on-one-comb.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)

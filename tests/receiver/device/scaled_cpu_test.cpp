@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/work.h"
+#include "simulation/shared_machine.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 
@@ -104,6 +105,75 @@ TEST(OverloadedAtTheStart, ACrowdWithFourTimesTheSearchesThatFitShedsThemAndPool
   constexpr int kSearchS = 4;
   const double usual_s = Crowd(kSearchS).work_s() / kSearchS;
   EXPECT_GE(Crowd(20, slowed(4, usual_s, 0, 99)).pooling(14, 20), 0.9);
+}
+
+// One hall without timestamps, as in a metro, on one simulated machine of two cores.
+class CrowdedMachine : public ::testing::Test {
+ protected:
+  static constexpr int kHall = 24;
+  static constexpr int kLoadFromS = 12;
+  static constexpr int kLoadToS = 28;
+  static constexpr int kEndS = 36;
+
+  inline static const run::Options kOptions{
+      .signal = run::Signal::kCorrelator, .audit = true, .devices_per_core = kHall / 2.0};
+
+  struct Rates {
+    check::Rate good;
+    check::Rate fix;
+    check::Rate good_after;
+    int fewest_late_slots = kEndS;  // of any device: its fixes with two thirds of the hall
+    double work_s = 0;              // of all devices
+  };
+
+  static world::World hall(int duration_s, double factor) {
+    return world::World(
+        world::parse_scenario(fmt::format(R"(duration_s = {}
+      venue = [{{devices = {}, cn0_dbhz = [18, 23], radius_m = 50, floors = 1, churn_per_min = 0}}]
+      event = [{{kind = "slow_cpu", at_s = {}, for_s = {}, factor = {:.2f}}}]
+      link = {{multicast = true, listed = false}}
+      ranging = {{timestamps = false}}
+      assist = {{position_m = 100, time_ms = 5, frequency_ppm = 0.02}})",
+                                          duration_s, kHall, kLoadFromS, kLoadToS - kLoadFromS, factor)));
+  }
+
+  static Rates rates_of(int duration_s, double factor) {
+    const world::World world = hall(duration_s, factor);
+    sweep::SecondsByDevice devices;
+    const std::int64_t before_ns = work::counted_ns();
+    EXPECT_EQ(sweep::simulate_and_check(world, kOptions, sweep::keep_in(devices)).tally.breaches(), 0U);
+    Rates rates;
+    rates.work_s = 1e-9 * static_cast<double>(work::counted_ns() - before_ns);
+    for (const auto& [id, seconds] : devices) {
+      int late_slots = 0;
+      for (int second = kLoadFromS + 6; second < duration_s; ++second) {
+        const check::Second& answer = seconds.at(world.first_epoch() + second);
+        if (second >= kLoadToS + 5) rates.good_after.add(answer.good);
+        if (second >= kLoadToS) continue;
+        rates.good.add(answer.good);
+        rates.fix.add(answer.fix);
+        late_slots += 3 * answer.peers >= 2 * kHall ? 1 : 0;
+      }
+      rates.fewest_late_slots = std::min(rates.fewest_late_slots, late_slots);
+    }
+    return rates;
+  }
+};
+
+// The hall's usual work then needs 62% of the machine, and its answers about three times the usual margin.
+TEST_F(CrowdedMachine, KeepsMostGoodFixesPastItsCapacitySharesThemAndRecovers) {
+  constexpr int kSearchS = 7;
+  const Rates usual = rates_of(kEndS, 1);
+  const double second_s = (usual.work_s - rates_of(kSearchS, 1).work_s) / (kEndS - kSearchS);
+  const Rates loaded = rates_of(kEndS, 0.62 * simulation::SharedMachine::kCores /
+                                           (second_s * simulation::SharedMachine::slowdown(kHall)));
+  fmt::print("{:.2f} good of {:.2f}, {:.2f} with a fix, and afterwards {:.2f} good of {:.2f}\n",
+             loaded.good.value(), usual.good.value(), loaded.fix.value(), loaded.good_after.value(),
+             usual.good_after.value());
+  EXPECT_GE(loaded.good.value(), 0.5);
+  EXPECT_GE(loaded.fix.value(), 0.9);
+  EXPECT_GE(loaded.fewest_late_slots, 2) << "of 10";
+  EXPECT_GE(loaded.good_after.value(), usual.good_after.value() - 0.1);
 }
 
 }  // namespace
