@@ -122,6 +122,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
 - [Reaching anchors after a tunnel](position/anchors-after-a-tunnel.md)
+- [Anchors as points of the layout](position/anchors-in-the-layout.md)
+- [One table of regions, and what is left in the signal's levels](position/table-of-regions.md)
 - [The storm that peers leave open](position/the-storm-that-peers-leave-open.md)
 - [Confirming a pool that beacons list](position/confirming-a-pool.md)
 - [What beacons can bound](position/what-beacons-can-bound.md)
