@@ -176,6 +176,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The newest ranges first, and from peers who can answer](position/newest-ranges.md)
 - [Calm accelerometers limit a ride's speed](position/calm.md)
 - [Whom and when to range, for the ties that a bound lacks](position/ranging-for-ties.md)
+- [What the ties of a ride lack](position/what-the-ties-lack.md)
 - [Less work between the last grid and the answer](system/less-work-after-the-grids.md)
 - [Timing each command on a small and a large input](system/timing-the-commands.md)
 - [Large crowds, and multicast on a full channel](system/large-crowds-and-a-full-channel.md)
