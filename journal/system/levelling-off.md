@@ -3,7 +3,7 @@
 ## The problem
 
 On machines of two cores the metro's lines had 74% good fixes at 4.8 devices a core, 57% at 10 and none at 21, with a fifth of the CPU idle ([the table](where-the-time-goes.md#after-the-first-cures)).
-The aim was 25 a core within 3 points of the unloaded rate, and 80% of the peak's good fixes a second at 1.5 times that. **Neither is met.** The cliff has become a slope, and it still ends near 27 a core on the cores used here.
+The aim was 25 a core within 3 points of the unloaded rate, and 80% of the peak's good fixes a second at 1.5 times that. **Neither is met.** The cliff has become a slope: on the cores used here the rate is within 4 points at 14 a core, and good fixes a second peak near 20.
 
 Real runs are on slow Xeon cores of a busy machine, whose speed changed by a fifth between runs. Each figure is one run of one seed, so differences under 5 points say nothing.
 *Two halls* are 50 and 32 devices at the metro's settings with fine assistance, counted from 16 s. *The small metro* adds a train of 20 and has the metro's coarse assistance, counted from 25 s.
@@ -59,6 +59,25 @@ Forced on the two halls in virtual time without load, which have 93.7% good fixe
 | One hall, 27 a core, real: good, sound, missed | 0, 35, 27% | | 11, 48, 31% |
 
 The builds of one row also differ by other savings of about a tenth of the CPU.
+
+## The result
+
+These are of 57d74adf, on new seeds. It also has cheaper answers and a narrower ride than 8a684e8c, and takes 0.84 of its CPU, so not all of the gain is this design's. The machine was quieter than above.
+
+| Real daemons | Devices a core | Good at 8a684e8c | Now | Sound | Missed | Good fixes a second and core |
+|---|---|---|---|---|---|---|
+| Two halls, unloaded, in virtual time | | | 96% | 100% | 0 | |
+| Two halls | 14 | 74% | 92% | 99% | 0.2% | 12.7 |
+| | 20.5 | 4.5% | 74% | 99% | 0.7% | 15.1 |
+| The small metro, on its earlier seed | 17 | | 85% | 99% | 0.4% | |
+| One hall of 41, 54 and 62 | 20.5 | | 85% | 99% | 0.4% | 17.4 |
+| | 27 | | 41% | 86% | 6% | 11.2 |
+| | 31 | | 21% | 64% | 20% | 6.5 |
+
+The simulator gave the two halls 91, 87 and 63% at 10, 14 and 20.5 a core. Its counts had not followed all the savings, so it is now the harsher of the two below capacity.
+No promise broke, but only the test `CrowdedMachine` was audited. This has not run on many machines.
+
+**These halls do not sleep,** even without load. Their median bound is 59 m, and a device sleeps only where its own and all its peers' are usually under 62. That rule was left alone.
 
 ## Failures and wrong guesses
 
