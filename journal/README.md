@@ -112,6 +112,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A fallback that an app can use](position/sound-bound.md)
 - [A sound bound that rests only on its own premise](position/sound-premise.md)
 - [Partners in three dimensions](position/partners-in-three-dimensions.md)
+- [A layout whose range errors last](position/lasting-range-errors.md)
+- [The reach within which a radio answers surely](position/sure-reach.md)
 - [The repeater test learns the noise from the grids' residuals](position/odds-by-residuals.md)
 - [Silence as evidence: pips](position/silence.md)
 - [What a ride's reach costs in a rider's day](position/what-a-rides-reach-costs.md)
@@ -120,6 +122,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The ionosphere's all-clear](position/all-clear.md)
 - [Anchors](position/anchors.md)
 - [Reaching anchors after a tunnel](position/anchors-after-a-tunnel.md)
+- [Anchors as points of the layout](position/anchors-in-the-layout.md)
+- [One table of regions, and what is left in the signal's levels](position/table-of-regions.md)
 - [The storm that peers leave open](position/the-storm-that-peers-leave-open.md)
 - [Confirming a pool that beacons list](position/confirming-a-pool.md)
 - [What beacons can bound](position/what-beacons-can-bound.md)
@@ -191,6 +195,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [One channel for two signal modes](testing/signal-modes.md)
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Weak signals on sixteen sparse combs](testing/sparse-combs.md)
+- [Real Wi-Fi ranging in the world](testing/wifi-ranging.md)
 - [A satellite's two codes on one comb](testing/two-codes-on-one-comb.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
