@@ -1,5 +1,7 @@
 # The reach within which a radio answers surely
 
+**This design was taken back,** since it [let a ride break a bound](../bugs/a-sure-reach-hid-a-desertion.md). Commit 45b30fce has it.
+
 ## The problem
 
 With [real Wi-Fi errors](../testing/wifi-ranging.md), half of the exchanges fail at 25 m, and the longest range is about 40 m. A partner within 0.85 of the longest range who fell silent counted as left behind.

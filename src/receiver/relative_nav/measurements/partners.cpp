@@ -142,11 +142,6 @@ Partners::Candidate Partners::best_candidate(std::span<const DeviceId> peers, co
   return best;
 }
 
-bool Partners::holds_place(DeviceId peer, LocalNs now) const {
-  const auto found = sessions_.find(peer);
-  return found != sessions_.end() && found->second.holds_place(now);
-}
-
 void Partners::note_answer(DeviceId peer, LocalNs now) {
   Session& session = sessions_[peer];
   if (!session.holds_place(now)) session.met_at = now;

@@ -38,7 +38,6 @@ class Partners {
   // peer has answered a request too.
   void note_report(DeviceId peer, LocalNs now);
   void forget_old(LocalNs now);
-  bool holds_place(DeviceId peer, LocalNs now) const;
 
  private:
   struct Session {
