@@ -80,6 +80,8 @@ A crowd that the link samples has four rungs of wrong peers, and each cost a doz
 | The higher three always as one | 2 | One fix in 20 is 19% wider, and 39% in a fainter crowd |
 | **Try the remaining rungs as one, and stop at the first set that passes the levels so far** | About 2.6 | None |
 
+A device that is short of CPU takes all as one, with the whole risk. Forced on 170 devices, that cost 5 points of good fixes (61.7 to 56.5%, one seed).
+
 The trial is a bound for every rung that it stands for, since it leaves out more peers at a lower risk. But the sets that are tried only come near the worst one, so a level does not always grow with the count. The trial must therefore lie 5% within the levels.
 Of 6,221 lines in two crowds, 6,219 were the same as with every rung. The other two had the same horizontal bound, and a vertical one of 163 for 169 m, and of 151 for 172 m. Which set made those wider was not traced.
 
@@ -89,6 +91,7 @@ Of 6,221 lines in two crowds, 6,219 were the same as with every rung. The other 
 
 - The new build replayed 674 audited fixes of a build from before these kernels, in a hall and in two rooms with a reflection each, and every printed digit was the same. One later change of formula, 3d11ab51, was taken out for that. It alone moves about one fix in 100.
 - 9f0dd6f1 gave the same bytes as its parent on three seeds. Old and new sky positions, side by side in 10,352 calls, agreed to 1e-9 in all but 13, and to 1e-4 in those.
+- Two audited crowds of 150 on thin links, with 18% liars and two reflections, had no violation or false claim in 7,928 fixes.
 - Each kernel's test runs on every instruction set. A product's lanes are rows, and the eigenvectors' kernels are four lanes wide, so AVX2 and AVX-512 give the same digits. A processor without fused multiplication rounds differently, as ARM already did.
 - The counted costs follow: 1 µs and 0.015 for each device, for each range of each set. They are these cores' times over 1.5, and were not measured on a Zen 5.
 
