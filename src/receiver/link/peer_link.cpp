@@ -566,12 +566,14 @@ Sample PeerLink::sample(LocalNs now) {
   const std::size_t strangers = state.admission.strangers(now);
   const bool is_finding =
       state.end.discovers() && state.end.roster.listed().size() < kCrowd && state.end.roll.is_finding(now);
+  // With neither a list nor multicast a device finds nobody, so any crowd may be in reach.
+  const bool is_deaf = state.end.offer.needs_discovery && !state.end.offer.multicast;
   Sample sample{.places = state.places(),
                 .drawn = {},
                 .left_out = state.count_left_out(now),
-                .list_is_late = strangers > 1 || state.admission.is_warned(now) || is_finding,
+                .list_is_late = strangers > 1 || state.admission.is_warned(now) || is_finding || is_deaf,
                 .has_stranger = strangers > 0,
-                .is_discovered = state.end.discovers(),
+                .is_discovered = state.end.discovers() || is_deaf,
                 .silence = state.silence(now),
                 .age_s = state.end.age_s(now),
                 .voices = state.admission.take_voices()};
