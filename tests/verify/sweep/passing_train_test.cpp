@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/expected_failure.h"
+#include "support/seeds.h"
 #include "twins.h"
 
 #ifndef __SANITIZE_ADDRESS__  // they would take too long
@@ -33,23 +34,27 @@ Counts counts_of(const world::World& world, DeviceId devices) {
 }
 
 // Of the platform's 120 seconds from 24 s on. The train is last heard at 14 s.
-Counts after_the_train(std::string_view event, int radius_m = 90) {
+Counts after_the_train(std::string_view event, int radius_m = 90, int seed = 1) {
   const world::World world(world::parse_scenario(fmt::format(R"(
+      seed = {}
       duration_s = 34
       link = {{multicast = true, listed = false}}
       venue = [{{name = "platform", devices = 12, radius_m = {}, churn_per_min = 0, cn0_dbhz = [19, 23]}},
                {{name = "train", devices = 45, radius_m = 90, churn_per_min = 0}}]
       event = [{{kind = "kill", venue = "train", at_s = 0, for_s = 6}},
                {{kind = "link", venue = "train", at_s = 14, for_s = 99, loss = 0.9999}}, {}])",
-                                                             radius_m, event)));
+                                                             seed, radius_m, event)));
   return counts_of(world, 12);
 }
 
 TEST(PassingTrain, LeavesASoundPlatformItsNarrowBounds) {
-  const Counts counts = after_the_train("");
-  EXPECT_GE(counts.placed, 100);
-  EXPECT_GE(counts.narrow, 100);
-  EXPECT_EQ(counts.wrong, 0);
+  const testing::Figures narrow = testing::over_seeds(1, [](int seed) {
+    const Counts counts = after_the_train("", 90, seed);
+    EXPECT_GE(counts.placed, 100);
+    EXPECT_EQ(counts.wrong, 0);
+    return static_cast<double>(counts.narrow);
+  });
+  testing::expect_at_least(narrow, {.mean = 100, .each = 75});
 }
 
 // Its signals are too close together to show that the silent riders are not a repeater's five.
