@@ -42,7 +42,7 @@ Whole runs of `tall-library` from 16 to 45 s, where "after" also has other chang
 | Sound rate before | 73.8 | 39.7 | 54.9 |
 | After | 87.4 | 63.4 | 69.9 |
 
-With Wi-Fi errors on eight sessions and seed 411, `mall` from 16 to 34 s went from 48.2 to 78.6, and the first platform of `commute`, from 20 to 45 s, from 48.5 to 63.5. Neither has a good fix before or after.
+With Wi-Fi errors on eight sessions and seed 411, `mall` from 16 to 34 s went from 48.2 to 78.0, and the first platform of `commute`, from 20 to 45 s, from 48.5 to 62.8. Neither has a good fix before or after.
 
 ## What failed
 

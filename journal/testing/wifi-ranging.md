@@ -30,8 +30,8 @@ A first form put each published share of answers at its band's middle. The band 
 
 ## What it showed
 
-Claims that such ranges make false are counted apart, as `false_with_wifi_ranging`. Bounds must still hold, and none broke.
+Claims that such ranges make false are counted apart, as `false_with_wifi_ranging`. Bounds must still hold, and none broke. That excuses claims which rest on no range too, so the tenth of a sweep that draws these errors tests its bounds alone.
 
 - The excess passed for a layout a fifth too large. Levers erred by 9 m, and one by 1.7 times its claim. [The layout now fits that stretch](../position/lasting-range-errors.md).
-- A hall of 22 with distances alone fell from 98% good fixes to 6 to 16%, with a sound rate of 98% or more. Nearly all of it is the reach of a ride, and [most of that remains](../position/sure-reach.md).
+- A hall of 22 with distances alone fell from 98% good fixes to 6 to 16%, with a sound rate of 98% or more. Nearly all of it is the reach of a ride, and [the cure that was tried](../position/sure-reach.md) broke a bound.
 - Short ranges cost little there. Over half of them read less than any distance, and a range under -10 m is now left out of the layout. The rest still count as disputes, since in the envelope they are the best evidence of a wrong layout.
