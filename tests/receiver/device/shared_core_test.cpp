@@ -48,7 +48,9 @@ TEST(SharedCore, CallsForNoHasteAndCostsNoSignalWhileTheAnswersAreInTime) {
 
 TEST(SharedCore, ADeviceThatGoesOnMissingAnswersEarlyAndAsksNothingOfItsPeers) {
   CpuMeter meter(1);
-  run(meter, 60, 250, true, 500);
+  run(meter, 4, 250, true, 500);
+  EXPECT_LT(plan_epoch({}, meter.budget()).table.fuse_s, 0.95);
+  run(meter, 56, 250, true, 500);
   EXPECT_FALSE(meter.is_hurried());
   const Timetable table = plan_epoch({}, meter.budget()).table;
   EXPECT_LT(table.fuse_s, 0.95);

@@ -5,12 +5,13 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 namespace canopy::device {
 namespace {
 
-TEST(ClockKernels, GiveThePlainSumsDigitsOnEveryInstructionSet) {
-  std::mt19937_64 random(1);
+// Returns the clock that won.
+int check_one_draw(std::mt19937_64& random) {
   std::normal_distribution<float> normal;
   constexpr int kMostSteps = 20;
   const auto draw = [&] { return normal(random); };
@@ -50,6 +51,15 @@ TEST(ClockKernels, GiveThePlainSumsDigitsOnEveryInstructionSet) {
     EXPECT_EQ(highest_sum(powers, NAN * steps).sum, highest_sum(powers, -1e9 * steps.cwiseAbs()).sum);
   }
   hwy::SetSupportedTargetsForTest(0);
+  return highest.clock;
+}
+
+// The kernels return only an extreme, so a clock's lane is checked only in a draw that it wins.
+TEST(ClockKernels, GiveThePlainSumsDigitsOnEveryInstructionSet) {
+  std::mt19937_64 random(1);
+  std::set<int> winners;
+  for (int draw = 0; draw < 400; ++draw) winners.insert(check_one_draw(random));
+  EXPECT_EQ(std::ssize(winners), kProfileClocks);
 }
 
 }  // namespace

@@ -25,8 +25,8 @@
 //   bound of 10 km is judged by its sound bounds.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
 // - "# moved by: 400": in place of that, where a liar that no device can see moves the signals by so many
-//   metres. Every covered fix must hold its vertical bound, and its horizontal error must lie within its
-//   bound of either nothing or that distance.
+//   metres. Every covered fix must hold its vertical bound. Its horizontal bound must hold the truth, or
+//   the place to which a liar has moved that device's signals.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -34,7 +34,9 @@
 #include <sstream>
 
 #include "check/promises.h"
+#include "check/rules/fix_error.h"
 #include "check/verdict.h"
+#include "simulation/simulate.h"
 #include "support/expected_failure.h"
 #include "support/seeds.h"
 #include "sweep/alone.h"
@@ -180,16 +182,53 @@ std::uint64_t breaches_by_sound_bounds(const world::World& world, const SecondsB
   return tally.breaches();
 }
 
-// A liar's offset explains a broken bound only if the fix is as near to the liar's place as it claims to be.
-void expect_right_or_moved_by(double moved_m, const SecondsByDevice& seconds_by_device) {
-  for (const auto& [device, seconds] : seconds_by_device) {
-    for (const auto& [epoch, second] : seconds) {
-      if (!second.fix || !second.covered) continue;
-      SCOPED_TRACE(fmt::format("device {} at epoch {}", device, epoch));
-      EXPECT_LE(std::min(second.error_h_m, std::abs(second.error_h_m - moved_m)), second.bound_h_m);
-      EXPECT_LE(second.error_v_m, second.bound_v_m);
+// The checker keeps the size of each error, and this keeps its direction too.
+class MovedFixes final : public simulation::Keeper, private run::Records {
+ public:
+  MovedFixes(const world::World& world, DeviceId id, double moved_m, int& count)
+      : world_(world), id_(id), moved_m_(moved_m), count_(count) {}
+
+  run::Records& records() override { return *this; }
+  // A liar's offset explains a broken bound only if the fix is as near to the liar's place as it claims to
+  // be.
+  void close(const store::SimulatedDisk& /*disk*/) override {
+    for (const check::OutputLine& fix : fixes_) {
+      const auto truth = truths_.find(fix.epoch);
+      if (truth == truths_.end() || !truth->second.covered) continue;
+      SCOPED_TRACE(fmt::format("device {} at epoch {}", id_, fix.epoch));
+      const Vec3 error_m = check::offset_enu_m(truth->second.place, fix.place.value());
+      EXPECT_LE(std::abs(error_m.z()), fix.bound_v_m);
+      if (error_m.head<2>().norm() <= fix.bound_h_m) continue;
+      const auto end_s = static_cast<double>(fix.epoch + 1 - world_.first_epoch());
+      const std::optional<int> liar = world_.device(id_).latest_event(world::EventKind::kLiar, end_s);
+      ASSERT_TRUE(liar) << "no liar moves this device's signals";
+      EXPECT_LE((error_m - moved_m_ * world_.event_direction(*liar)).head<2>().norm(), fix.bound_h_m);
+      ++count_;
     }
   }
+
+ private:
+  void add_output(const hal::Output& output, double latency_ms) override {
+    if (output.status == hal::Status::kFix) fixes_.push_back(check::output_line(output, latency_ms));
+  }
+  void add_truth(const check::TruthLine& truth) override { truths_[truth.epoch] = truth; }
+  void add_audit(const check::AuditRecord& /*record*/) override {}
+
+  const world::World& world_;
+  DeviceId id_;
+  double moved_m_;
+  int& count_;
+  std::vector<check::OutputLine> fixes_;
+  std::map<Epoch, check::TruthLine> truths_;
+};
+
+// It runs the world again, which gives the same outputs.
+void expect_violations_are_moved_by(double moved_m, const world::World& world, const run::Options& options,
+                                    const check::Tally& tally) {
+  int moved = 0;
+  simulation::simulate(world, options,
+                       [&](DeviceId id) { return std::make_unique<MovedFixes>(world, id, moved_m, moved); });
+  EXPECT_GE(moved, tally.violations);
 }
 
 check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
@@ -205,7 +244,8 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
   }
   EXPECT_GE(covered_seconds, kLeastCoveredSeconds);
   if (no_fix_as) expect_fixes_or_reasons(pooled, items_of(*no_fix_as));
-  if (const auto moved_m = recorded(file, "moved by")) expect_right_or_moved_by(std::stod(*moved_m), pooled);
+  if (const auto moved_m = recorded(file, "moved by"))
+    expect_violations_are_moved_by(std::stod(*moved_m), world, options, tally);
   // Another seed may leave the devices too close together for the envelope to cover the fault.
   const std::optional<std::string> refused = recorded(file, "may refuse under");
   if (refused && scenario.seed == world::load_scenario(file).seed)
