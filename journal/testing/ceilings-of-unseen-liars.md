@@ -18,3 +18,5 @@ The error is the liar's offset, and the bound is the one that the same inputs ge
 | **Each covered fix is within its bound of the truth, or of the liar's distance** | A gain passes, and a bound that is too narrow for the noise fails |
 
 The count of breaches stays. The old ratio let the same count hold errors of up to 8.6 times any bound, vertical ones too, and those now fail. What now passes is a narrower bound that still holds the liar's place.
+
+The distance alone passed a fix in the wrong direction, so [its review](sixteenth-review-of-changed-tests.md) made the rule one of the liar's place.
