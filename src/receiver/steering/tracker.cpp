@@ -402,7 +402,12 @@ void Tracker::check_timestamps(const Grid* own, const Sky& sky) {
   if (own != nullptr) stamp_offset_.observe(*own, sky, time_, assisted_for_stamps());
   const bool was_refuted = timestamps_.is_refuted();
   timestamps_.observe(own, reference_->clock_rate, assistance());
-  if (!was_refuted && timestamps_.is_refuted()) start_again();
+  if (was_refuted || !timestamps_.is_refuted()) return;
+  // The carrier's offset has made up for the radio's rate, so it is not the tuner's, and would mislead every
+  // search.
+  tuner_hz_ = 0;
+  assisted_.set_carrier_offset(0);
+  start_again();
 }
 
 // The clock and the time were those of the ranging radio, so the device starts again from its assistance.

@@ -42,6 +42,30 @@ TEST(Tracker, PilotsFromBeforeAStepBackDoNotConfirmTheTimeAfterIt) {
   }
 }
 
+// The ranging radio runs 4 ppm off the samples, and the carrier's offset has made up for that in a fix.
+TEST(Tracker, KeepsNoCarrierOffsetFromTimestampsThatItHasRefuted) {
+  TimeVote pilots{TimeStatus::kConfirmed};
+  pilots.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
+  const std::vector<PeerTime> peers(20, {pilots, 0});
+  Tracker tracker;
+  tracker.assist(assistance_at(0, 0));
+  tracker.try_found(tracker.clock(kFirst));
+  for (int second = 1; second <= 4; ++second) {
+    tracker.assist(assistance_at(second, 0));
+    tracker.roll(kFirst + second, Vec2::Zero());
+    tracker.settle_time({peers, peers.size()});
+  }
+  tracker.retune(-4e-6);
+  tracker.set_carrier_offset(-6300);
+  Solution solution;
+  solution.free_time_sigma_s = 1;
+  tracker.steer(solution, {}, true, true);
+  ASSERT_NE(tracker.assisted(kFirst + 4).carrier_offset_hz, 0);
+  for (int epoch = 0; epoch < 3; ++epoch) tracker.check_timestamps(nullptr, {});
+  ASSERT_TRUE(tracker.refutes_timestamps());
+  EXPECT_EQ(tracker.assisted(kFirst + 5).carrier_offset_hz, 0);
+}
+
 class SleepingTracker : public ::testing::Test {
  protected:
   static constexpr int kSleptS = 3 * 3600;
