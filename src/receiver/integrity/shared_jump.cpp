@@ -40,6 +40,22 @@ bool SharedJump::is_undone_by(const Vec3& step_m) const {
   return way_ && (way_->back_m - step_m).norm() <= kHalfJumpM + way_->excused_m;
 }
 
+// It may gain speed for half of the time, and lose it again.
+double SharedJump::Sighting::train_m() const {
+  return excused_m + speed_m_s * age_s + kMostAccelerationMS2 * square(age_s / 2);
+}
+
+bool SharedJump::is_jump(const Sighting& from, const Place& to) const {
+  const Vec3 step_m = level_step_m(from.place, to);
+  const double noise_m = std::max(kShortestJumpM, from.place.level_m + kNoiseShare * to.level_m);
+  if (step_m.norm() <= from.train_m() + noise_m) return false;
+  // A faster ride is one only if the assistance has made it too. That may be wrong, so the envelope limits
+  // it.
+  const bool is_assisted =
+      (step_m - from.assisted_m).norm() <= std::min(from.assisted_m.norm(), wander_m_) + noise_m;
+  return !is_assisted || step_m.norm() > from.excused_m + fastest_ride_m(from.age_s) + noise_m;
+}
+
 void SharedJump::follow(const Place& place, double speed_m_s, bool may_jump) {
   advance({.wander_m = wander_m_}, speed_m_s);
   // A find that is being pulled in can be hundreds of metres off, so only a sharp place shows a jump.
@@ -49,24 +65,25 @@ void SharedJump::follow(const Place& place, double speed_m_s, bool may_jump) {
     return;
   }
   for (const Sighting& from : sightings_) {
-    const Vec3 step_m = level_step_m(from.place, place);
-    if (is_undone_by(step_m)) {
+    if (is_undone_by(level_step_m(from.place, place))) {
       way_.reset();
       break;
     }
-    // It may gain speed for half of the time, and lose it again.
-    const double excused_m =
-        from.excused_m + from.speed_m_s * from.age_s + kMostAccelerationMS2 * square(from.age_s / 2);
-    const double noise_m = std::max(kShortestJumpM, from.place.level_m + kNoiseShare * place.level_m);
-    if (!may_jump || step_m.norm() <= excused_m + noise_m) continue;
-    // A faster ride is one only if the assistance has made it too. That may be wrong, so the envelope limits
-    // it.
-    const bool is_assisted =
-        (step_m - from.assisted_m).norm() <= std::min(from.assisted_m.norm(), wander_m_) + noise_m;
-    if (is_assisted && step_m.norm() <= from.excused_m + fastest_ride_m(from.age_s) + noise_m) continue;
+    if (!may_jump || !is_jump(from, place)) continue;
+    // A vague place may itself lie a jump from the last sharp one, and `place` be a false lock in between.
+    // The way then leads back to the sharp place, or a return to the vague one would pass for the end of the
+    // jump.
+    Sighting until_then = sightings_.front();
+    until_then.age_s -= from.age_s;
+    until_then.assisted_m -= from.assisted_m;
+    const bool is_second_jump = is_jump(until_then, from.place);
+    const Sighting& origin = is_second_jump ? sightings_.front() : from;
     const Way before = way_.value_or(Way{});
-    way_ = {before.back_m - step_m, std::max(before.excused_m, excused_m),
-            before.ride_m + from.ride_m + fastest_ride_m(from.age_s) + from.place.level_m};
+    way_ = {before.back_m - level_step_m(origin.place, place), std::max(before.excused_m, origin.train_m()),
+            before.ride_m + origin.ride_m + fastest_ride_m(origin.age_s) + origin.place.level_m};
+    // The vague place may also be the true one, so a signal that stays near the sharp place has not come
+    // back.
+    if (is_second_jump && is_undone_by(Vec3::Zero())) way_->excused_m = -kUnbounded;
     fellows_.clear();
     break;
   }

@@ -56,6 +56,9 @@ class SharedJump {
     double excused_m = 0;            // of a ride before that age began
     double ride_m = 0;               // the longest one
     Vec3 assisted_m = Vec3::Zero();  // the way since then of an assistance that follows the device
+
+    // How far a real vehicle can have gone since.
+    double train_m() const;
   };
   // The sum of the jumps.
   struct Way {
@@ -65,6 +68,7 @@ class SharedJump {
     bool is_shared = false;
   };
 
+  bool is_jump(const Sighting& from, const Place& to) const;
   bool is_undone_by(const Vec3& step_m) const;
 
   std::vector<Sighting> sightings_;  // from the last sharp one on
