@@ -17,12 +17,7 @@ constexpr double kCrowdedOpenS = 0.36;
 constexpr double kLatestOpenS = 0.4;
 // A first round of the search needs no more signal than this.
 constexpr double kFirstRoundS = 0.3;
-// A device without a fix begins its slots this much later than the others, but may always use the second
-// span.
-constexpr double kSearchersLagS = 0.12;
 constexpr double kSearchersSpanS = 0.08;
-// Its searches end with its sent part, so it sends no earlier than for this span.
-constexpr double kSearchersLeadSpanS = 0.1;
 // Each 10 ms of a gap past the geometry's instant add a metre to the reach of a ride.
 constexpr double kLongestGapS = 0.66;
 
@@ -101,11 +96,8 @@ EpochPlan plan_epoch(Situation situation, Budget budget) {
   budget.is_hurried &= has_reference(state) && (knows_time(state) || !situation.is_alone);
   // Without a fix an answer is cheap, and it takes the last grids to find the signal or to know one's
   // companions.
-  if (budget.slot && state != State::kTracking) {
-    Budget::Slot& slot = *budget.slot;
-    slot.span_s = std::min(slot.span_s, std::max(kSearchersSpanS, slot.usual_span_s - kSearchersLagS));
-    slot.usual_span_s = std::min(slot.usual_span_s, kSearchersLeadSpanS);
-  }
+  if (budget.slot && state != State::kTracking)
+    budget.slot->span_s = std::min(budget.slot->span_s, kSearchersSpanS);
 
   EpochPlan plan{.state = state, .table = make_timetable(situation, budget), .ranging = {}};
   const double skipped_s = plan.table.skips_start ? kSkippedS : 0;

@@ -45,10 +45,6 @@ constexpr double kLeadAboveSpanS = 0.07;
 constexpr double kMostCrowdedLeadS = 0.1;
 // A sent part that ends earlier leaves too much of the window for the own part to be shed.
 constexpr double kShortestOnlyPartS = 0.75;
-// Only many missed deadlines keep a span longer than this. Hardly a fix is good by then, and an early slot
-// has too few grids for a useful one, so the messages follow the slots.
-constexpr double kSwampedSpanS = 0.23;
-constexpr double kSwampedLeadGain = 2.2;
 // The last slot moves earlier by this share of a long span.
 constexpr double kLastSlotShare = 0.25;
 constexpr double kMostLastSlotLeadS = 0.03;
@@ -89,9 +85,7 @@ double usual_answer_s(const Situation& situation, const Budget& budget) {
 // Their peers' cores are mostly as crowded. No one is asked to follow, so the lead cannot grow.
 double crowded_lead_s(const Budget& budget) {
   if (!budget.slot || budget.is_hurried) return 0;
-  const double span_s = budget.slot->usual_span_s;
-  return std::clamp(span_s - kLeadAboveSpanS, 0.0, kMostCrowdedLeadS) +
-         kSwampedLeadGain * std::max(span_s - kSwampedSpanS, 0.0);
+  return std::clamp(budget.slot->usual_span_s - kLeadAboveSpanS, 0.0, kMostCrowdedLeadS);
 }
 
 // A head start ages every peer's ranges and window, which widens all their bounds. A device that answers
