@@ -85,6 +85,13 @@ No promise broke, but only the test `CrowdedMachine` was audited. This has not r
 - **Dropping the earliest slots** is whole in 7e7e2c0e. Such a device served its peers, said `resting`, and checked their messages after the deadline. At 27 a core, side by side, it gave 18% good and 38% sound, against 14 and 51.
   At 20.5 it gave 42 and 70, against 44 and 85. That is [the second time](waiting-for-a-core.md#why-rests-are-no-longer-planned) that planned rests cost more true fixes than they won good ones. With 44% resting, a quarter of the other answers were still late, which is not traced.
 - **Seven tenths of a middling crowd's peers** gave 55% against 60% on real daemons, and 63% against 70% simulated. An early slot has few grids already.
+- **Messages that follow the slots on a swamped core,** up to 0.3 s early, with earlier slots for searchers (1ab2676c). The early slots got their grids, but no fewer answers were late, and the bounds passed 75 m. These ran side by side, on one hall from a cold start with coarse assistance, beside other work:
+
+  | Good, sound, missed, in % | 8a684e8c | As kept | With that change |
+  |---|---|---|---|
+  | 28 a core | 0, 64, 12 | 30, 76, 14 | 0, 80, 17 |
+  | 32 a core | 0, 20, 45 | 3, 28, 49 | 0, 31, 67 |
+
 - **Slices of 3 and of 100 ms** made no difference that the noise would show.
 - **The simulator first had the log's lag include the wait for a core,** which real daemons no longer do. That sent its messages 0.1 s early.
 - **One quiet epoch used to end the span.** A device that was stopped in every second then missed two answers in three.
