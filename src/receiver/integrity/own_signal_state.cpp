@@ -99,9 +99,13 @@ void OwnSignal::resume_after_restart(const Place& place, double speed_m_s) {
   if (has_flown(restart.home, place)) return;
   const double searched_s = std::max(input_.now_s - restart.started_s, 0.0);
   const double down_s = restart.signal_s ? *input_.signal_s - *restart.signal_s - searched_s : restart.down_s;
-  const double until_search_m = restart.unseen_m + fastest_ride_m(down_s + kLeftS);
-  shared_jump_.resume(restart.home, until_search_m + speed_m_s * searched_s,
-                      until_search_m + fastest_ride_m(searched_s));
+  const double down_m = fastest_ride_m(down_s + kLeftS);
+  // A faint signal often goes unseen for some seconds before the end. Clause (b) excuses no ride in those, so
+  // they count as they would have in a running process.
+  const double unseen_s = std::max(restart.unseen_m, 0.0) / kEnvelope.ride_m_s;
+  const double unseen_m = std::min(restart.unseen_m, train_ride_m(speed_m_s, unseen_s));
+  shared_jump_.resume(restart.home, unseen_m + down_m + speed_m_s * searched_s,
+                      restart.unseen_m + down_m + fastest_ride_m(searched_s));
 }
 
 }  // namespace canopy::integrity

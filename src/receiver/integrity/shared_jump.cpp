@@ -21,6 +21,11 @@ Vec3 level_step_m(const Place& from, const Place& to) {
 
 }  // namespace
 
+// It may gain speed for half of the time, and lose it again.
+double train_ride_m(double speed_m_s, double time_s) {
+  return speed_m_s * time_s + kMostAccelerationMS2 * square(time_s / 2);
+}
+
 void SharedJump::advance(const Stride& stride, double speed_m_s) {
   wander_m_ = stride.wander_m;
   for (Sighting& sighting : sightings_) {
@@ -38,11 +43,6 @@ void SharedJump::resume(const Place& home, double excused_m, double ride_m) {
 
 bool SharedJump::is_undone_by(const Vec3& step_m) const {
   return way_ && (way_->back_m - step_m).norm() <= kHalfJumpM + way_->excused_m;
-}
-
-// It may gain speed for half of the time, and lose it again.
-double SharedJump::Sighting::train_m() const {
-  return excused_m + speed_m_s * age_s + kMostAccelerationMS2 * square(age_s / 2);
 }
 
 bool SharedJump::is_jump(const Sighting& from, const Place& to) const {

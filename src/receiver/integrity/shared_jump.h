@@ -16,6 +16,9 @@
 
 namespace canopy::integrity {
 
+// How far a real vehicle can go in this time, if it has this speed before or after.
+double train_ride_m(double speed_m_s, double time_s);
+
 class SharedJump {
  public:
   // Starts an epoch, in which the device has been seen to move at this speed.
@@ -58,7 +61,7 @@ class SharedJump {
     Vec3 assisted_m = Vec3::Zero();  // the way since then of an assistance that follows the device
 
     // How far a real vehicle can have gone since.
-    double train_m() const;
+    double train_m() const { return excused_m + train_ride_m(speed_m_s, age_s); }
   };
   // The sum of the jumps.
   struct Way {
