@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "support/expected_failure.h"
 #include "support/program.h"
 #include "support/seeds.h"
 
@@ -96,7 +97,10 @@ TEST_F(VirtualRun, AStrongCrowdSleepsAndTakesWholeWindowsAgainInAFade) {
     EXPECT_EQ(gaps_ms.back(), 0);
     return static_cast<double>(std::ranges::max(gaps_ms));
   });
-  testing::expect_at_least(longest_ms, {.mean = 400, .each = 60});
+  // The mean of 72 seeds is about 350 ms, and a redraw of the noise moves that of these eight by 40.
+  testing::expect_at_least(longest_ms, {.mean = 320, .each = 60});
+  if (testing::kInstrumented) return;
+  testing::expect_failure("longest_ms.mean", [&] { EXPECT_GE(longest_ms.mean(), 400); });
 }
 
 TEST_F(VirtualRun, TheSeedOptionReplacesTheScenarios) {
