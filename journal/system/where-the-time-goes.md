@@ -9,6 +9,8 @@ After the first cures of the bounds, the searches, the correlator and the timeta
 
 That run found that rests in planned turns cost most true fixes, and its machines were slower than the first. So a third asks: **is overload now no worse than at 2a8cfd6a, and what is the CPU of both builds on the same machines?**
 
+After the redesigns of the plan, the answer and the bounds, a fourth asks: **do good fixes now level off under load on real machines, as the simulator's crowded cores say, and which stages are left?**
+
 ## Method
 
 `scenarios/lines.toml` ran in real time on samples for 180 s, without `--stagger`, on 32 virtual AMD EPYC machines of two cores, joined by tunnels with an MTU of 1500. Such machines differ in speed by up to a factor of 2.
