@@ -16,6 +16,9 @@ At 10 dB-Hz a block of 20 ms has a fifth of its noise's power, so one satellite 
 
 The device's own searches were not used. They are built to stop at a lock and to fit a second's CPU, and a lone one finds nothing at 15 dB-Hz.
 
+**The line for `plan`** first took the spread of the stated levels. A tester showed that less signal then gave a better floor, since limits were left out, and that a standing radio's fades were counted twice.
+Limits now count, 4.5 dB of spread is put down to fading, and the range keeps the mean power. The same tester got a false "under 12 dB-Hz" from a recording that began with a gap, so the search now begins at the first samples and counts only those.
+
 ## Results
 
 Generated recordings of 120 s at 2.048 Msps, without echoes, at the default limits. The errors include what is left of the world's 2 dB of shadowing, about 0.6 dB.

@@ -37,27 +37,39 @@ std::vector<Sensor> usable(const standalone::IioSensors& sensors, const Options&
   return found;
 }
 
-// One write for each turn, so that other drivers can share the pipe.
+std::string lines_of_turn(const standalone::IioSensors& sensors, std::span<const Sensor> kinds,
+                          bool with_pressure, const Options& options) {
+  static const standalone::Boot boot = standalone::Boot::present();
+  std::string lines;
+  for (const Sensor sensor : kinds) {
+    reckoning::RawReading reading{boot.now_ns(), sensor, sensors.read(sensor),
+                                  options.declination_deg.value_or(0)};
+    if (sensor == Sensor::kMagnetometer) reading.value -= Vec3(options.own_field_ut.data());
+    lines += standalone::sensor_json({reading.at, reading, boot.id});
+  }
+  if (!with_pressure) return lines;
+  return lines + fmt::format(R"({{"boot_id":"{}","boottime_ns":{},"kind":"barometer","pressure_pa":{:.2f}}})"
+                             "\n",
+                             boot.id, boot.now_ns(), sensors.read_pressure_pa());
+}
+
+// One write for each turn, so that other drivers can share the pipe. A busy sensor costs only its turn.
 void write_readings(const Options& options) {
+  constexpr int kMostFailedTurns = 5 * kRateHz;
   const standalone::IioSensors sensors(options.devices);
   const std::vector<Sensor> kinds = usable(sensors, options);
-  const standalone::Boot boot = standalone::Boot::present();
   auto due = std::chrono::steady_clock::now();
+  int failed = 0;
   for (std::int64_t turn = 0; static_cast<double>(turn) < options.seconds.value_or(INFINITY) * kRateHz;
        ++turn) {
-    std::string lines;
-    for (const Sensor sensor : kinds) {
-      reckoning::RawReading reading{boot.now_ns(), sensor, sensors.read(sensor),
-                                    options.declination_deg.value_or(0)};
-      if (sensor == Sensor::kMagnetometer) reading.value -= Vec3(options.own_field_ut.data());
-      lines += standalone::sensor_json({reading.at, reading, boot.id});
+    try {
+      fmt::print("{}",
+                 lines_of_turn(sensors, kinds, sensors.has_barometer() && turn % kRateHz == 0, options));
+      failed = 0;
+    } catch (const InputError& error) {
+      if (++failed == kMostFailedTurns) throw;
+      if (failed == 1) fmt::print(stderr, "canopy: {}\n", error.what());
     }
-    if (sensors.has_barometer() && turn % kRateHz == 0) {
-      lines += fmt::format(R"({{"boot_id":"{}","boottime_ns":{},"kind":"barometer","pressure_pa":{:.2f}}})"
-                           "\n",
-                           boot.id, boot.now_ns(), sensors.read_pressure_pa());
-    }
-    fmt::print("{}", lines);
     if (std::fflush(stdout) != 0) return;
     due = std::max(due + std::chrono::microseconds(1'000'000 / kRateHz), std::chrono::steady_clock::now());
     std::this_thread::sleep_until(due);

@@ -59,7 +59,7 @@ struct LegErrors {
     reckoning::Reckoner reckoner;
     std::vector<hal::MotionSample> motions;
     for (const reckoning::RawReading& reading : walk.readings) {
-      if (const auto motion = reckoner.add(reading).motion) motions.push_back(*motion);
+      for (const hal::MotionSample& motion : reckoner.add(reading).motion) motions.push_back(motion);
     }
     for (std::size_t k = 1; k < walk.waypoints.size(); ++k) {
       const Waypoint& from = walk.waypoints[k - 1];

@@ -18,13 +18,13 @@ int main(int argc, char** argv) try {
     canopy::reckoning::Reckoner reckoner;
     canopy::Vec2 mean = canopy::Vec2::Zero();
     for (const canopy::reckoning::RawReading& reading : walk.readings) {
-      const auto felt = reckoner.add(reading).acceleration;
-      if (!felt) continue;
-      const double span_s = static_cast<double>(felt->span) * 1e-9;
-      canopy::reckoning::smooth(mean, canopy::Vec2(felt->east_m_s2, felt->north_m_s2), span_s, 3);
-      squares += mean.squaredNorm() / 2;
-      ++readings;
-      felt_s += span_s;
+      for (const canopy::hal::AccelerationSample& felt : reckoner.add(reading).acceleration) {
+        const double span_s = static_cast<double>(felt.span) * 1e-9;
+        canopy::reckoning::smooth(mean, canopy::Vec2(felt.east_m_s2, felt.north_m_s2), span_s, 3);
+        squares += mean.squaredNorm() / 2;
+        ++readings;
+        felt_s += span_s;
+      }
     }
     walked_s += static_cast<double>(walk.readings.back().at - walk.readings.front().at) * 1e-9;
   }

@@ -38,7 +38,7 @@ void RecordedHardware::read_through(const recording::Warn& warn) {
     }
     if (const auto* motion = std::get_if<hal::MotionSample>(&line->reading)) moves_.add(*motion);
     if (const auto* raw = std::get_if<reckoning::RawReading>(&line->reading)) {
-      if (const auto motion = reckoner_.add(*raw).motion) moves_.add(*motion);
+      for (const hal::MotionSample& motion : reckoner_.add(*raw).motion) moves_.add(motion);
     }
     if (const auto* height = std::get_if<hal::BarometerSample>(&line->reading)) moves_.add(*height);
   }
@@ -111,8 +111,8 @@ void RecordedHardware::add_logged_readings() {
       pending_.barometer.push_back(*height);
     if (const auto* raw = std::get_if<reckoning::RawReading>(reading)) {
       const reckoning::Derived derived = reckoner_.add(*raw);
-      if (derived.motion) pending_.motion.push_back(*derived.motion);
-      if (derived.acceleration) pending_.acceleration.push_back(*derived.acceleration);
+      std::ranges::copy(derived.motion, std::back_inserter(pending_.motion));
+      std::ranges::copy(derived.acceleration, std::back_inserter(pending_.acceleration));
     }
     if (const auto* position = std::get_if<standalone::RoughPosition>(reading)) position_ = *position;
     if (const auto* ranging = std::get_if<hal::RangingResult>(reading))

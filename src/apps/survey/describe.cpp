@@ -60,15 +60,27 @@ std::string plotted(const Reading& reading) {
 }  // namespace
 
 std::optional<std::array<double, 2>> scenario_range_dbhz(const Survey& survey) {
+  // A scenario adds its own echoes and shadowing, which spread a standing radio's levels by this much.
+  constexpr double kFadingDb = 4.5;
+  constexpr double kTellingLimitDb = 6;
+  // A satellite that has only a limit counts as at that limit. Leaving it out would flatter the place.
   std::vector<double> levels;
   for (const Reading& reading : survey.readings) {
-    if (is_stated(reading)) levels.push_back(reading.level->cn0_dbhz);
+    if (reading.level) levels.push_back(reading.level->cn0_dbhz);
   }
   if (levels.empty()) return std::nullopt;
   const Eigen::Map<const Eigen::ArrayXd> all(levels.data(), std::ssize(levels));
-  const double reach = std::sqrt(3 * (all - all.mean()).square().mean());
-  return {{tenths(std::max(all.mean() - reach, all.minCoeff())),
-           tenths(std::min(all.mean() + reach, all.maxCoeff()))}};
+  const double mean_power_db = 10 * std::log10(Eigen::pow(10, all / 10).mean());
+  const auto says_little = [&](const Reading& reading) {
+    return reading.level && !is_stated(reading) && reading.level->cn0_dbhz > mean_power_db - kTellingLimitDb;
+  };
+  if (3 * std::ranges::count_if(survey.readings, says_little) > all.size()) return std::nullopt;
+  const double reach_db =
+      std::sqrt(3 * std::max((all - all.mean()).square().mean() - square(kFadingDb), 0.0));
+  // The mean power of a uniform draw of decibels lies above its middle.
+  const double nepers = std::max(reach_db * std::numbers::ln10 / 10, 1e-6);
+  const double middle_db = mean_power_db - 10 * std::log10(std::sinh(nepers) / nepers);
+  return {{tenths(middle_db - reach_db), tenths(middle_db + reach_db)}};
 }
 
 std::string describe(const Survey& survey) {
@@ -87,7 +99,7 @@ std::string describe(const Survey& survey) {
                          reading.elevation_deg, level_text(reading));
   }
   std::string text = fmt::format(
-      "{}\n{}{} of {} satellites were measured in {:.0f} s. The radio's frequency is off by {:.2f} ppm.\n",
+      "{}\n{}{} of {} satellites were measured in {:.1f} s. The radio's frequency is off by {:.2f} ppm.\n",
       table, plot.text(), std::ranges::count_if(survey.readings, is_stated), survey.readings.size(),
       survey.seconds, -survey.carrier_hz / gnss::kCarrierHz * 1e6);
   if (const auto range = scenario_range_dbhz(survey)) {

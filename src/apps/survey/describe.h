@@ -5,7 +5,7 @@
 
 namespace canopy::survey {
 
-// The uniform draw with the mean and spread of the stated levels, as a scenario's `cn0_dbhz` takes it.
+// A scenario's `cn0_dbhz` that gives about these levels. Nothing if too many are only limits that say little.
 std::optional<std::array<double, 2>> scenario_range_dbhz(const Survey& survey);
 
 std::string describe(const Survey& survey);

@@ -13,6 +13,10 @@ NextFrame frames_of(const recording::Description& samples) {
 
 }  // namespace
 
+bool is_gap(std::span<const hal::Sample> frame) {
+  return std::ranges::all_of(frame, [](hal::Sample sample) { return sample.i == 0 && sample.q == 0; });
+}
+
 Playback::Playback(NextFrame next, hal::Band band, const gnss::CodeBook& codes)
     : next_(std::move(next)),
       samples_per_frame_(hal::samples_per_ms(band)),

@@ -9,6 +9,9 @@ namespace canopy::survey {
 // The recording begins at this frame, so that no guess of the time puts a block before frame 0.
 inline constexpr std::int64_t kFirstFrame = 5000;
 
+// A recorder leaves zeros for a gap, and a reader gives them for a silent front end.
+bool is_gap(std::span<const hal::Sample> frame);
+
 // Fills in the recording's next millisecond. False at its end.
 using NextFrame = std::function<bool(std::span<hal::Sample>)>;
 

@@ -266,8 +266,12 @@ Finds search(const Site& site, int seconds) {
   cells.resize(std::min(cells.size(), kMostFinds));
 
   constexpr double kFalseFinds = 1e-4;
-  const double held_s = std::min(static_cast<double>(samples.size()) / hal::kSampleRateHz,
-                                 seconds - site.samples.start->fraction);
+  double held_s = 0;
+  for (std::size_t first = 0; first < samples.size(); first += kLags) {
+    const bool is_searched =
+        static_cast<double>(first) < (seconds - site.samples.start->fraction) * hal::kSampleRateHz;
+    if (is_searched && !is_gap(std::span(samples).subspan(first, kLags))) held_s += 1e-3;
+  }
   const double blocks = std::max(held_s / gnss::kBitS, 1.0) * static_cast<double>(searched(sky).size());
   const double tried = (2 * limit_hz / kStepHz + 1) * kEdgesMs.size() * kLags *
                        static_cast<double>(lattice.places.size() * lattice.drifts_m_s.size());

@@ -7,22 +7,33 @@
 namespace canopy::survey {
 namespace {
 
-// Reads the recording once, which also gives the warnings about its format.
-double usable_seconds(const Site& site, const recording::Warn& warn) {
+// Reads the recording once, which also gives the warnings about its format. The search takes the first
+// seconds, so those that are all gap are cut off.
+double usable_seconds(Site& site, const recording::Warn& warn) {
   constexpr int kLeastFrames = 100;
-  const std::string name = site.samples.data.string();
-  if (!std::filesystem::is_regular_file(site.samples.data))
+  recording::Description& samples = site.samples;
+  const std::string name = samples.data.string();
+  if (!std::filesystem::is_regular_file(samples.data))
     throw InputError(name + ": a survey reads its recording several times, so it must be a file");
-  recording::Reader reader(site.samples, warn);
+  recording::Reader reader(samples, warn);
   std::array<hal::Sample, hal::kSamplesPerMs> frame{};
   std::int64_t heard = 0;
-  while (reader.next_frame() < kMostSeconds * 1000 && reader.read_frame(frame))
-    heard += reader.is_silent() ? 0 : 1;
-  if (reader.next_frame() < kLeastFrames)
+  std::int64_t silent_s = 0;
+  while (reader.next_frame() < kMostSeconds * std::int64_t{1000} && reader.read_frame(frame)) {
+    heard += is_gap(frame) ? 0 : 1;
+    if (heard == 0) silent_s = reader.next_frame() / 1000;
+  }
+  if (heard < kLeastFrames)
     throw InputError(
-        fmt::format("{} holds {} ms, and a survey needs {}", name, reader.next_frame(), kLeastFrames));
-  if (2 * heard < reader.next_frame()) throw InputError(name + ": the front end is silent in most of it");
-  return static_cast<double>(reader.next_frame()) / 1000;
+        fmt::format("{} holds {} ms of samples, and a survey needs {}", name, heard, kLeastFrames));
+  // Eight samples always make whole bytes.
+  const auto skipped =
+      static_cast<std::uint64_t>(static_cast<double>(silent_s) * samples.format.rate_hz / 8) *
+      samples.format.type.bits_per_sample();
+  samples.first_byte += skipped;
+  samples.most_bytes -= skipped;
+  samples.start = *samples.start + static_cast<double>(silent_s);
+  return static_cast<double>(reader.next_frame()) / 1000 - static_cast<double>(silent_s);
 }
 
 Meter sum_of(std::span<const Meter> meters) {
@@ -144,7 +155,7 @@ void read_levels(const Site& site, const Course& course, gnss::SystemSet systems
 
 }  // namespace
 
-Survey survey(const Site& site, const recording::Warn& warn) {
+Survey survey(Site site, const recording::Warn& warn) {
   Survey result{.seconds = usable_seconds(site, warn), .readings = {}, .missed_under_dbhz = {}};
   const Second first(site, 0, State::Zero(), 0);
   if (!first.sky().has(gnss::System::kGps))

@@ -24,6 +24,6 @@ struct Survey {
 };
 
 // Throws InputError. `warn` hears of faults in the recording.
-Survey survey(const Site& site, const recording::Warn& warn);
+Survey survey(Site site, const recording::Warn& warn);
 
 }  // namespace canopy::survey

@@ -20,8 +20,17 @@ constexpr double kProvingS = 10;
 constexpr LocalNs kCarriedNs = 10 * kNsPerSecond;
 // The least full scale of common gyroscopes is 250 degrees a second.
 constexpr double kSaturatedRate = 245 * kRadPerDeg;
-// Steel turns the field for some metres at a time, and the gyroscope carries a walker across those.
-constexpr double kHeadingS = 25;
+// Steel turns the field by about 12 degrees for 4 s of a walk. The gyroscope carries a walker across that,
+// and with these two the compass corrects it in about 25 s.
+constexpr double kCompassRad2S = square(12 * kRadPerDeg) * 2 * 4;
+constexpr double kHeadingWanderRad2PerS = kCompassRad2S / square(25.0);
+constexpr double kFirstDriftRate = 0.1 * kRadPerDeg;
+// A phone's gyroscope is calibrated, and hardly drifts. One that the compass contradicts for long is not.
+constexpr double kDriftWanderRate = 0.003 * kRadPerDeg;  // in a second
+constexpr double kContradictedWanderRate = 0.3 * kRadPerDeg;
+constexpr double kContradictionRad = 20 * kRadPerDeg;
+constexpr double kContradictionS = 15;
+constexpr double kMeanFieldS = 25;
 constexpr LocalNs kLongestWithoutCompassNs = 2 * kNsPerSecond;
 // The Earth's field is 22 to 67. A mean outside these is the device's own magnets.
 constexpr double kLeastFieldUt = 15;
@@ -63,14 +72,16 @@ void Attitude::turn(const RawReading& gyroscope) {
   to_world_ = (to_world_ * rotation((rate - bias_) * *step_s)).normalized();
 }
 
-// No hand turns a device slowly and evenly for a whole second.
+// No hand turns a device slowly and evenly for a whole second. A vehicle does in a curve, so the bias about
+// the vertical is left to the compass.
 void Attitude::learn_bias(const Vec3& rate, double step_s) {
   constexpr double kEvenRate = 0.6 * kRadPerDeg;
   constexpr double kMostBias = 5 * kRadPerDeg;
   constexpr double kStillS = 1;
   smooth(mean_rate_, rate, step_s, kStillS / 4);
   still_s_ = (rate - mean_rate_).norm() < kEvenRate && rate.norm() < kMostBias ? still_s_ + step_s : 0;
-  if (still_s_ > kStillS) smooth(bias_, rate, step_s, kStillS);
+  const Vec3 up = to_world_.inverse() * Vec3::UnitZ();
+  if (still_s_ > kStillS) smooth(bias_, Vec3(rate - up * up.dot(rate - bias_)), step_s, kStillS);
 }
 
 void Attitude::level(const RawReading& accelerometer) {
@@ -99,13 +110,23 @@ void Attitude::head(const RawReading& magnetometer) {
   const std::optional<double> step_s = fields_.step_s(magnetometer.at, kLongestWithoutCompassNs);
   if (!step_s || *step_s == 0 || unbroken_s_ == 0) return;
   const Vec3 field = to_world_ * magnetometer.value;
-  // The first readings count alike, so that the heading is at once their mean.
-  const double constant_s = std::min(headed_s_, kHeadingS);
-  smooth(field_ut_, field.norm(), *step_s, constant_s);
-  const double east_rad = std::atan2(field.x(), field.y()) - magnetometer.declination_deg * kRadPerDeg;
-  correct(Vec3::UnitZ() * std::remainder(east_rad, 2 * kPi) * *step_s / (*step_s + constant_s));
-  // While the tilt settles, it mixes the field's dip into its heading.
-  headed_s_ += unbroken_s_ < kSettlingS ? *step_s / 10 : *step_s;
+  smooth(field_ut_, field.norm(), *step_s, std::min(headed_s_, kMeanFieldS));
+  const double east_rad =
+      std::remainder(std::atan2(field.x(), field.y()) - magnetometer.declination_deg * kRadPerDeg, 2 * kPi);
+  // While the tilt settles, it mixes the field's dip into its heading, so earlier readings are soon
+  // forgotten.
+  if (headed_s_ == 0) heading_doubt_ = Vec2(square(100.0), square(kFirstDriftRate)).asDiagonal();
+  smooth(contradiction_rad_, unbroken_s_ < kSettlingS ? 0 : east_rad, *step_s, kContradictionS);
+  const Mat2 step = (Mat2() << 1, *step_s, 0, 1).finished();
+  const Vec2 wander(
+      unbroken_s_ < kSettlingS ? 4 * kCompassRad2S : kHeadingWanderRad2PerS,
+      square(std::abs(contradiction_rad_) > kContradictionRad ? kContradictedWanderRate : kDriftWanderRate));
+  heading_doubt_ = step * heading_doubt_ * step.transpose() + Mat2(wander.asDiagonal()) * *step_s;
+  const Vec2 gain = heading_doubt_.col(0) / (heading_doubt_(0, 0) + kCompassRad2S / *step_s);
+  heading_doubt_ -= Mat2(gain * heading_doubt_.row(0));
+  correct(Vec3::UnitZ() * gain[0] * east_rad);
+  bias_ -= to_world_.inverse() * Vec3::UnitZ() * gain[1] * east_rad;
+  headed_s_ += *step_s;
 }
 
 void Attitude::correct(const Vec3& world_rad) {

@@ -8,7 +8,7 @@
 namespace canopy::reckoning {
 
 // A gyroscope or an accelerometer with longer gaps has missed too much.
-inline constexpr LocalNs kLongestStepNs = 60 * kNsPerMs;
+inline constexpr LocalNs kLongestStepNs = 80 * kNsPerMs;
 
 class Attitude {
  public:
@@ -40,6 +40,8 @@ class Attitude {
   double astray_s_ = 0;             // for which plain gravity has lain far from the vertical
   std::optional<LocalNs> seen_level_;
   double headed_s_ = 0;
+  Mat2 heading_doubt_ = Mat2::Zero();  // the covariance of the heading and of its drift
+  double contradiction_rad_ = 0;       // the compass's mean difference from the heading
   double field_ut_ = 0;
 };
 

@@ -21,15 +21,32 @@ bool is_held_forward(const Eigen::Quaterniond& to_world) {
 }  // namespace
 
 Derived Reckoner::add(const RawReading& reading) {
-  attitude_.add(reading);
+  constexpr LocalNs kLongestWaitNs = 300 * kNsPerMs;
+  constexpr std::size_t kMostWaiting = 1024;
+  using enum RawReading::Sensor;
+  const auto newest = [&](RawReading::Sensor sensor) -> LocalNs& {
+    return newest_.at(static_cast<std::size_t>(sensor));
+  };
+  if (reading.at < std::exchange(newest(reading.sensor), reading.at)) waiting_.clear();
+  waiting_.insert(std::ranges::upper_bound(waiting_, reading.at, {}, &RawReading::at), reading);
+  const LocalNs due =
+      std::max(std::min(newest(kAccelerometer), newest(kGyroscope)), reading.at - kLongestWaitNs);
   Derived derived;
-  if (reading.sensor != RawReading::Sensor::kAccelerometer) return derived;
+  for (; !waiting_.empty() && (waiting_.front().at <= due || waiting_.size() > kMostWaiting);
+       waiting_.pop_front())
+    take(waiting_.front(), derived);
+  return derived;
+}
+
+void Reckoner::take(const RawReading& reading, Derived& derived) {
+  attitude_.add(reading);
+  if (reading.sensor != RawReading::Sensor::kAccelerometer) return;
   const LocalNs at = reading.at;
   const std::optional<double> step_s = pace_.step_s(at, kLongestStepNs);
   if (!step_s) {
     gait_ = {};
     walked_ = felt_ = {at};
-    return derived;
+    return;
   }
   const Vec3 force = attitude_.to_world() * reading.value;
   gait_.add(force.z(), *step_s);
@@ -39,16 +56,15 @@ Derived Reckoner::add(const RawReading& reading) {
     const Vec2 mean = std::exchange(walked_, {at}).mean(at);
     // One who stands needs no heading.
     if (mean.isZero(0) || (attitude_.knows_heading(at) && is_held_forward(attitude_.to_world())))
-      derived.motion = {at, mean.x(), mean.y()};
+      derived.motion.push_back({at, mean.x(), mean.y()});
   }
 
   felt_.integral += force.head<2>() * *step_s;
   if (!attitude_.is_level(at) || reading.value.lpNorm<Eigen::Infinity>() >= kSaturatedMS2) felt_ = {at};
   if (const LocalNs span = at - felt_.from; span >= kAccelerationNs) {
     const Vec2 mean = std::exchange(felt_, {at}).mean(at);
-    derived.acceleration = {.at = at, .east_m_s2 = mean.x(), .north_m_s2 = mean.y(), .span = span};
+    derived.acceleration.push_back({.at = at, .east_m_s2 = mean.x(), .north_m_s2 = mean.y(), .span = span});
   }
-  return derived;
 }
 
 }  // namespace canopy::reckoning

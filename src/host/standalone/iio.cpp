@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 
 // In the order of RawReading::Sensor.
 constexpr std::array kTypes{"accel", "anglvel", "magn"};
+constexpr double kLeastRateHz = 25;
 constexpr double kUtPerGauss = 100;
 constexpr double kPaPerKpa = 1000;
 
@@ -70,6 +71,12 @@ IioSensors::IioSensors(const fs::path& devices) {
       if (const auto rows =
               attribute(device, {"in_" + type + "_mount_matrix", "in_mount_matrix", "mount_matrix"}, 9))
         found.mount = Mat3(rows->data()).transpose();
+      // A slower sensor's one value, read again and again, would pass for a calm that it has not felt.
+      const auto rate_hz = attribute(device, {"in_" + type + "_sampling_frequency", "sampling_frequency"}, 1);
+      if (type != "magn" && rate_hz && rate_hz->front() < kLeastRateHz) {
+        throw InputError(fmt::format("{} samples `{}` at {} Hz. Set its sampling_frequency to {} or more",
+                                     device.string(), type, rate_hz->front(), kLeastRateHz));
+      }
       triads_.at(kind) = std::move(found);
     }
   }

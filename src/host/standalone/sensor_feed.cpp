@@ -226,8 +226,8 @@ void SensorFeed::hand_over(const SensorLine& line) {
   if (const auto* felt = std::get_if<hal::AccelerationSample>(&line.reading)) feeder_.push(*felt);
   if (const auto* raw = std::get_if<reckoning::RawReading>(&line.reading)) {
     const reckoning::Derived derived = reckoner_.add(*raw);
-    if (derived.motion) feeder_.push(*derived.motion);
-    if (derived.acceleration) feeder_.push(*derived.acceleration);
+    for (const hal::MotionSample& motion : derived.motion) feeder_.push(motion);
+    for (const hal::AccelerationSample& felt : derived.acceleration) feeder_.push(felt);
   }
   if (const auto* height = std::get_if<hal::BarometerSample>(&line.reading)) feeder_.push(*height);
   if (const auto* ranging = std::get_if<hal::RangingResult>(&line.reading)) {

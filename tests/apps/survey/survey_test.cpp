@@ -100,6 +100,17 @@ TEST_F(Surveys, WarnsOfARecordingThatHasLostSamples) {
   EXPECT_THAT(survey({}).err, HasSubstr("lost samples"));
 }
 
+TEST_F(Surveys, BeginsAfterAGapAndGivesTheVenuesLevel) {
+  generate(28, 12);
+  std::string samples = testing::read_text(name_ + ".sigmf-data");
+  std::fill_n(samples.begin(), 30'000'000, '\0');
+  dir_.write("site.sigmf-data", samples);
+  const testing::Outcome outcome = survey({"--json"});
+  ASSERT_EQ(outcome.status, 0) << outcome.out << outcome.err;
+  const json range = json::parse(outcome.out)["cn0_dbhz"];
+  EXPECT_NEAR((range[0].get<double>() + range[1].get<double>()) / 2, 28, 3) << range;
+}
+
 TEST_F(Surveys, NamesBadInput) {
   generate(30, 1);
   EXPECT_THAT(survey({"--time", "2024-03-05T08:00:00Z"}).err, HasSubstr("site.rnx"));

@@ -20,10 +20,12 @@ struct Phone {
     const auto noisy = [&](const Vec3& value, double sigma) {
       return Vec3(value + sigma * Vec3::NullaryExpr([&] { return normal(random); }));
     };
-    const Mat3 to_body = to_world.transpose();
     const Vec3 field = Eigen::AngleAxisd(-declination_deg * kRadPerDeg, Vec3::UnitZ()) * Vec3(0, 20, -40);
     for (int step = 0; step < seconds * 50; ++step, now += 20 * kNsPerMs) {
-      if (has_gyroscope) reckoner.add({now, Sensor::kGyroscope, noisy(gyroscope_bias, 0.002)});
+      to_world = Eigen::AngleAxisd(curve_rate / 50, Vec3::UnitZ()) * to_world;
+      const Mat3 to_body = to_world.transpose();
+      const Vec3 rate = to_body * Vec3::UnitZ() * curve_rate + gyroscope_bias;
+      if (has_gyroscope) reckoner.add({now, Sensor::kGyroscope, noisy(rate, tremor_rate)});
       reckoner.add({now, Sensor::kMagnetometer, noisy(to_body * field + own_field, 0.5), declination_deg});
       const Vec3 force = m_s2(step / 50.0) + kGravityMS2 * Vec3::UnitZ();
       derived.push_back(reckoner.add({now, Sensor::kAccelerometer, noisy(to_body * force, 0.03)}));
@@ -42,6 +44,8 @@ struct Phone {
   double declination_deg = 0;
   Vec3 gyroscope_bias = Vec3::Zero();
   Vec3 own_field = Vec3::Zero();
+  double curve_rate = 0;
+  double tremor_rate = 0.002;
   bool has_gyroscope = true;
   Reckoner reckoner;
   LocalNs now = 0;
@@ -52,7 +56,7 @@ struct Phone {
 std::vector<Vec2> motions(const std::vector<Derived>& all) {
   std::vector<Vec2> found;
   for (const Derived& each : all) {
-    if (each.motion) found.emplace_back(each.motion->east_m_s, each.motion->north_m_s);
+    for (const hal::MotionSample& motion : each.motion) found.emplace_back(motion.east_m_s, motion.north_m_s);
   }
   return found;
 }
@@ -60,7 +64,7 @@ std::vector<Vec2> motions(const std::vector<Derived>& all) {
 std::vector<hal::AccelerationSample> accelerations(const std::vector<Derived>& all) {
   std::vector<hal::AccelerationSample> found;
   for (const Derived& each : all) {
-    if (each.acceleration) found.push_back(*each.acceleration);
+    std::ranges::copy(each.acceleration, std::back_inserter(found));
   }
   return found;
 }
@@ -75,6 +79,47 @@ TEST(Reckoner, AWalkerGoesWhereThePhonePointsAgainstTrueNorthAndStopsWithinTwoSe
   EXPECT_NEAR(std::atan2(walking.back().x(), walking.back().y()) / kRadPerDeg, 60, 2);
   EXPECT_NEAR(walking.back().norm(), 1.2, 0.2);
   EXPECT_TRUE(motions(phone.stand(2)).back().isZero(0));
+}
+
+double heading_error_deg(const Phone& phone, const Vec2& motion) {
+  const Vec3 ahead = phone.to_world * Vec3::UnitY();
+  return std::abs(std::arg(std::complex(motion.x(), motion.y()) / std::complex(ahead.x(), ahead.y()))) /
+         kRadPerDeg;
+}
+
+TEST(Reckoner, AVehiclesEvenCurveIsNoBiasOfTheGyroscope) {
+  Phone phone;
+  phone.stand(20);
+  phone.curve_rate = 3 * kRadPerDeg;
+  phone.stand(8);
+  phone.curve_rate = 0;
+  phone.tremor_rate = 0.03;
+  EXPECT_LT(heading_error_deg(phone, motions(phone.walk(60)).back()), 4);
+}
+
+TEST(Reckoner, TheCompassTakesOutADriftOfTheHeading) {
+  Phone phone;
+  phone.gyroscope_bias = phone.to_world.transpose() * Vec3::UnitZ() * 2 * kRadPerDeg;
+  phone.tremor_rate = 0.03;
+  EXPECT_LT(heading_error_deg(phone, motions(phone.walk(120)).back()), 8);
+}
+
+TEST(Reckoner, TakesEachSensorsReadingsInBatches) {
+  Reckoner reckoner;
+  std::vector<Derived> derived;
+  for (int batch = 0; batch < 100; ++batch) {
+    for (const Sensor sensor : {Sensor::kAccelerometer, Sensor::kMagnetometer, Sensor::kGyroscope}) {
+      for (int step = 10 * batch; step < 10 * (batch + 1); ++step) {
+        const std::array values{Vec3(0, 0, kGravityMS2 + 3 * std::sin(0.08 * kPi * step)), Vec3(0, 0, 0),
+                                Vec3(0, 20, -40)};
+        derived.push_back(reckoner.add(
+            {LocalNs{20} * step * kNsPerMs, sensor, values.at(static_cast<std::size_t>(sensor))}));
+      }
+    }
+  }
+  ASSERT_GT(motions(derived).size(), 190);
+  EXPECT_NEAR(motions(derived).back().y(), 1.1, 0.2);
+  EXPECT_GT(accelerations(derived).size(), 350);
 }
 
 TEST(Reckoner, AVehiclesRattleIsNoWalk) {
@@ -128,7 +173,7 @@ TEST(Reckoner, FeelsATrainStartInSpansThatJoin) {
   phone.gyroscope_bias = Vec3(2, -1, 1) * kRadPerDeg;
   phone.stand(30);
   const auto felt = accelerations(phone.run(2, [](double) { return Vec3(1.2, 0, 0); }));
-  ASSERT_EQ(felt.size(), 50);
+  ASSERT_EQ(felt.size(), 100);
   EXPECT_NEAR(std::hypot(felt.back().east_m_s2, felt.back().north_m_s2), 1.2, 0.25);
   for (std::size_t k = 1; k < felt.size(); ++k) EXPECT_EQ(felt[k].at - felt[k].span, felt[k - 1].at);
 }

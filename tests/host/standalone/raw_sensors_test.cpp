@@ -63,6 +63,11 @@ TEST_F(Iio, NamesWhatItLacks) {
   add_device("iio:device0", {{"in_magn_x_raw", "1"}, {"in_magn_y_raw", "busy"}, {"in_magn_z_raw", "1"}});
   EXPECT_THAT(run("--own-field-ut=1,2,3").err, HasSubstr("--declination-deg"));
   EXPECT_THAT(run().err, HasSubstr("in_magn_y_raw should hold"));
+  add_device("iio:device1", {{"in_accel_x_raw", "1"},
+                             {"in_accel_y_raw", "1"},
+                             {"in_accel_z_raw", "1"},
+                             {"sampling_frequency", "1"}});
+  EXPECT_THAT(run().err, HasSubstr("at 1 Hz"));
 }
 
 TEST(RawLines, ACompassMustStateItsDeclination) {
