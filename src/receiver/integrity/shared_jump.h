@@ -16,6 +16,9 @@
 
 namespace canopy::integrity {
 
+// How far a real vehicle can go in this time, if it has this speed before or after.
+double train_ride_m(double speed_m_s, double time_s);
+
 class SharedJump {
  public:
   // Starts an epoch, in which the device has been seen to move at this speed.
@@ -56,6 +59,9 @@ class SharedJump {
     double excused_m = 0;            // of a ride before that age began
     double ride_m = 0;               // the longest one
     Vec3 assisted_m = Vec3::Zero();  // the way since then of an assistance that follows the device
+
+    // How far a real vehicle can have gone since.
+    double train_m() const { return excused_m + train_ride_m(speed_m_s, age_s); }
   };
   // The sum of the jumps.
   struct Way {
@@ -65,6 +71,7 @@ class SharedJump {
     bool is_shared = false;
   };
 
+  bool is_jump(const Sighting& from, const Place& to) const;
   bool is_undone_by(const Vec3& step_m) const;
 
   std::vector<Sighting> sightings_;  // from the last sharp one on
