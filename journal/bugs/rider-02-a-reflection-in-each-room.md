@@ -17,5 +17,5 @@
 **Left:** Those fixes still err by 180 m at a `confidence` of 0.9. Their residuals show nothing, as with any reflection that few satellites cannot reveal.
 
 **A bug of this fix:** In `slow_device_is_silent_among_peers` with GPS alone, the views left a pool without a level, and a device refused a fix that it had alone. Where its own grid bears the signal out, such a fix now rests on the remembered regions.
-That cure at first needed rooms. The same run later refused a fix without them: among peers the slow device cut its window short, and two dropouts left its own grid five satellites, where alone it had six. So the cure now holds whatever took the level. With four satellites, or no remembered region, such a second would still be lost.
+That cure at first needed rooms. The same run later refused a fix without them: among peers the slow device cut its window short, and two dropouts left its own grid five satellites, where alone it had six. So the cure now also holds where the own window ends early. Letting it hold whatever took the level, in edce67b7, gave fixes with a false count of wrong peers in `riders_never_find_the_repeater`, though their bounds held. With four satellites, or no remembered region, such a second would still be lost.
 That device is 120 times slower than usual, and also misses three seconds that it had before.

@@ -179,9 +179,12 @@ Bound bound(const Evidence& evidence) {
   result.is_supported = regions.levels_in(Case::kWrongPeers).is_bounded() || !all.is_bounded();
 
   // The own grid can bear the signal out, and yet have too few satellites for a level. Rooms, or a window
-  // that a slow device cuts short among peers, then lose a level that it would have alone. The remembered
+  // that ends early for the peers' sake, then lose a level that the device would have alone. The remembered
   // regions need no signal.
-  const bool lacks_satellites = doubt.is_open && !result.is_supported && !doubt.is_displaced &&
+  const bool has_rooms =
+      evidence.pool && (!pooled.further.empty() || pooled.ranges.size() < evidence.pool->ranges.size());
+  const bool lacks_satellites = doubt.is_open && !result.is_supported &&
+                                (has_rooms || evidence.own_ends_early) && !doubt.is_displaced &&
                                 evidence.own && std::ssize(evidence.own->ranges) > kTime;
   regions.add(Basis::kRemembered, remembered,
               lacks_satellites ? Cases{Case::kWrongPeers, Case::kOwnMoved} : Cases{Case::kOwnMoved});

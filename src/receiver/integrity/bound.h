@@ -34,6 +34,7 @@ struct Evidence {
   Influence influence;         // on the pool
   OwnDoubt doubt;
   std::optional<Margin> sound_margin;  // of the pool, if the own signal is sound though it is in doubt
+  bool own_ends_early = false;         // the own grid lacks much of the window's end
 };
 
 struct Bound {
