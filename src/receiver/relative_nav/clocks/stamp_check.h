@@ -12,6 +12,7 @@ struct SignalTime {
   int slot;
   LocalNs middle;  // on this device's oscillator, by the timestamps
   double variance_m2;
+  bool is_confirmed = true;  // as in SkyPosition
 };
 
 // Of the devices that have both a sky position and a known clock.
@@ -21,11 +22,16 @@ double apart_m(const SignalTime& a, const SignalTime& b);
 
 class StampCheck {
  public:
-  // Marks the survey's devices. A verdict stands until the device's signal says otherwise.
+  // Marks the survey's devices. A verdict stands until the device's signal says otherwise. One that rests on
+  // a mere find also ends with that find, which may have been false.
   void run(Survey& survey, const SlotSet& renewed, std::span<const SignalTime> times);
 
  private:
+  void lift_unfounded(Survey& survey, const SlotSet& renewed, std::span<const SignalTime> times);
+
   SlotSet disagreed_;  // when last checked
+  // For a device that only a find has refuted, the epochs since its signal last gave a time.
+  BySlot<std::optional<int>> unseen_epochs_{};
 };
 
 }  // namespace canopy::relative_nav
