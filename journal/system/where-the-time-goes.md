@@ -262,6 +262,25 @@ On one idle machine of 32 AMD EPYC cores, the two builds took turns at 120 s of 
 
 The medians' ratio is 0.65, against the aim of a third.
 
+## After the redesigns
+
+The fourth set of machines had AVX2 and no AVX-512, and 2a8cfd6a took 1.36 times its CPU of the third set. So only these rows compare with one another.
+
+| Build | Devices a core | Good from 30 s | Sound, whole run | Missed | CPU, and times the limit | Idle |
+|---|---|---|---|---|---|---|
+| 2a8cfd6a | 4.8 | 33.0% | 82.0% | 1.9% | 73.2 ms, 16.0 | 57% |
+| 7401fad2 | 4.8 | 77.3% | 89.7% | 1.0% | 42.5 ms, 9.3 | 72% |
+| | 10 | 60.7% | 84.4% | 2.8% | 42.0 ms, 9.2 | 46% |
+| | 21 | 3.5% | 31.0% | 33.7% | 35.0 ms, 7.7 | 10% |
+| 8a684e8c, before the redesigns | 21 | 0.0% | 32.0% | 33.4% | 38.3 ms, 8.4 | 4% |
+
+No promise broke.
+
+- **Good fixes do not yet level off.** They fall by 17 points from 4.8 to 10 a core, with half of the CPU idle, though the typical answer comes only 16 ms earlier. At 21 these machines are simply full, under either build.
+- **CPU is 0.58 of 2a8cfd6a's.** The signal path is 0.45, a tunnel 0.25, the generator 0.46, integrity and fusion 0.62, and the relay 1.04. A tracking daemon takes 0.84.
+- **What stands in the way,** in ms and times the roofline: correlators 12.4 (7), scans 5.5 (9), the generator 5.1 (8), signatures 3.9 (24) and the geometry 3.8 (19). The last two have not fallen at all.
+- **A wrong guess:** that the new plan had stopped shedding searches, since tunnels at 21 a core scan for 13 ms. The build before it misses as many answers on the same machines.
+
 ## 8092210d at 4.8 devices a core
 
 Devices: 310, for 180 s.
@@ -379,3 +398,180 @@ Answers, in ms. One that waits for every grid takes at least 180. For the rest o
 | all | 180592 | 131 | 244 | 23.41 | 259.25 | 32 | 14% |
 | the slowest 1% | 1806 | 246 | 249 | 27.47 | 373.78 | 37 | 20% |
 | missed while tracking | 15833 | 250 | 260 | 26.83 | 532.37 | 0 | 9% |
+
+## 7401fad2 at 4.8 devices a core
+
+Machines: 32. Devices: 310, for 180 s.
+From 30 s on, 77.3% of the seconds with signal had a good fix, and 1.0% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 4% | 79% | 16% | 1% |  |  |  |
+| Scans and steering | 67.91 | 1.08 | 7.35 | 59.69 | 5.49 | 0.60 | 9.2 |
+| Filters, correlators, time | 25.11 | 13.16 | 4.72 | 19.40 | 12.38 | 1.80 | 6.9 |
+| Signatures | 4.26 | 3.91 | 3.49 | 4.02 | 3.86 | 0.16 | 24.1 |
+| Geometry | 2.00 | 3.87 | 3.74 | 4.56 | 3.77 | 0.20 | 18.8 |
+| Integrity | 0.24 | 1.46 | 0.25 | 0.23 | 1.20 | 0.17 | 7.1 |
+| Fusion | 0.21 | 1.39 | 0.23 | 0.27 | 1.15 | 0.12 | 9.5 |
+| Link | 0.74 | 0.88 | 0.85 | 0.93 | 0.87 | 0.06 | 14.5 |
+| Allocation | 1.41 | 0.69 | 0.41 | 0.98 | 0.68 | 0.00 |  |
+| Kernel and log | 8.50 | 2.58 | 2.01 | 4.45 | 2.77 | 0.40 | 6.9 |
+| libm, libc, main loop, output | 9.05 | 2.39 | 2.00 | 4.55 | 2.64 | 0.10 | 26.4 |
+| **canopyd** | 119.42 | 31.40 | 25.04 | 99.08 | 34.81 | 3.61 | 9.6 |
+| Generator and recorder |  |  |  |  | 5.05 | 0.60 | 8.4 |
+| Relay |  |  |  |  | 2.66 | 0.35 | 7.6 |
+| **together** |  |  |  |  | 42.52 | 4.56 | 9.3 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 16.3 | 18.3 | 19.8 | 25.5 |
+| sending | 1.3 | 1.5 | 1.8 | 2.9 |
+| disk | 0 | 0 | 0 | 0.1 |
+| other kernel | 1.2 | 1.5 | 2.5 | 3.4 |
+| other programs | 3.2 | 4 | 4.7 | 6.6 |
+| idle, with a disk busy | 0.1 | 0.1 | 0.1 | 0.2 |
+| idle | 57.1 | 72.1 | 75.5 | 76.1 |
+| stolen | 0.3 | 1.2 | 8.3 | 13.3 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 359 | 3 | 7, 11, never | 7, 9, 11 | green-deep 25%, blue-busy 22% | missed 99%, bound_too_wide 1% |
+| cold start, to a good fix | 359 | 3 | 10, 21, never | 10, 12, 14 | green-deep 42%, blue-quiet 25% | wide 79%, missed 21% |
+| return, to a fix | 176 | 2 | 3, 4, 26 | 3, 4, 5 | green-train 39%, red-train 39% | finding_time 35%, missed 26% |
+| return, to a good fix | 176 | 2 | 6, never, never | 6, 7, 9 | red-train 100% | wide 87%, finding_time 6% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 89 | 188 | 247 | 63.21 | 63.88 | 0 | 9% |
+| tracking | 43817 | 180 | 226 | 30.20 | 47.68 | 37 | 12% |
+| tunnel | 8889 | 171 | 229 | 24.36 | 29.81 | 1 | 14% |
+| return | 361 | 178 | 238 | 127.37 | 48.20 | 0 | 14% |
+| all | 53156 | 178 | 227 | 29.94 | 44.72 | 30 | 13% |
+| the slowest 1% | 532 | 234 | 248 | 49.23 | 102.29 | 35 | 35% |
+| missed while tracking | 84 | 250 | 309 | 45.05 | 153.42 | 0 | 50% |
+
+## 7401fad2 at 10 devices a core
+
+Machines: 32. Devices: 642, for 180 s.
+From 30 s on, 60.7% of the seconds with signal had a good fix, and 2.8% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 7% | 80% | 12% | 1% |  |  |  |
+| Scans and steering | 48.93 | 0.97 | 9.39 | 55.73 | 5.69 | 0.60 | 9.5 |
+| Filters, correlators, time | 17.90 | 11.50 | 5.54 | 19.83 | 11.28 | 1.80 | 6.3 |
+| Signatures | 4.50 | 4.31 | 3.37 | 4.62 | 4.21 | 0.16 | 26.3 |
+| Geometry | 2.72 | 4.39 | 3.79 | 5.85 | 4.21 | 0.20 | 21.1 |
+| Integrity | 0.33 | 1.44 | 0.23 | 0.32 | 1.21 | 0.17 | 7.1 |
+| Fusion | 0.31 | 1.43 | 0.23 | 0.41 | 1.20 | 0.12 | 10.0 |
+| Link | 0.75 | 0.95 | 0.91 | 1.08 | 0.93 | 0.06 | 15.5 |
+| Allocation | 1.28 | 0.76 | 0.49 | 1.12 | 0.77 | 0.00 |  |
+| Kernel and log | 7.60 | 2.97 | 2.58 | 6.77 | 3.27 | 0.40 | 8.2 |
+| libm, libc, main loop, output | 6.89 | 2.46 | 2.17 | 4.24 | 2.74 | 0.10 | 27.4 |
+| **canopyd** | 91.22 | 31.17 | 28.70 | 99.98 | 35.52 | 3.61 | 9.8 |
+| Generator and recorder |  |  |  |  | 4.17 | 0.60 | 6.9 |
+| Relay |  |  |  |  | 2.31 | 0.35 | 6.6 |
+| **together** |  |  |  |  | 42.00 | 4.56 | 9.2 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 32.4 | 36.9 | 39.7 | 50.5 |
+| sending | 2.5 | 2.8 | 3.3 | 5.3 |
+| disk | 0 | 0.1 | 0.1 | 0.2 |
+| other kernel | 2.9 | 3.4 | 5.1 | 7.7 |
+| other programs | 5.3 | 6.7 | 8.1 | 10.9 |
+| idle, with a disk busy | 0.1 | 0.2 | 0.2 | 0.3 |
+| idle | 19.8 | 46.2 | 51.2 | 53 |
+| stolen | 0.3 | 2.1 | 6.5 | 28.8 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 777 | 3 | 10, 18, never | 9, 13, 16 | red-hall 33%, green-deep 29% | missed 100%, absent 0% |
+| cold start, to a good fix | 777 | 3 | 16, 43, never | 16, 20, 22 | red-hall 35%, red-quiet 23% | wide 77%, missed 22% |
+| return, to a fix | 294 | 2 | 3, 5, never | 3, 4, 6 | red-train 60%, green-train 33% | searching 42%, missed 28% |
+| return, to a good fix | 294 | 2 | 9, never, never | 9, 16, never | red-train 83%, green-train 13% | wide 75%, searching 11% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 164 | 183 | 248 | 62.11 | 214.37 | 0 | 9% |
+| tracking | 91299 | 162 | 240 | 29.61 | 94.05 | 35 | 11% |
+| tunnel | 13651 | 168 | 243 | 27.69 | 68.35 | 1 | 12% |
+| return | 673 | 192 | 246 | 115.23 | 160.04 | 0 | 17% |
+| all | 105787 | 164 | 241 | 29.96 | 91.34 | 30 | 11% |
+| the slowest 1% | 1058 | 244 | 249 | 45.60 | 196.50 | 34 | 23% |
+| missed while tracking | 1558 | 250 | 271 | 37.49 | 340.77 | 0 | 55% |
+
+## 7401fad2 at 21 devices a core
+
+Machines: 32. Devices: 1344, for 180 s.
+From 30 s on, 3.5% of the seconds with signal had a good fix, and 33.7% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 23% | 60% | 13% | 3% |  |  |  |
+| Scans and steering | 14.60 | 0.90 | 13.46 | 17.03 | 6.30 | 0.60 | 10.5 |
+| Filters, correlators, time | 6.48 | 7.81 | 5.83 | 7.48 | 7.22 | 1.80 | 4.0 |
+| Signatures | 3.83 | 3.69 | 3.25 | 4.23 | 3.68 | 0.16 | 23.0 |
+| Geometry | 2.49 | 4.21 | 2.17 | 2.92 | 3.49 | 0.20 | 17.5 |
+| Integrity | 0.35 | 1.08 | 0.15 | 0.26 | 0.76 | 0.17 | 4.5 |
+| Fusion | 0.33 | 1.07 | 0.14 | 0.37 | 0.75 | 0.12 | 6.3 |
+| Link | 0.71 | 0.86 | 0.85 | 1.01 | 0.83 | 0.06 | 13.8 |
+| Allocation | 0.78 | 0.76 | 0.54 | 0.70 | 0.73 | 0.00 |  |
+| Kernel and log | 5.46 | 2.76 | 3.08 | 3.85 | 3.47 | 0.40 | 8.7 |
+| libm, libc, main loop, output | 3.16 | 2.15 | 2.24 | 2.67 | 2.41 | 0.10 | 24.1 |
+| **canopyd** | 38.20 | 25.30 | 31.71 | 40.51 | 29.66 | 3.61 | 8.2 |
+| Generator and recorder |  |  |  |  | 3.26 | 0.60 | 5.4 |
+| Relay |  |  |  |  | 2.03 | 0.35 | 5.8 |
+| **together** |  |  |  |  | 34.95 | 4.56 | 7.7 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 48.7 | 62.8 | 64.6 | 65.6 |
+| sending | 4.1 | 4.9 | 5.9 | 7.2 |
+| disk | 0.1 | 0.1 | 0.2 | 0.2 |
+| other kernel | 6.4 | 8.1 | 9.8 | 10.7 |
+| other programs | 7.4 | 8.8 | 10.3 | 12.3 |
+| idle, with a disk busy | 0 | 0 | 0.1 | 0.1 |
+| idle | 0.9 | 10.5 | 14.9 | 19.8 |
+| stolen | 2 | 4 | 7.9 | 23.8 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 1612 | 3 | 30, never, never | 29, 58, never | red-train 37%, green-train 26% | missed 100%, absent 0% |
+| cold start, to a good fix | 1612 | 3 | never, never, never | never, never, never | red-hall 31%, red-train 20% | missed 62%, wide 37% |
+| return, to a fix | 673 | 2 | 10, never, never | 9, 21, never | green-train 56%, red-train 40% | missed 89%, searching 11% |
+| return, to a good fix | 673 | 2 | never, never, never | never, never, never | red-train 53%, green-train 41% | wide 51%, missed 40% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 289 | 169 | 248 | 41.50 | 397.60 | 0 | 13% |
+| tracking | 114603 | 94 | 246 | 23.79 | 280.21 | 15 | 14% |
+| tunnel | 18987 | 165 | 246 | 25.67 | 223.91 | 0 | 15% |
+| return | 1912 | 187 | 248 | 48.75 | 280.89 | 0 | 16% |
+| all | 135791 | 118 | 246 | 24.44 | 272.60 | 13 | 14% |
+| the slowest 1% | 1358 | 248 | 249 | 26.57 | 379.54 | 21 | 20% |
+| missed while tracking | 30594 | 249 | 263 | 24.86 | 499.86 | 0 | 11% |
