@@ -186,7 +186,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   }
   seen_.reads_alone = prompt_sigmas(grid) > kAloneSigmas;
   seen_.strong_epochs += seen_.reads_alone ? 1 : 0;
-  if (is_settled() && !checks_stamps()) return vote;
+  if (is_settled() && !checks_stamps()) return for_peers(vote);
   const TimeVote settled = vote;
 
   // Off their frequency, strong pilots fit wrong times.
@@ -214,14 +214,17 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     vote.proposal = *subframe;
     vote.from_subframe = true;
   }
-  if (is_settled()) return settled;
-  // Peers would read a subframe from before a step through timestamps from after it, and know of no step.
-  TimeVote sent = vote;
+  return for_peers(is_settled() ? settled : vote);
+}
+
+// Peers would read signal from before a step through timestamps from after it, and know of no step.
+TimeVote TimeSolver::for_peers(TimeVote vote) const {
   if (vote.from_subframe && slipped_at_ >= BitSync::subframe_evidence_from(own_.epoch)) {
-    sent.proposal = {};
-    sent.from_subframe = false;
+    vote.proposal = {};
+    vote.from_subframe = false;
   }
-  return sent;
+  if (slipped_at_ >= own_.epoch) vote.pilot_sigmas = {};
+  return vote;
 }
 
 void TimeSolver::observe_data(const DataEvidence& data, const Grid& grid) {

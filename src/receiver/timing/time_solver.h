@@ -148,6 +148,7 @@ class TimeSolver {
   bool is_settled() const { return pilots_.is_pinned() && is_known() && !misses_pilots_; }
   // Whether those are the peers' pilots alone, so that the own signal must be read all the same.
   bool checks_stamps() const { return questions_stamps_ && !own_time_.is_pinned(); }
+  TimeVote for_peers(TimeVote vote) const;
   std::int64_t weigh(PeerVotes peers, Epoch epoch);
   // Each gives the milliseconds to add, if it has decided this epoch.
   std::optional<std::int64_t> refute_stamps(const OwnTime::Finding& own, Epoch epoch);
