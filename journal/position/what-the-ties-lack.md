@@ -99,6 +99,8 @@ The ties take 1.4 ms for each device-second of the mall's first 22 s, as before,
 `canopy hunt --threats narrow_ride` is new. Its venues are gentle, so that 60 to 69% of its seconds have a good fix, where `calm_ride` had 2%. It draws hops and returns, halls that leave, abrupt rides beside a train, forged calm and lossy links, mostly under a repeater.
 Its 141 scenarios had 95,000 covered fixes and no violation. The worst error was 0.86 of its bound. It found [one false claim](../bugs/a-rider-came-back-to-its-stale-place.md), and the last 37 scenarios ran after that was mended.
 
+Another model read the change and ran 80 audited scenarios of its own, with 41,000 fixes and no false claim. By reading it noted a gap that no run showed: the own sky position also guides a loose layout, so its residual can understate a slow parting until the desertion counts as lasting.
+
 ## Tests that a redraw tripped
 
 A new order of requests redraws the noise of every range. Three tests of rates crossed their limits.
