@@ -75,7 +75,17 @@ These are of 57d74adf, on new seeds. It also has cheaper answers and a narrower 
 | | 31 | | 21% | 64% | 20% | 6.5 |
 
 The simulator gave the two halls 91, 87 and 63% at 10, 14 and 20.5 a core. Its counts had not followed all the savings, so it is now the harsher of the two below capacity.
-No promise broke, but only the test `CrowdedMachine` was audited. This has not run on many machines.
+No promise broke, but only the test `CrowdedMachine` was audited.
+
+**On 32 machines the gain is far smaller.** They were slower, at 42 ms for a device-second, and gave about a tenth of their time to their tunnels. The metro's lines ran for 180 s, on one seed at each load.
+
+| Devices a core | Idle | Good from 30 s | Missed | 8a684e8c on the same machines |
+|---|---|---|---|---|
+| 4.8 | 72% | 77% | 1.0% | |
+| 10 | 46% | 61% | 2.8% | |
+| 21 | 10% | 3.5%, and 31% sound | 34% | 0%, 32% sound, and 33% missed |
+
+At 10 a core even the late slots had only 70% good fixes, with a median bound of 67 m against 62 at 4.8. That fits the cost of earlier messages, but was not traced. At 21 the whole second is full, and the median cold start takes 30 s.
 
 **These halls do not sleep,** even without load. Their median bound is 59 m, and a device sleeps only where its own and all its peers' are usually under 62. That rule was left alone.
 
