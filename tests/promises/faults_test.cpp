@@ -112,7 +112,7 @@ INSTANTIATE_TEST_SUITE_P(Systems, Faults, kSystems,
                          [](const auto& run) { return run.index == 0 ? "G" : "GEC"; });
 
 TEST_P(Faults, ASlowDiskCostsSignalButNotThePeer) {
-  // The syncs' times are drawn, and the use of one seed's slow peers lies between 0.66 and 0.99.
+  // The syncs' times are drawn, and the use of one seed's slow peers lies between 0.83 and 0.99.
   const auto use = [&](int seed) {
     seed_ = seed;
     run_event("kind = 'disk'\nsync_ms = 500\nshare = 0.25");
@@ -123,7 +123,7 @@ TEST_P(Faults, ASlowDiskCostsSignalButNotThePeer) {
     EXPECT_GT(use(1), 0.8);
     return;
   }
-  testing::expect_at_least(testing::over_seeds(1, use), {.mean = 0.8, .each = 0.6});
+  testing::expect_at_least(testing::over_seeds(1, use), {.mean = 0.87, .each = 0.7});
 }
 
 TEST_P(Faults, ADiskTooSlowForAnyPartStopsPublishingButNotFixing) {

@@ -42,6 +42,7 @@ struct Observed {
   // The sky has no GPS, and side peaks may have kept the place where the grid was aimed.
   bool may_echo_aim = false;
   bool is_fresh_find = false;  // its sender has yet to confirm the lock
+  bool is_short = false;       // its grid holds under half of a window, as behind a slow disk
 
   bool can_clear() const { return signal && !is_late && !may_echo_aim; }
 };

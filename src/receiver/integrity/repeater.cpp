@@ -163,12 +163,18 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   // A few vague places are too few to be tested. They weigh little, so they share the fifth as a minority
   // near an antenna does, unless something else already points to one.
   const Group vague = without(compared, sharp);
-  const bool are_few =
-      vague.size() <= fifth_of(compared.size()) && !antenna && off_layout.empty() && near == 0U;
-  const bool has_vague = are_few || follow_together(*fit, vague);
+  const bool are_few = vague.size() <= fifth_of(compared.size()) && !antenna && off_layout.empty();
+  const bool has_vague = (are_few && near == 0U) || follow_together(*fit, vague);
   if (has_vague) cleared = joined(cleared, clear(vague));
   verdict.reason = Reason::kOnLayout;
   verdict.near_antenna = near.value_or(0);
+  // A slow disk makes a sound peer's place vague for as long as it lasts, and must not cost the pool that
+  // peer. Where the fifth has no room for it, it counts as wrong on top.
+  if (are_few && !has_vague) {
+    const Group cut_short = clear(those_of(vague, [](const Observed& device) { return device.is_short; }));
+    verdict.near_antenna += without(cut_short, {&self}).size();
+    cleared = joined(cleared, cut_short);
+  }
   // Vague places that merely go untested have little weight in the layout's turn.
   verdict.strays = without(placed, joined(joined(cleared, {&self}), has_vague ? Group() : vague)).size();
   for (const Observed* device : cleared) verdict.cleared.push_back(device->ranged.device);

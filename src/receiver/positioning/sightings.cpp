@@ -251,6 +251,7 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     if (device == devices.end()) continue;
     device->is_late = named->id.epoch < origin.epoch;
     device->is_strong = is_strong(*named);
+    device->is_short = named->grid.to_s - named->grid.from_s() < kMiddleS;
     device->is_fresh_find = named->grid.lock_state != LockState::kConfirmed;
     device->signal = place_in(of_further, id);
     if (!device->signal && !device->is_late) device->signal = place_in(timely, id);
