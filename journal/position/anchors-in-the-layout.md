@@ -51,6 +51,7 @@ The last two rows compare 8a684e8c with a build that also has the looser layouts
 ## A few riders
 
 A round had at most two exchanges with one anchor. With few anchors in reach that left turns unused, and without the limit 31 riders in twelve halls went from 76 to 80%. Weighing the points at 60 m more, or putting further exchanges last, gained nothing or lost.
+Without the limit, one late round could use up an anchor's four unanswered requests, which a live test under load showed. A round now counts for two of them at most.
 Where the anchors stand matters far more. These are five used riders in a hall of 55 m radius, where no anchor may be wrong, over twelve skies from 6201:
 
 | Anchors | Over the floor, before | After | On the rim |

@@ -10,6 +10,8 @@ namespace {
 
 // An anchor is given up after this many requests without an answer. They outlast the opening of a session.
 constexpr int kPatience = 4;
+// One round counts for no more of them, so that no single late round loses an anchor.
+constexpr int kMostCountedInRound = 2;
 constexpr int kLiveS = static_cast<int>(hal::kSessionIdleNs / kNsPerSecond);
 // The radio is taken to reach this far, or as far as it has in the last minute.
 constexpr double kLeastReachM = 40;
@@ -104,6 +106,8 @@ double AnchorChoice::reach_m() const {
 
 void AnchorChoice::note_request(DeviceId anchor, bool opens_session) {
   Contact& contact = contacts_[anchor];
+  contact.requests_now = contact.asked_s == now_s_ ? contact.requests_now + 1 : 1;
+  if (contact.requests_now > kMostCountedInRound) return;
   if (!is_live(contact)) contact.patience = opens_session ? kPatience : 1;
   --contact.patience;
   ++contact.misses;

@@ -44,6 +44,7 @@ class AnchorChoice {
     int patience = 0;  // further requests that it gets without an answer
     int misses = 0;    // requests since the last answer, at about this place
     double range_m = 0;
+    int requests_now = 0;  // in the epoch of `asked_s`
   };
   struct Candidate {
     DeviceId id = 0;

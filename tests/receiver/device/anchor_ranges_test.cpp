@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "device/anchor_choice.h"
 #include "device/ranging_pace.h"
 #include "relative_nav/measurements/report.h"
 
@@ -113,6 +114,18 @@ TEST_F(AnchorRangesTest, LapseInASleepThatStopsTheOscillator) {
   for (const DeviceId anchor : {1, 2}) add(anchor, 0.88, 0.88, 1);
   ranges_.begin(3600, at(2));
   EXPECT_TRUE(evidence(2).discs.empty());
+}
+
+TEST(AnchorChoice, GivesUpAnAnchorAfterTwoSilentRoundsButNotAfterOne) {
+  const ListedAnchors listed{{7, {}}};
+  AnchorChoice choice;
+  choice.note_request(7, false);
+  choice.note_answer(7, 20);
+  for (const std::size_t answering : {1, 0}) {
+    choice.tick();
+    for (int request = 0; request < 6; ++request) choice.note_request(7, false);
+    EXPECT_EQ(choice.answering(listed).size(), answering);
+  }
 }
 
 TEST(AnchorRounds, MakeUpForALateStepAndKeepTheRadiosLimit) {
