@@ -37,8 +37,15 @@ Bounds are still judged, in a harsher world. So a sweep or a hunt checks nine te
 
 **Counted costs fell again** (`counted_correlator.cpp`, and the device's own counts), so each fixed `slow_cpu` fault is milder. The scaled cases keep their load.
 
-`ALooseRoomDoesNotWidenTheBoundsOfACrowd` had 25 m on one seed. It has 29 m on the mean of eight and 35 m on each, and 25 m is an expected failure. The mean is 27.7 m.
-With its bug restored, so that suspects keep their weight, the mean is 38.7 m and it fails. The reviewer did not repeat its author's finding that 8a684e8c has the same median over 48 seeds.
+Three limits are lower. In each case a new order of ranging redrew the noise, and the old limit stays as an expected failure. The figures of other seeds are their authors', and the reviewer did not repeat them.
+
+| Test | Before | Now | Evidence | With its bug restored |
+|---|---|---|---|---|
+| `ALooseRoomDoesNotWiden…` (`cluster_test.cpp`) | 25 m on one seed | 29 m on the mean of eight, which is 27.7, and 35 m on each | Over 48 other seeds both builds have a median of 28.5 m | Suspects keep their weight: 38.7 m, and it fails |
+| `AStrongCrowdSleeps…` (`virtual_run_test.cpp`) | A mean of 400 ms | 320 ms. The floor of each seed and the waking in a fade are unchanged | Over 72 seeds, 362 ms became 337, so a loss is not excluded | Not tried |
+| `FiveRidersWhoseListsMayLag…` (`open_test.cpp`) | 7% good on each seed | 3.5%, the same mean, and new floors on the sound rate that 8a684e8c misses | 8a684e8c also has two of 16 seeds under 7% | Not tried |
+
+The mean of the last is 13.06% against a floor of 13, so the next redraw may well fail it.
 
 ## As strict, or stricter
 
@@ -49,6 +56,8 @@ With its bug restored, so that suspects keep their weight, the mean is 38.7 m an
 | `dsp/kernels/lane_cases.cpp`, `integer_cases.cpp`, `dsp/CMakeLists.txt` | The same tolerances, more cases, and the lanes have their sanitizers back |
 | `generator/iq_test.cpp` | Three times the frames under the same limits, which sees a bias better. The generator's own scatter of Galileo's amplitude did grow |
 | `daemon/status_test.cpp` | A diagnosis changed on purpose, and each side of its new condition is tested |
+| `sweep/passing_train_test.cpp` | One seed became eight, with the old 100 narrow bounds on the mean and 75 on each. The other assertions hold on every seed. Without the vouched pool no fix is placed, and it fails |
+| `promises/faults_test.cpp` | The floors of the slow disk rose, after [a mend of the system](../bugs/a-slow-disk-cost-a-faint-peer.md) |
 | `sweep/pool_by_beacons_test.cpp` | Three expected failures became tests |
 | `integrity/pooled_storm_test.cpp`, `separation_test.cpp`, `positioning/pool_check_test.cpp`, `relative_nav/parts_test.cpp`, `trial.cpp`, `world/scenario_test.cpp` | New interfaces, the same assertions |
 | `integrity/leading_patterns_test.cpp`, `plan/plan_test.cpp`, `link/mock_cluster.cpp` | More instruction sets, assertions and faults |
