@@ -20,3 +20,8 @@ The error is the liar's offset, and the bound is the one that the same inputs ge
 The count of breaches stays. The old ratio let the same count hold errors of up to 8.6 times any bound, vertical ones too, and those now fail. What now passes is a narrower bound that still holds the liar's place.
 
 The distance alone passed a fix in the wrong direction, so [its review](sixteenth-review-of-changed-tests.md) made the rule one of the liar's place.
+
+## A ceiling that counted narrower bounds
+
+`open/late_unicasts` let three devices be worse than alone once each bound of 10 km was replaced by its sound bound. Two redraws gave four. From 20 s on, 8a684e8c has 328 bounds of 10 km there, 27 of 0.2 to 1.5 km and 20 as alone, and the later build has 335, 20 and 20.
+Only the middle kind counted, so the ceiling was passed by whichever devices happened to get a bound *under* 10 km. That file now judges every fix by its sound bounds, and allows no breach. Its ceiling on the strict bounds stays.

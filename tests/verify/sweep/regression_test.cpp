@@ -22,7 +22,8 @@
 //   It limits the sum over the file's seed and the next seven. Each run keeps every other limit.
 // - "# too few fixes other_systems, mean of eight seeds: 4": likewise, in place of "too few fixes".
 // - "# most breaches by sound bounds: 0": the ceiling on what is still worse than alone if each fix with a
-//   bound of 10 km is judged by its sound bounds.
+//   bound of 10 km is judged by its sound bounds. "# by sound bounds from: 0" sets another width in place of
+//   10 km.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
 // - "# moved by: 400": in place of that, where a liar that no device can see moves the signals by so many
 //   metres. Every covered fix must hold its vertical bound. Its horizontal bound must hold the truth, or
@@ -269,7 +270,10 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
     check_sound_bounds_never_worse(world, pooled, solo, sound);
     EXPECT_THAT(check::broken_lines(sound), ::testing::IsEmpty());
     if (const std::optional<std::string> most = recorded(file, "most breaches by sound bounds")) {
-      EXPECT_LE(breaches_by_sound_bounds(world, pooled, solo), std::stoull(*most));
+      const std::optional<std::string> from_m = recorded(file, "by sound bounds from");
+      EXPECT_LE(
+          breaches_by_sound_bounds(world, pooled, solo, from_m ? std::stod(*from_m) : world::kMaxBadAssistM),
+          std::stoull(*most));
     }
   }
   fmt::print("{} covered fixes, {} breaches, worst error over bound {:.2f}\n",

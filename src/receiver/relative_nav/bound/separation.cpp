@@ -82,6 +82,19 @@ std::optional<Problem> without_weight_of(std::span<const int> peers, Problem pro
   return problem;
 }
 
+// Liars that the gate has left out of a sound pool can have turned this epoch's sky together. While some of
+// them remain, leaving out another shows little, so a search misses them. A few outsiders it does find.
+std::optional<Suspects> outsiders_of(const Problem& problem, const SkyPlaces& sky) {
+  constexpr int kFew = 2;
+  Suspects outsiders;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (sky[slot] && problem.layout().places[slot].placed && problem.lever.coefficients[slot] == 0)
+      outsiders.peers.push_back(slot);
+  }
+  if (std::ssize(outsiders.peers) <= std::max(kFew, problem.faults.peers / 2)) return std::nullopt;
+  return outsiders;
+}
+
 // The layout solved without what one set of suspects may have spoiled.
 class Rest {
  public:
@@ -165,6 +178,10 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
   const Adjustment::Response first = respond(problem, whole_, turned);
   const Vec2 centre_m = problem.lever_m - used_m;
   std::vector<Suspects> sets = suspects_of(problem, hypothesis_, whole_, first, is_turned);
+  if (is_turned && problem.faults.pool_is_sound) {
+    if (std::optional<Suspects> outsiders = outsiders_of(problem, hypothesis_.sky))
+      sets.push_back(std::move(*outsiders));
+  }
   bool is_sought_again = false;
   std::vector<Estimate> estimates;
   for (std::size_t i = 0; i < sets.size(); ++i) {
