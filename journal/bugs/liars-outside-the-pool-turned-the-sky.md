@@ -7,6 +7,6 @@
 **Cause.** Eleven strong liars in an annex had been left out of the pool, but their sky positions had turned the layout by 38°. The sound geometry allowed for 13 wrong peers, which was enough.
 But the lever by this epoch's sky searches for the worst 13, and never found the liars: while some of them remain, leaving out another shows little. It gave 11 m, and the narrower of the two ways counts.
 
-**Fix.** Where the peers without a share are many, the sound geometry always tries the whole of them. That only adds a hypothesis. The claim is now 41 m, and the run's worst 0.75.
+**Fix.** Where the peers without a share are many, the sound geometry always tries the whole of them. That adds a hypothesis and removes none. The claim is now 41 m, and the run's worst 0.75.
 
 **Left.** The strict geometry has the same search, and its worst lever in this scenario is 0.79 to 0.92. It allows for more peers, and has not been false.

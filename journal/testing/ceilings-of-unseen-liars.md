@@ -25,3 +25,4 @@ The distance alone passed a fix in the wrong direction, so [its review](sixteent
 
 `open/late_unicasts` let three devices be worse than alone once each bound of 10 km was replaced by its sound bound. Two redraws gave four. From 20 s on, 8a684e8c has 328 bounds of 10 km there, 27 of 0.2 to 1.5 km and 20 as alone, and the later build has 335, 20 and 20.
 Only the middle kind counted, so the ceiling was passed by whichever devices happened to get a bound *under* 10 km. That file now judges every fix by its sound bounds, and allows no breach. Its ceiling on the strict bounds stays.
+A second reader found that nothing then held the middle kind from growing to 9 km, so 20 fixes must also keep both strict bounds under 3 km. The two builds have 47 and 40. A widening on only a few devices would still pass.

@@ -24,6 +24,7 @@
 // - "# most breaches by sound bounds: 0": the ceiling on what is still worse than alone if each fix with a
 //   bound of 10 km is judged by its sound bounds. "# by sound bounds from: 0" sets another width in place of
 //   10 km.
+// - "# least bounds under 3 km: 20": how many fixes from 20 s on must have both strict bounds so narrow.
 // - "# most error over bound: 1.4": the ceiling on its worst covered fix. The default is 1.
 // - "# moved by: 400": in place of that, where a liar that no device can see moves the signals by so many
 //   metres. Every covered fix must hold its vertical bound. Its horizontal bound must hold the truth, or
@@ -232,6 +233,19 @@ void expect_violations_are_moved_by(double moved_m, const world::World& world, c
   EXPECT_GE(moved, tally.violations);
 }
 
+std::int64_t bounds_under_3_km(const world::World& world, const SecondsByDevice& pooled) {
+  constexpr double kWidestM = 3000;
+  constexpr Epoch kFromS = 20;
+  std::int64_t count = 0;
+  for (const auto& [device, seconds] : pooled) {
+    count += std::count_if(
+        seconds.lower_bound(world.first_epoch() + kFromS), seconds.end(), [](const auto& entry) {
+          return entry.second.fix && std::max(entry.second.bound_h_m, entry.second.bound_v_m) < kWidestM;
+        });
+  }
+  return count;
+}
+
 check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
                       const std::optional<std::string>& no_fix_as = {}) {
   const world::World world(scenario);
@@ -244,6 +258,9 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario,
         seconds, [](const auto& entry) { return entry.second.covered && entry.second.running; });
   }
   EXPECT_GE(covered_seconds, kLeastCoveredSeconds);
+  if (const std::optional<std::string> least = recorded(file, "least bounds under 3 km")) {
+    EXPECT_GE(bounds_under_3_km(world, pooled), std::stoll(*least));
+  }
   if (no_fix_as) expect_fixes_or_reasons(pooled, items_of(*no_fix_as));
   if (const auto moved_m = recorded(file, "moved by"))
     expect_violations_are_moved_by(std::stod(*moved_m), world, options, tally);
