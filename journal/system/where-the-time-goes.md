@@ -281,6 +281,15 @@ No promise broke.
 - **What stands in the way,** in ms and times the roofline: correlators 12.4 (7), scans 5.5 (9), the generator 5.1 (8), signatures 3.9 (24) and the geometry 3.8 (19). The last two have not fallen at all.
 - **A wrong guess:** that the new plan had stopped shedding searches, since tunnels at 21 a core scan for 13 ms. The build before it misses as many answers on the same machines.
 
+On one machine of 32 cores, the two builds again took turns at 10 devices a core. Its host was busy, and the runs waited for it as the last column says. No promise broke.
+
+| Three runs each | Good from 30 s, % | Sound, % | `canopyd`, ms | World, ms | Together, ms | Waited, s |
+|---|---|---|---|---|---|---|
+| 2a8cfd6a | 30.7, 7.2, 19.0 | 91.9, 83.3, 87.3 | 51.9, 57.2, 58.8 | 9.2, 11.3, 11.4 | 61.1, 68.5, 70.2 | 2, 566, 249 |
+| 39eb99a3 | 68.8, 73.3, 73.9 | 92.6, 94.0, 94.0 | 34.6, 35.8, 36.0 | 4.5, 4.7, 4.7 | 39.1, 40.5, 40.7 | 302, 134, 86 |
+
+The medians' ratio is 0.59, and the worst run against the best is 0.67. **So this benchmark shows no gain from the redesigns** over the first cures' 73.2% and 0.65, whose host was quiet.
+
 ## 8092210d at 4.8 devices a core
 
 Devices: 310, for 180 s.

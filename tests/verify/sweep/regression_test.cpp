@@ -234,7 +234,7 @@ void expect_violations_are_moved_by(double moved_m, const world::World& world, c
 }
 
 std::int64_t bounds_under_3_km(const world::World& world, const SecondsByDevice& pooled) {
-  constexpr double kWidestM = 3000;
+  static constexpr double kWidestM = 3000;
   constexpr Epoch kFromS = 20;
   std::int64_t count = 0;
   for (const auto& [device, seconds] : pooled) {
