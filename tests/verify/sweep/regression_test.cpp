@@ -234,14 +234,14 @@ void expect_violations_are_moved_by(double moved_m, const world::World& world, c
 }
 
 std::int64_t bounds_under_3_km(const world::World& world, const SecondsByDevice& pooled) {
-  static constexpr double kWidestM = 3000;
+  constexpr double kWidestM = 3000;
   constexpr Epoch kFromS = 20;
   std::int64_t count = 0;
   for (const auto& [device, seconds] : pooled) {
-    count += std::count_if(
-        seconds.lower_bound(world.first_epoch() + kFromS), seconds.end(), [](const auto& entry) {
-          return entry.second.fix && std::max(entry.second.bound_h_m, entry.second.bound_v_m) < kWidestM;
-        });
+    for (const auto& [epoch, second] : seconds) {
+      const bool is_narrow = second.fix && std::max(second.bound_h_m, second.bound_v_m) < kWidestM;
+      count += is_narrow && epoch >= world.first_epoch() + kFromS ? 1 : 0;
+    }
   }
   return count;
 }
