@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "link/identity/sealer.h"
 #include "link/peer_link.h"
+#include "link/pips.h"
 
 namespace canopy::link {
 namespace {
@@ -37,12 +38,24 @@ struct Port : hal::Network {
 
   void send(DeviceId to, ByteView datagram) override {
     if (!opens(to, datagram)) std::abort();
+    count(datagram);
+  }
+  // A pip is not sealed, and must be exactly this device's for this second.
+  bool is_own_pip(ByteView datagram) const {
+    const auto stamp = static_cast<std::uint32_t>(kStartSecond + second);
+    const Secret* const key = sealer_of(kSelf).alias_key(stamp);
+    return key != nullptr && std::ranges::equal(datagram, make_pip(*key, kSelf, stamp));
+  }
+  void count(ByteView datagram) {
     for (int last = second; last < second + 4; ++last) {
       window_bytes[last] += datagram.size() + hal::kIpUdpHeaderBytes;
       if (window_bytes[last] > 5 * kBudgetKbitS * 125) std::abort();
     }
   }
-  void send_to_group(hal::GroupId /*group*/, ByteView datagram) override { send(kSelf + 1, datagram); }
+  void send_to_group(hal::GroupId /*group*/, ByteView datagram) override {
+    if (is_own_pip(datagram)) return count(datagram);
+    send(kSelf + 1, datagram);
+  }
   void set_groups(std::span<const hal::GroupId> groups) override {
     if (groups.size() > hal::kMaxGroups || !std::ranges::is_sorted(groups)) std::abort();
   }
