@@ -40,6 +40,8 @@ double mean_power(const Grid& grid) {
   return count > 0 ? sum / count : 0;
 }
 
+bool CarrierMonitor::shows_signal() const { return own_power_ > kShownPower; }
+
 bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> grids) {
   std::vector<double> powers;
   for (const NamedGrid* named : grids) powers.push_back(mean_power(named->grid));
@@ -55,7 +57,7 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
   faint_epochs_ =
       faint ? faint_epochs_ + 1 : faint_epochs_ - (own_power_ > pooled_power_ ? faint_epochs_ / 8 : 0);
   wants_search_ = faint && (std::has_single_bit(faint_epochs_ % kSearchEvery == 0 ? 1 : faint_epochs_));
-  is_tuned_ = is_tuned_ || own_power_ > kShownPower;
+  is_tuned_ = is_tuned_ || shows_signal();
   is_faint_ = faint;
   return faint;
 }

@@ -22,6 +22,8 @@ class CarrierMonitor {
   // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   bool wants_search() const { return wants_search_; }
   bool is_tuned() const { return is_tuned_; }
+  // Whether the own signal has shown in the last few epochs.
+  bool shows_signal() const;
   // Whether it has shown, and is now far fainter than the pool's.
   bool has_gone() const { return is_tuned_ && is_faint_; }
   // Whether a strong pooled signal has just fallen to the power of a Doppler sidelobe.

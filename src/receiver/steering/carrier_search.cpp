@@ -20,8 +20,12 @@ constexpr double kMostDriftHz = 8;
 }  // namespace
 
 void CarrierSearch::plan(const Tracker& tracker, const CarrierMonitor& monitor, Lead lead, bool is_awaited) {
+  // Peers can correct the clock's rate after a find, which takes a faint signal off its carrier again. So a
+  // bound that waits for the signal needs it to show now.
+  const bool is_tuned = is_awaited ? monitor.shows_signal() : monitor.is_tuned();
+  if (is_tuned) sum_.reset();
   // The window after a find shows whether that was right, at a sixth of the cost.
-  const bool is_missing = tracker.assistance().tuner_limit_hz > 0 && !monitor.is_tuned() && !found_hz_;
+  const bool is_missing = tracker.assistance().tuner_limit_hz > 0 && !is_tuned && !found_hz_;
   state_ = State::kIdle;
   if (is_awaited && shown_searches_ >= kMostShownSearches && ++rested_epochs_ > kRestEpochs) {
     shown_searches_ = rested_epochs_ = 0;
