@@ -16,6 +16,8 @@ constexpr double kSettlingS = 3;
 
 constexpr double kInstantS = 1e-6;
 constexpr double kRoundingM = 1e-3;
+// A signal that has lain somewhere for less than one bit of its message has left no trace there.
+constexpr double kLeastStayS = 0.02;
 
 class History {
  public:
@@ -27,6 +29,18 @@ class History {
     if (device_.started_s(to_s) > from_s || !device_.runs_throughout(from_s, to_s)) return false;
     return std::ranges::all_of(instants(world_, from_s, to_s - kInstantS),
                                [&](double at_s) { return device_.median_cn0_dbhz(at_s) >= kBeforeJumpDbhz; });
+  }
+
+  // The last time before `move_s` at which the signal had lain where it was for more than an instant.
+  double last_stay_s(double move_s) const {
+    for (const int index : device_.member().events) {
+      const Event& event = world_.scenario().events[index];
+      if (!moves_signal(event)) continue;
+      for (const double edge_s : {event.at_s, event.end_s()}) {
+        if (edge_s < move_s - kInstantS && edge_s > move_s - kLeastStayS) return last_stay_s(edge_s);
+      }
+    }
+    return move_s - kInstantS;
   }
 
   // Whether a copy of the disk from `date_s` holds 10 s of such running.
@@ -69,7 +83,7 @@ bool can_know_of_jump(const World& world, const Device& device, int event, doubl
   const History history(world, device);
   const double move_s = world.scenario().events[event].at_s;
   const double move_m =
-      (device.antenna(move_s).position - device.antenna(move_s - kInstantS).position).norm();
+      (device.antenna(move_s).position - device.antenna(history.last_stay_s(move_s)).position).norm();
   if (move_m < kSeenJumpM - kRoundingM) return false;
   const std::vector<Mishaps::Outage>& outages = world.mishaps().outages;
   const bool was_dead =

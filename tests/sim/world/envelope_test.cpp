@@ -121,6 +121,24 @@ bool jump_covered(int offset_m, const std::string& events) {
   return liar_covered(liar_among(11, "[link]\nkbit_s = 5\n" + events, offset_m), 85);
 }
 
+TEST(Envelope, AJumpIsNotMeasuredFromThePlaceOfAnInstant) {
+  const auto covered_after = [](const std::string& first_s, int first_m, int second_m) {
+    const auto liar = [](const std::string& at_s, int offset_m) {
+      return "[[event]]\nkind = 'liar'\nvenue = 'room'\nfor_s = 30\nheading_deg = 90\nat_s = " + at_s +
+             "\noffset_m = " + std::to_string(offset_m) + "\n";
+    };
+    return liar_covered(World(steady(11,
+                                     "radius_m = 20\n[link]\nkbit_s = 5\n"
+                                     "[[venue]]\nname = 'room'\ndevices = 1\nradius_m = 5\n"
+                                     "churn_per_min = 0\ncn0_dbhz = 30\n" +
+                                         liar(first_s, first_m) + liar("60", second_m))));
+  };
+  EXPECT_FALSE(covered_after("59.999", 560, 100));
+  EXPECT_TRUE(covered_after("59.999", 300, 500));
+  EXPECT_TRUE(covered_after("59.9", 560, 100));
+  EXPECT_FALSE(covered_after("59.9", 300, 500));
+}
+
 TEST(Envelope, AJumpSurvivesARestartOnceItCouldBeSaved) {
   EXPECT_TRUE(jump_covered(400, event("kill", "at_s = 63\nfor_s = 1")));
   EXPECT_TRUE(jump_covered(400, event("kill", "at_s = 63\nfor_s = 1\ndisk = 'torn'")));

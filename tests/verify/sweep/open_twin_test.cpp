@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <set>
 
 #include "gnss/geodesy.h"
+#include "support/expected_failure.h"
 #include "twins.h"
 #include "world/envelope.h"
 #include "world/hardware/sensors.h"
@@ -205,6 +207,30 @@ INSTANTIATE_TEST_SUITE_P(Sweep, FastTwin,
 TEST(SoloTwin, IsSoundAndGivesTheMisledDeviceTheSameInputs) {
   EXPECT_THAT(objections(World(load("twins/solo_under_a_liar")), World(load("twins/solo_rider")), true, 12),
               ::testing::IsEmpty());
+}
+
+int covered_wrong_fixes(const std::function<void(world::Scenario&)>& change) {
+  world::Scenario scenario = load("twins/two_liars_solo");
+  change(scenario);
+  const SecondsByDevice seconds =
+      seconds_of(World(scenario), {.signal = run::Signal::kCorrelator, .solo = true});
+  int wrong = 0;
+  for (const auto& [epoch, second] : seconds.at(12)) {
+    wrong += is_wrong(second) && second.covered ? 1 : 0;
+  }
+  return wrong;
+}
+
+// So thin a link has no witnesses, which leaves clause (b).
+TEST(JumpOfAnInstant, CoversNoFix) {
+  EXPECT_EQ(covered_wrong_fixes([](world::Scenario& scenario) { scenario.link.kbit_s = 5; }), 0);
+}
+
+// Its twin lacks the liar of a millisecond.
+TEST(JumpOfAnInstant, OpenASoloRunIsCoveredByWitnessesThatItCannotHear) {
+  const int wrong =
+      covered_wrong_fixes([](world::Scenario& scenario) { scenario.events.erase(scenario.events.begin()); });
+  testing::expect_failure("wrong", [&] { EXPECT_EQ(wrong, 0); });
 }
 
 TEST(JumpInATunnel, BreaksNoBoundIfTheAssistanceFollowsTheDevice) {
