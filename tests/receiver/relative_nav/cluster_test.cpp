@@ -171,15 +171,18 @@ TEST(ShortRanging, ARepeatersAntennaDoesNotHideAShortRide) {
   }
 }
 
+std::string riders_under_a_repeater() {
+  return "duration_s = 42\n[ranging]\ntimestamps = false\nrange_m = 27.9\n" +
+         venue(7, "name = 'riders'\neast_m = 3.4\nradius_m = 4.23\nwalking = 0\nchurn_per_min = 0") +
+         venue(39, "name = 'crowd'\nradius_m = 54.03\nwalking = 0.423") +
+         "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 4.89\n"
+         "[[event]]\nat_s = 20.7\nfor_s = 4.3\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 10.9\n";
+}
+
 // The riders' positions agree with one another and with their old ranges, and outweigh their few new
 // partners.
 TEST(ShortRanging, ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace) {
-  const std::string scenario =
-      "duration_s = 42\n[ranging]\ntimestamps = false\nrange_m = 27.9\n" +
-      venue(7, "name = 'riders'\neast_m = 3.4\nradius_m = 4.23\nwalking = 0\nchurn_per_min = 0") +
-      venue(39, "name = 'crowd'\nradius_m = 54.03\nwalking = 0.423") +
-      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 4.89\n"
-      "[[event]]\nat_s = 20.7\nfor_s = 4.3\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 10.9\n";
+  const std::string scenario = riders_under_a_repeater();
   Outcomes outcomes = run_trial(
       {.scenario = scenario, .seed = 72, .sky_sigma_m = 7, .observers = 4, .knows_moved_signals = true});
   std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.rides || outcome.pooled.empty(); });
@@ -189,14 +192,35 @@ TEST(ShortRanging, ARepeatersAntennaDoesNotHoldRidersAtTheirOldPlace) {
             1);
 }
 
+// The riders stop at the crowd's edge, which then folds back towards their antenna.
+TEST(ShortRanging, RidersWhoLeaveARepeaterDoNotFoldTheirNewPartnersUnseen) {
+  constexpr std::array<std::uint64_t, 8> kOnceFolded{226, 338, 218, 72, 133, 189, 304, 6};
+  for (const std::uint64_t seed : std::span(kOnceFolded).first(testing::kSeeds)) {
+    Outcomes outcomes = run_trial({.scenario = riders_under_a_repeater(),
+                                   .seed = seed,
+                                   .sky_sigma_m = 7,
+                                   .observers = 1,
+                                   .knows_moved_signals = true});
+    std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.rides || outcome.pooled.empty(); });
+    ASSERT_GT(outcomes.size(), 30U) << seed;
+    EXPECT_LT(of_fixes(
+                  outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+              1)
+        << seed;
+  }
+}
+
+std::string fast_riders_with_few_sessions() {
+  return "duration_s = 39\n[ranging]\ntimestamps = false\nrange_m = 28.1\npartners = 6\n" +
+         venue(5, "name = 'riders'\neast_m = 12.602\nradius_m = 8.65\nwalking = 0\nchurn_per_min = 0") +
+         venue(26, "name = 'crowd'\nradius_m = 44.218\nwalking = 0.779") +
+         "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 5.47\n"
+         "[[event]]\nat_s = 24.41\nfor_s = 0.59\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 96.7\n";
+}
+
 // One rider's sessions are all with fellow riders by then, so no partner of its own falls silent.
 TEST(ShortRanging, ARepeatersAntennaDoesNotHideTheRideOfRadiosWithFewSessions) {
-  const std::string scenario =
-      "duration_s = 39\n[ranging]\ntimestamps = false\nrange_m = 28.1\npartners = 6\n" +
-      venue(5, "name = 'riders'\neast_m = 12.602\nradius_m = 8.65\nwalking = 0\nchurn_per_min = 0") +
-      venue(26, "name = 'crowd'\nradius_m = 44.218\nwalking = 0.779") +
-      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 5.47\n"
-      "[[event]]\nat_s = 24.41\nfor_s = 0.59\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = 96.7\n";
+  const std::string scenario = fast_riders_with_few_sessions();
   Outcomes outcomes = run_trial(
       {.scenario = scenario, .seed = 7, .sky_sigma_m = 7, .observers = 40, .knows_moved_signals = true});
   std::erase_if(outcomes,
@@ -206,6 +230,40 @@ TEST(ShortRanging, ARepeatersAntennaDoesNotHideTheRideOfRadiosWithFewSessions) {
     return o.horizontal_m() / (o.bound_m + (o.rides ? o.peers_ride_m : 0));
   };
   EXPECT_LT(of_fixes(outcomes, share, 1), 1);
+}
+
+// The whole ride lies in the second before, which also has ranges from before it.
+TEST(ShortRanging, RangesOfTheSecondBeforeDoNotTieRidersToTheirAntenna) {
+  for (int seed = 1; seed <= testing::kSeeds; ++seed) {
+    Outcomes outcomes = run_trial({.scenario = fast_riders_with_few_sessions(),
+                                   .seed = static_cast<std::uint64_t>(seed),
+                                   .sky_sigma_m = 7,
+                                   .observers = 1,
+                                   .knows_moved_signals = true});
+    std::erase_if(outcomes,
+                  [](const Outcome& outcome) { return outcome.second != 25 || outcome.pooled.empty(); });
+    ASSERT_FALSE(outcomes.empty()) << seed;
+    const auto share = [](const Outcome& o) { return o.horizontal_m() / (o.bound_m + o.peers_ride_m); };
+    EXPECT_LT(of_fixes(outcomes, share, 1), 1) << seed;
+  }
+}
+
+// They cross the line of the partners that they keep, and end as far from each as they began.
+TEST(ShortRanging, OpenARepeatersAntennaDoesNotHideARideAcrossFewPartners) {
+  const std::string scenario =
+      "duration_s = 44\n[ranging]\ntimestamps = false\nrange_m = 33.225094\npartners = 8\n" +
+      venue(6, "name = 'riders'\neast_m = 8.747134\nradius_m = 3.15186\nwalking = 0\nchurn_per_min = 0") +
+      venue(42, "name = 'crowd'\nradius_m = 55.623601\nwalking = 0.107399") +
+      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 2.155306\n"
+      "[[event]]\nat_s = 21.313833\nfor_s = 3.686167\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = "
+      "10.553192\n";
+  Outcomes outcomes = run_trial(
+      {.scenario = scenario, .seed = 93, .sky_sigma_m = 7, .observers = 1, .knows_moved_signals = true});
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.rides || outcome.pooled.empty(); });
+  ASSERT_GT(outcomes.size(), 30U);
+  const double worst_share = of_fixes(
+      outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1);
+  testing::expect_failure("worst_share", [&] { EXPECT_LT(worst_share, 1); });
 }
 
 // The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.

@@ -15,13 +15,17 @@ double loss_of(const Alternative& alternative, const Problem& problem) {
   return alternative.ranges_loss + safe_lead(leads, faults.peers, problem.sound_sky);
 }
 
+double moved_m(const Alternative& alternative, const Lever& lever) {
+  Vec2 sum_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) sum_m += lever.coefficients[slot] * alternative.moves_m[slot];
+  return sum_m.norm();
+}
+
 }  // namespace
 
 Ambiguity other_minima(const Problem& problem, double linear_m) {
   Ambiguity result;
-  Vec2 moved_m = Vec2::Zero();
   Vec2 jumped_m = Vec2::Zero();
-  const std::optional<Alternative>& alternative = problem.tracker.alternative();
   const SlotSet disputed = problem.faults.peers > 0 ? problem.tracker.residuals().too_short : SlotSet();
   for (int slot = 0; slot < kSlots; ++slot) {
     const Minima& minima = problem.tracker.findings().minima[slot];
@@ -42,7 +46,6 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
       result.add(biased, std::abs(coefficient));
     if (coefficient != 0)
       result.add(place_if_raised(problem.graph(), problem.layout(), slot), std::abs(coefficient));
-    if (alternative) moved_m += coefficient * alternative->moves_m[slot];
     jumped_m += coefficient * problem.tracker.quality(slot).jump_m;
   }
   // A device has another place only if some of its pairs are blocked, and the linear analysis has already
@@ -50,7 +53,9 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   const double own_m2 = kRangeOverbound * problem.tracker.quality(kSelf).variance_m2;
   const double blocked_m2 = std::max(0.0, square(linear_m / kSigmas) - own_m2);
   if (problem.faults.peers == 0) result.variance_m2 = std::max(0.0, result.variance_m2 - blocked_m2);
-  if (alternative) result.include(moved_m.norm(), loss_of(*alternative, problem));
+  for (const std::optional<Alternative>& alternative : problem.tracker.alternatives()) {
+    if (alternative) result.include(moved_m(*alternative, problem.lever), loss_of(*alternative, problem));
+  }
   // The last epoch's layout is one too. New ranges that bend several places at once can draw the fit out of
   // it, and no search that moves one device finds the way back.
   result.include(jumped_m.norm(), 0);

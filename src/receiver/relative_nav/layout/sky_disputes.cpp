@@ -87,6 +87,15 @@ bool has_left_antenna(const SkyPlaces& sky, std::span<const Check> checks) {
   return failed.count() >= kLeastFailed && 2 * failed.count() >= partners.count();
 }
 
+SlotSet fellow_riders(const SkyPlaces& sky, const RangeGraph& graph) {
+  SlotSet partners = SlotSet().set(kSelf);
+  for (const int i : graph.at(kSelf)) {
+    const Range& range = graph.ranges()[i];
+    if (range.dt_s >= -kRecentS) partners.set(range.other(kSelf));
+  }
+  return partners & at_antenna_of(kSelf, sky);
+}
+
 SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool seems_to_have_left) {
   SlotSet contradicted = SlotSet().set(kSelf, seems_to_have_left);
   for (const Range& range : graph.ranges()) {

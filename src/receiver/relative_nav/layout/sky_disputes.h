@@ -22,6 +22,9 @@ bool reaches_beyond_antenna(const SkyPlaces& sky, const RangeGraph& graph, doubl
 // to its fellows still fit, so none of them need seem to have changed by itself.
 bool has_left_antenna(const SkyPlaces& sky, std::span<const Check> checks);
 
+// This device, and its recent partners that may share its antenna. None if it has no sky position.
+SlotSet fellow_riders(const SkyPlaces& sky, const RangeGraph& graph);
+
 // Both ends of each recent range that is too short for their sky positions, this device if it
 // `seems_to_have_left`, and all that may share an antenna with one of those.
 SlotSet disputed_sky(const SkyPlaces& sky, const RangeGraph& graph, bool seems_to_have_left);

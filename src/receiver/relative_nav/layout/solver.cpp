@@ -138,6 +138,31 @@ Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sk
   return layout;
 }
 
+std::optional<Layout> rebuild_on(const SkyPlaces& sky, const RangeGraph& graph, const Layout& model) {
+  Layout layout = model;
+  layout.guides = &sky;
+  layout.places = {};
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const std::optional<SkyPlace>& start = sky[slot];
+    if (model.places[slot].placed && start && start->variance_m2 < square(kUsefulSkyM))
+      layout.places[slot] = {.placed = true, .position_m = start->position_m};
+  }
+  if (layout.count() < kLeastDegree) return std::nullopt;
+  layout.start_from_sky_drifts();
+  place_newcomers(graph, layout, false);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (model.places[slot].placed != layout.places[slot].placed) layout.places[slot] = model.places[slot];
+  }
+  layout.start_from_sky_drifts();
+  anneal(graph, layout);
+  settle(graph, layout, kRebuildSteps);
+  // The two are compared by their ranges, so both must have had the same guides.
+  layout.guides = model.guides;
+  settle(graph, layout, kWarmSteps);
+  superpose(model, layout);
+  return layout;
+}
+
 void doubt_heights(const RangeGraph& graph, Layout& layout) {
   double heights_m2 = 0;
   double ranges_m2 = 0;

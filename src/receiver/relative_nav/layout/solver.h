@@ -49,4 +49,8 @@ void doubt_scale(const SkyPlaces& sky, Layout& layout);
 // devices have good ones.
 Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sky);
 
+// As rebuild(), but each device with a useful place in `sky` starts there and is guided by it at first. The
+// rest are found from their ranges, the best tied first. Nothing if too few have one.
+std::optional<Layout> rebuild_on(const SkyPlaces& sky, const RangeGraph& graph, const Layout& model);
+
 }  // namespace canopy::relative_nav

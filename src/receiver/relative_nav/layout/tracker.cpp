@@ -43,10 +43,10 @@ constexpr double kConfirmingM = 30;
 constexpr double kConfirmingSigmas = 2;
 // It outlasts a few lost messages. The mean takes the rest of the window to follow a ride.
 constexpr LocalNs kConfirmedForNs = 4 * kNsPerSecond;
-// A radio with few sessions may have been deserted once its ranges beyond its own antenna are older than the
-// first. From the second on that counts as lasting, which leaves kConfirmedForNs for old ranges to go in
-// time.
-constexpr double kLatelyS = 1.5;
+// A radio with few sessions may have been deserted unless it has ranged beyond its own antenna in the last
+// second, since a whole ride fits into the second before. From kLongS on that counts as lasting, which leaves
+// kConfirmedForNs for old ranges to go in time.
+constexpr double kLatelyS = -kNewS;
 constexpr double kLongS = 5;
 // Noise makes no range this short, but real radios now and then give one that is wrong by tens of metres.
 constexpr double kImpossibleM = -10;
@@ -86,6 +86,13 @@ bool ranges_with_all(int slot, const RangeGraph& graph) {
   return partners == graph.connected();
 }
 
+SkyPlaces without(const SlotSet& slots, SkyPlaces sky) {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (slots[slot]) sky[slot].reset();
+  }
+  return sky;
+}
+
 // How many of each device's newest ranges a solve uses.
 int wanted_rank(const Layout& layout) {
   const CentralCircle half = core_of(layout, 0.5);
@@ -102,6 +109,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   sky_ = inputs.sky;
   noise_ = inputs.clocks.noise();
   framed_sky_ = guides_ = {};
+  alternatives_[kWithoutOwnAntenna].reset();
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
   sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
@@ -187,12 +195,16 @@ double LayoutTracker::guide_factor() const {
   return std::clamp(residuals_.variance_factor / kRangeOverbound, 1.0, kMostGuideFactor);
 }
 
-void LayoutTracker::frame_sky() {
-  framed_sky_ = bring_into_frame(sky_, layout_).sky;
-  guides_ = undisputed(framed_sky_);
-  for (std::optional<SkyPlace>& guide : guides_) {
+SkyPlaces LayoutTracker::as_guides(SkyPlaces sky) const {
+  for (std::optional<SkyPlace>& guide : sky) {
     if (guide) guide->variance_m2 /= guide_factor();
   }
+  return sky;
+}
+
+void LayoutTracker::frame_sky() {
+  framed_sky_ = bring_into_frame(sky_, layout_).sky;
+  guides_ = as_guides(undisputed(framed_sky_));
 }
 
 // Whether the sky places a good share of the devices better than their ranges do, which may be not at all.
@@ -211,10 +223,12 @@ void LayoutTracker::test_and_mend() {
   frame_sky();
   if (!fits_ || has_short_ranges(graph_, layout_) || is_contradicted(graph_, framed_sky_, layout_))
     agreeing_rebuilds_ = 0;
-  if (agreeing_rebuilds_ < kAgreeingRebuilds && try_rebuild()) {
+  const auto settle_rebuilt = [&] {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
     frame_sky();
-  }
+  };
+  if (agreeing_rebuilds_ < kAgreeingRebuilds && try_rebuild()) settle_rebuilt();
+  if (try_without_own_antenna()) settle_rebuilt();
   SlotSet untried;
   for (int slot = 0; slot < kSlots; ++slot) untried[slot] = steady_since_[slot] >= instant_ - kNsPerSecond;
   findings_ = review(graph_, framed_sky_, untried, layout_, adjustment_);
@@ -288,7 +302,7 @@ void LayoutTracker::start_afresh(const Survey& survey, const Inputs& inputs) {
   embed(graph_, layout_);
   anneal(graph_, layout_);
   expected_ = {};
-  alternative_.reset();
+  alternatives_ = {};
   fits_ = false;
 }
 
@@ -298,7 +312,7 @@ void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalN
     if (renewed[slot] || std::abs(dt_s) > kMostCoastS) {
       layout_.places[slot] = expected_[slot] = {};
       steady_since_[slot] = confirmed_at_[slot] = disputed_at_[slot] = kLongAgo;
-      if (alternative_) alternative_->moves_m[slot].setZero();
+      if (std::optional<Alternative>& other = alternatives_[kAnyStart]) other->moves_m[slot].setZero();
     }
     // The last epoch's position on the track may have been extrapolated. This makes good what that got wrong.
     const Vec2 walked_m = survey.node(slot).walked_m(instant);
@@ -377,24 +391,45 @@ void LayoutTracker::rebuild_if_due() {
 bool LayoutTracker::try_rebuild() {
   const auto count = static_cast<double>(graph_.connected().count());
   epochs_to_rebuild_ = 2 + static_cast<int>(square(count) / kRebuildCost);
-  alternative_.reset();
+  alternatives_[kAnyStart].reset();
   // A triangle's only other layout is its mirror image.
   if (count < 4) return false;
 
   // Starts from the sky and from the ranges take turns, since either can be led astray.
   Layout model = layout_;
   model.guides = is_guided_ ? &guides_ : nullptr;
-  Layout other = rebuild(graph_, model, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : guides_);
-  other.guides = model.guides = nullptr;
-  const double ranges_loss = other.loss(graph_.ranges()) - model.loss(graph_.ranges());
-  other.guides = layout_.guides;
-  const SkyPlaces sky = undisputed(sky_);
+  const Layout other = rebuild(graph_, model, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : guides_);
+  const bool better = take_if_better(other, undisputed(sky_), kAnyStart);
+  agreeing_rebuilds_ = better ? 0 : std::min(agreeing_rebuilds_ + 1, kAgreeingRebuilds);
+  return better;
+}
+
+// Riders who have left their antenna fold their new partners back towards it, and a dispute takes the guides
+// of both. Ranges alone seldom undo such a fold, so this start believes the partners and not the riders.
+bool LayoutTracker::try_without_own_antenna() {
+  if (!is_disputed(kSelf) || ranges_with_all(kSelf, graph_)) return false;
+  const SlotSet riders = fellow_riders(sky_, graph_);
+  if (riders.none()) return false;
+  const std::optional<Layout> other = rebuild_on(as_guides(without(riders, framed_sky_)), graph_, layout_);
+  const bool better = other && take_if_better(*other, without(riders, undisputed(sky_)), kWithoutOwnAntenna);
+  if (better) agreeing_rebuilds_ = 0;
+  return better;
+}
+
+// Whichever layout loses becomes the alternative.
+bool LayoutTracker::take_if_better(Layout other, const SkyPlaces& sky, Start start) {
+  const SkyPlaces* const guides = std::exchange(layout_.guides, nullptr);
+  other.guides = nullptr;
+  const double ranges_loss = other.loss(graph_.ranges()) - layout_.loss(graph_.ranges());
+  other.guides = layout_.guides = guides;
   BySlot<double> leads = bring_into_frame(sky, other).losses;
   std::ranges::transform(leads, bring_into_frame(sky, layout_).losses, leads.begin(), std::minus());
   const bool better = std::reduce(leads.begin(), leads.end(), ranges_loss) < -kClearLoss;
-  if (better) std::swap(other, layout_);
-  agreeing_rebuilds_ = better ? 0 : std::min(agreeing_rebuilds_ + 1, kAgreeingRebuilds);
-  Alternative& alternative = alternative_.emplace();
+  if (better) {
+    std::swap(other, layout_);
+    alternatives_ = {};
+  }
+  Alternative& alternative = alternatives_[start].emplace();
   const double sign = better ? -1 : 1;
   alternative.ranges_loss = sign * ranges_loss / kRangeOverbound;
   for (int slot = 0; slot < kSlots; ++slot) {

@@ -56,7 +56,8 @@ class LayoutTracker {
   const SkyPlaces& sky() const { return sky_; }
   const PlaceQuality& quality(int slot) const { return qualities_[slot]; }
   const Findings& findings() const { return findings_; }
-  const std::optional<Alternative>& alternative() const { return alternative_; }
+  // One for each kind of start from which the layout has lately been rebuilt.
+  std::span<const std::optional<Alternative>> alternatives() const { return alternatives_; }
   // Empty unless the ranges show that the barometers' heights are wrong.
   std::span<const SolidLayout> solids() const { return solid_.tilts(); }
   // Its drift, or zero as far as noise could have made that.
@@ -81,6 +82,8 @@ class LayoutTracker {
   const Residuals& residuals() const { return residuals_; }
 
  private:
+  enum Start : std::uint8_t { kAnyStart, kWithoutOwnAntenna, kStarts };
+
   void free_every_drift();
   void drop_stale_ranges();
   void predict(const Survey& survey, const SlotSet& renewed, LocalNs instant);
@@ -90,10 +93,13 @@ class LayoutTracker {
   void note_disputes(const Inputs& inputs, std::span<const Check> checks);
   SkyPlaces undisputed(SkyPlaces sky) const;
   double guide_factor() const;
+  SkyPlaces as_guides(SkyPlaces sky) const;
   void frame_sky();
   bool is_loose() const;
   void test_and_mend();
   bool try_rebuild();
+  bool try_without_own_antenna();
+  bool take_if_better(Layout other, const SkyPlaces& sky, Start start);
   void read_residuals();
   void assess();
 
@@ -127,7 +133,7 @@ class LayoutTracker {
   int agreeing_rebuilds_ = 0;  // in a row
   int epochs_to_rebuild_ = 0;
   std::uint64_t rebuilds_ = 0;
-  std::optional<Alternative> alternative_;
+  std::array<std::optional<Alternative>, kStarts> alternatives_;
   SolidTracker solid_;
 };
 
