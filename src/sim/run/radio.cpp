@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "link/envelope.h"
+
 namespace canopy::run {
 namespace {
 
 constexpr std::size_t kMaxInFlight = 1 << 16;
 
 bool later(const Arrival& a, const Arrival& b) { return a.at_s > b.at_s; }
+bool is_message(const Arrival& arrival) {
+  return link::type_of(arrival.datagram) != link::DatagramType::kBeacon;
+}
 
 }  // namespace
 
@@ -102,6 +107,7 @@ void Radio::expect_copies(DeviceId from, const world::Transit& transit, Bytes da
 
 void Radio::expect(Arrival arrival) {
   if (in_flight_.size() >= kMaxInFlight) return;
+  messages_in_flight_ += is_message(arrival) ? 1 : 0;
   in_flight_.push_back(std::move(arrival));
   std::ranges::push_heap(in_flight_, later);
 }
@@ -111,6 +117,7 @@ std::optional<Arrival> Radio::take_arrival(double time_s) {
     std::ranges::pop_heap(in_flight_, later);
     Arrival arrival = std::move(in_flight_.back());
     in_flight_.pop_back();
+    messages_in_flight_ -= is_message(arrival) ? 1 : 0;
     if (link_.admit(arrival.datagram.size(), arrival.at_s)) return arrival;
   }
   return std::nullopt;

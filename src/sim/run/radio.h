@@ -48,6 +48,8 @@ class Radio {
   void overhear(const Transmission& transmission);
   // The next datagram that has arrived by `time_s` and fits the budget.
   std::optional<Arrival> take_arrival(double time_s);
+  // Whether anything but beacons and pips is on its way.
+  bool expects_message() const { return messages_in_flight_ > 0; }
 
   world::SensorFeed& sensors() { return sensors_; }
   std::int64_t link_bytes(std::int64_t second) const { return link_.link_bytes(second); }
@@ -64,6 +66,7 @@ class Radio {
   RangingSessions sessions_;
   std::vector<hal::GroupId> groups_;  // sorted
   std::vector<Arrival> in_flight_;    // a heap, earliest first
+  std::size_t messages_in_flight_ = 0;
 };
 
 }  // namespace canopy::run

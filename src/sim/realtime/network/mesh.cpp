@@ -12,8 +12,10 @@
 namespace canopy::realtime {
 namespace {
 
-constexpr double kTurnS = 0.004;
-constexpr double kLongestLingerS = 0.016;
+// A message waits for a turn at each end, well within its least delay. Those of one turn share a packet.
+constexpr double kTurnsInLeastDelay = 3;
+constexpr double kShortestTurnS = 0.004;
+constexpr double kLongestTurnS = 0.016;
 // Signs of life also open the routes of an overlay network before the run needs them.
 constexpr double kGreetingS = 0.5;
 constexpr double kGreetFromS = -60;
@@ -62,7 +64,7 @@ Mesh::Mesh(const MeshSettings& settings, const Clock& clock, run::Progress& prog
       run_(settings.run),
       self_(settings.self),
       least_delay_s_(settings.least_delay_s),
-      linger_s_(std::min(kLongestLingerS, settings.least_delay_s / 3)),
+      turn_s_(std::clamp(settings.least_delay_s / kTurnsInLeastDelay, kShortestTurnS, kLongestTurnS)),
       from_s_(settings.from_s),
       report_s_(std::max(0.0, clock.now_s() + 2 * kSilenceS)) {
   bool all_here = true;
@@ -107,12 +109,12 @@ bool Mesh::turn() {
     if (!partner.open && now_s >= std::max(partner.greet_s, kGreetFromS)) {
       partner.open.emplace(PacketHeader{run_, self_, now_s});
     }
-    if (partner.open && now_s >= partner.open->time_s() + linger_s_) close(partner, now_s);
+    close(partner, now_s);
   }
   send_all(socket_, ready_);
   receive();
   if (now_s >= report_s_) report_silence(now_s);
-  clock_.sleep_until(now_s + kTurnS);
+  clock_.sleep_until(now_s + turn_s_);
   return true;
 }
 

@@ -79,7 +79,7 @@ class Mesh {
   const std::uint64_t run_;
   const std::uint32_t self_;
   const double least_delay_s_;
-  const double linger_s_;
+  const double turn_s_;
   const double from_s_;
   std::map<int, Partner> partners_;
   os::Descriptor socket_;

@@ -25,7 +25,6 @@ class PacketWriter {
 
   // False if it does not fit. The first always does.
   bool add(const run::Transmission& transmission);
-  double time_s() const { return time_s_; }
   const Bytes& bytes() const { return bytes_; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "run/keys.h"
+#include "run/plan.h"
 #include "truth/line.h"
 
 namespace canopy::realtime {
@@ -13,9 +14,14 @@ namespace {
 
 using AuditKind = records::AuditRecord::Kind;
 
-// A datagram is handed over at most this much after its time.
+// A message is handed over at most this much after its time.
 constexpr double kTurnS = 0.004;
+// Beacons and pips may wait for the sensors' next turn, since a turn costs as much as ten datagrams.
 constexpr double kSensorTurnS = 0.02;
+// What has been sent must be collected well within the least delay of a link.
+constexpr double kTurnsInLeastDelay = 2.5;
+// Turns stay short for this long after a ranging request, so that a refusal gets back before the result.
+constexpr double kRangingS = 0.08;
 // By then every datagram that was sent in a window has been counted at both ends.
 constexpr double kTruthDelayS = 1.5;
 constexpr double kLingerS = 0.1;
@@ -60,14 +66,14 @@ Relay::Station::Station(const Stage& stage, std::shared_ptr<Rig> shared)
                                            : link::Keyring()),
       socket(open_loopback_catcher()),
       port(os::bound_address(socket).port),
-      truth_due(world::truth_seconds(stage.world, rig->id)),
-      sensors_due_s(rig->enter_s) {
+      truth_due(world::truth_seconds(stage.world, rig->id)) {
   truth_due.first = std::max(truth_due.first, static_cast<std::int64_t>(std::ceil(rig->enter_s)));
 }
 
 Relay::Relay(const Stage& stage, Router& router, int lane)
     : stage_(stage),
       router_(router),
+      longest_turn_s_(run::least_delay_s(stage.world.scenario()) / kTurnsInLeastDelay),
       inbox_(router.inbox(lane)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       sender_(open_udp({INADDR_LOOPBACK, 0}, kSenderBufferBytes)) {
@@ -89,19 +95,28 @@ bool Relay::turn() {
     stalls_.post(std::move(stall));
   }
 
+  if (now_s >= sensors_due_s_) attend(now_s);
+  reached_s_ = now_s;
+  const bool is_pressed = now_s < ranging_until_s_ || std::ranges::any_of(stations_, [](const auto& entry) {
+                            return entry.second.radio.expects_message();
+                          });
+  const double idle_s = is_pressed ? 0 : std::min(longest_turn_s_, sensors_due_s_ - now_s);
+  stage_.clock.sleep_until(now_s + std::max(idle_s, kTurnS));
+  return true;
+}
+
+void Relay::attend(double now_s) {
+  sensors_due_s_ = now_s + kSensorTurnS;
   for (auto entry = stations_.begin(); entry != stations_.end();) {
     Station& station = entry->second;
     const bool gone = now_s > station.rig->leave_s + kLingerS;
-    if (now_s >= station.sensors_due_s && now_s < station.rig->leave_s) serve_sensors(station, now_s);
+    if (now_s >= station.rig->enter_s && now_s < station.rig->leave_s) serve_sensors(station, now_s);
     write_truth(station, gone ? now_s : now_s - kTruthDelayS);
     if (gone) audit_syncs(station);
     // Closing is not enough while a child that is being started still shares the socket.
     if (gone) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, station.socket.get(), nullptr);
     entry = gone ? stations_.erase(entry) : std::next(entry);
   }
-  reached_s_ = now_s;
-  stage_.clock.sleep_until(now_s + kTurnS);
-  return true;
 }
 
 void Relay::finish() {
@@ -177,12 +192,12 @@ void Relay::deliver(Station& station, double now_s) {
 void Relay::serve_sensors(Station& station, double now_s) {
   Rig& rig = *station.rig;
   const world::Oscillator& oscillator = rig.truth.oscillator();
-  station.sensors_due_s = now_s + kSensorTurnS;
   rig.set_clock(stage_, now_s);
   serve_link(station, now_s);
   for (const frontend::RangingRequest& request : rig.feeder.take_ranging_requests()) {
     const double asked_s = std::clamp(oscillator.true_s(request.at), rig.enter_s, now_s);
     if (auto exchange = station.radio.request_ranging(request.peer, asked_s, request.token)) {
+      ranging_until_s_ = now_s + kRangingS;
       router_.route(std::move(*exchange));
     }
   }

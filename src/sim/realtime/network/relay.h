@@ -2,6 +2,7 @@
 // addresses that stand for its neighbours, and the relay passes them through the world's link.
 #pragma once
 
+#include <cmath>
 #include <unordered_map>
 
 #include "realtime/network/router.h"
@@ -34,7 +35,6 @@ class Relay {
     os::Descriptor socket;
     std::uint32_t port;
     world::SecondSpan truth_due;
-    double sensors_due_s;
     std::uint32_t joined_ip = 0;  // of the daemon whose groups the radio has
     double sent_s = 0;            // of the latest datagram
   };
@@ -44,6 +44,7 @@ class Relay {
   void collect_sent(Station& station);
   void hand_over(run::Transmission transmission);
   void deliver(Station& station, double now_s);
+  void attend(double now_s);
   void serve_sensors(Station& station, double now_s);
   void serve_link(Station& station, double now_s);
   void write_truth(Station& station, double until_s);
@@ -53,6 +54,7 @@ class Relay {
 
   const Stage& stage_;
   Router& router_;
+  const double longest_turn_s_;
   Mailbox<run::Transmission>& inbox_;
   Mailbox<std::shared_ptr<Rig>> newcomers_;
   std::unordered_map<DeviceId, Station> stations_;
@@ -61,6 +63,8 @@ class Relay {
   Receiver receiver_;
   WallStamps stamps_;
   std::vector<Outgoing> arrived_;
+  double sensors_due_s_ = -INFINITY;
+  double ranging_until_s_ = -INFINITY;
   std::atomic<double> reached_s_ = 0;
   Mailbox<records::Silence> stalls_;
 };
