@@ -57,7 +57,7 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PROGRAMS_DESCRIPTION "The canopyd daemon, its systemd unit, the canopy command, and libcanopy.so.")
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libcanopy-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS "canopy, libeigen3-dev, libfmt-dev, libgeographiclib-dev, libhwy-dev, \
-libsimdjson-dev, libsodium-dev, pkg-config, zlib1g-dev")
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS "canopy, libcrypto++-dev, libeigen3-dev, libfmt-dev, libgeographiclib-dev, \
+libhwy-dev, libsimdjson-dev, libsodium-dev, pkg-config, zlib1g-dev")
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The header of libcanopy.so, and the device core and the client library as a CMake package.")
 include(CPack)

@@ -1,1 +1,1 @@
-canopy_library(link canopy_base canopy_gnss canopy_hal PkgConfig::sodium)
+canopy_library(link canopy_base canopy_gnss canopy_hal PkgConfig::cryptopp PkgConfig::sodium)

@@ -280,7 +280,8 @@ std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
   if (peer == nullptr) return std::nullopt;
   const auto is_signed_with = [&](const Secret& key) {
     ++public_key_operations_;
-    return is_signed(peer->public_key, signed_content(key, sealed.head(), sealed.secret), sealed.proof);
+    return peer->verifier.is_signed(peer->public_key, signed_content(key, sealed.head(), sealed.secret),
+                                    sealed.proof);
   };
   if (sealed.is_beacon())
     return is_signed_with(keys.veil) ? decrypt(keys, header.from, sealed) : std::nullopt;

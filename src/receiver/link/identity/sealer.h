@@ -7,6 +7,7 @@
 
 #include "link/envelope.h"
 #include "link/identity/notice.h"
+#include "link/identity/verifier.h"
 #include "link/parcel_port.h"
 
 namespace canopy::link {
@@ -76,6 +77,7 @@ class Sealer {
     bool has_keys = false;        // a datagram of its has opened under this generation
     bool is_using = false;        // its latest has
     std::size_t message_key = 0;  // which is tried first
+    Verifier verifier{};
   };
   struct Keys {
     Credentials credentials;
