@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <limits>
-#include <numeric>
 
 #include "world/draws.h"
+#include "world/meetings.h"
 
 namespace canopy::world {
 namespace {
@@ -22,6 +22,7 @@ Site place_site(const Scenario& scenario, const Venue& venue, int copy) {
                  venue.north_m + (row - (rows - 1) / 2.0) * venue.spacing_m, 0);
   Site site;
   site.name = venue.copies == 1 ? venue.name : fmt::format("{}.{}", venue.name, copy);
+  site.plan_m = enu.head<2>();
   site.centre = gnss::to_geodetic(gnss::to_ecef(scenario.origin) +
                                   gnss::enu_from_ecef(scenario.origin).transpose() * enu);
   site.centre.height_m = scenario.origin.height_m + venue.height_m;
@@ -87,65 +88,6 @@ void spread_ids(const Scenario& scenario, Population& population) {
     member.id = member.id * step - static_cast<DeviceId>(key.with(member.id).bits() % step);
 }
 
-double longest_ride_m(const Scenario& scenario, const Event& event) {
-  return event.kind == EventKind::kCarry
-             ? std::abs(event.speed_m_s) * std::min(event.for_s, scenario.duration_s)
-             : 0;
-}
-
-double extent_m(const Venue& venue) { return std::hypot(venue.radius_m, (venue.floors - 1) * kFloorM); }
-
-// How far from its site's centre the member can ever be.
-double furthest_m(const Scenario& scenario, const Venue& home, const Member& member) {
-  double walked_m = extent_m(home);
-  for (const Move& move : member.moves)
-    walked_m = std::max(walked_m, move.centre.norm() + extent_m(scenario.venues[move.venue]));
-  double carried_m = 0;
-  for (const int index : member.events) carried_m += longest_ride_m(scenario, scenario.events[index]);
-  return walked_m + carried_m;
-}
-
-// How far from its centre a device of this site can ever be, plus half the longest link.
-double reach_m(const Scenario& scenario, const Population& population, const Site& site) {
-  const Venue& venue = scenario.venues[site.venue];
-  double range_m = std::max(scenario.link.range_m, scenario.ranging.range_m.value_or(0));
-  double carried_m = 0;
-  for (const Event& event : scenario.events) {
-    range_m = std::max(range_m, event.link.range_m.value_or(0));
-    if (event.applies_to(venue)) carried_m += longest_ride_m(scenario, event);
-  }
-  double far_m = extent_m(venue) + carried_m;
-  for (const Member& member : population.members_at(site.index))
-    far_m = std::max(far_m, furthest_m(scenario, venue, member));
-  const double tilt_allowance_m = 1;  // the floors of two sites are not quite parallel
-  return far_m + range_m / 2 + tilt_allowance_m;
-}
-
-// Sweeps from west to east, so that only sites in one strip are compared.
-void find_nearby(const Scenario& scenario, Population& population) {
-  std::vector<Site>& sites = population.sites;
-  std::vector<double> reach;
-  reach.reserve(sites.size());
-  for (const Site& site : sites) reach.push_back(reach_m(scenario, population, site));
-  const Vec3 east = gnss::enu_from_ecef(scenario.origin).row(0);
-  const auto west_edge_m = [&](int site) { return east.dot(sites[site].centre_ecef) - reach[site]; };
-  std::vector<int> order(sites.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, west_edge_m);
-  for (std::size_t i = 0; i < order.size(); ++i) {
-    Site& a = sites[order[i]];
-    a.nearby.push_back(a.index);
-    const double east_edge_m = west_edge_m(a.index) + 2 * reach[a.index];
-    for (std::size_t j = i + 1; j < order.size() && west_edge_m(order[j]) <= east_edge_m; ++j) {
-      Site& b = sites[order[j]];
-      if ((a.centre_ecef - b.centre_ecef).norm() > reach[a.index] + reach[b.index]) continue;
-      a.nearby.push_back(b.index);
-      b.nearby.push_back(a.index);
-    }
-  }
-  for (Site& site : sites) std::ranges::sort(site.nearby);
-}
-
 std::vector<std::vector<int>> find_groups(std::vector<Site>& sites) {
   std::vector<std::vector<int>> groups;
   std::vector<bool> placed(sites.size());
@@ -202,7 +144,7 @@ Population populate(const Scenario& scenario) {
     member.gets_bulletins = online < scenario.bulletin.reach;
   }
   draw_events(scenario, population);
-  find_nearby(scenario, population);
+  find_meetings(scenario, population);
   population.groups = find_groups(population.sites);
   population.drawn.resize(scenario.events.size());
   for (const Member& member : population.members) {

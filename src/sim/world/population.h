@@ -12,15 +12,17 @@ inline constexpr double kFloorM = 5;
 // One copy of a venue. Places in it are east, north and up from the centre of its lowest floor.
 struct Site {
   int index = 0;
-  int venue = 0;     // in Scenario::venues
-  std::string name;  // "central", or "central.3" if the venue has copies
+  int venue = 0;               // in Scenario::venues
+  std::string name;            // "central", or "central.3" if the venue has copies
+  Vec2 plan_m = Vec2::Zero();  // east and north of the origin
   gnss::Geodetic centre;
   Vec3 centre_ecef = Vec3::Zero();
   Mat3 enu_from_ecef = Mat3::Identity();
   std::size_t first_member = 0;  // its devices, over the whole run, are these of Population::members
   std::size_t end_member = 0;
   std::vector<int> nearby;  // the sites whose devices can ever be in link range of its own, itself included
-  int group = 0;            // in Population::groups
+  std::vector<Interval> meetings;  // for each of those, the times outside which they cannot
+  int group = 0;                   // in Population::groups
 
   Vec3 to_ecef(const Vec3& enu) const { return centre_ecef + enu_from_ecef.transpose() * enu; }
   Vec3 centre_of(const Site& other) const { return enu_from_ecef * (other.centre_ecef - centre_ecef); }
