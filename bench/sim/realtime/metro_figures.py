@@ -1,129 +1,80 @@
 #!/usr/bin/env python3
-"""Prints what `canopy check` does not, from the folders that metro_share.py kept on each machine.
+"""Prints what `canopy check` does not, from each machine's folder of metro_share.py or machine_tally.py.
 
 Rates count eligible seconds with signal. A good fix here is within 15 m with a bound of at most 75 m;
 `canopy check` holds it against its bounds and its deadline.
 """
 
 import argparse
-import csv
-import gzip
-import json
-import math
-import re
-from collections import Counter, defaultdict
-from dataclasses import dataclass
+from collections import Counter
 from pathlib import Path
-from typing import Iterable, Sequence
+from typing import Container, Sequence
 
-WARM_UP_S, ELIGIBLE_AGE_S, FAIR_WAIT_S = 30, 10, 10
-BUDGET_KBIT_S, BUDGET_WINDOW_S = 300, 5
+import machine_tally
+from machine_tally import WARM_UP_S, Tally, merged, quantile, quantiles
 
-
-@dataclass
-class Second:
-    machine: int
-    second: int
-    age_s: int
-    venue: str
-    has_signal: bool
-    cluster: int
-    link_bytes: int
-    state: str
-    latency_ms: int
-    bound_m: int
-    peers: int
-    is_good: bool
-
-    @property
-    def is_eligible(self) -> bool:
-        return self.has_signal and self.second >= WARM_UP_S and self.age_s >= ELIGIBLE_AGE_S
+BUDGET_KBIT_S = 300
+STEP_S = 5
 
 
-def read_devices(folder: Path) -> list[list[Second]]:
-    machine = json.loads((folder / "run.json").read_text())["host_index"]
-    devices = defaultdict(list)
-    with gzip.open(folder / "seconds.csv.gz", "rt") as table:
-        for row in csv.DictReader(table):
-            bound_m = int(row["bound_m"] or 0)
-            devices[row["device"]].append(Second(
-                machine, int(row["second"]), int(row["age_s"]), re.sub(r"\W\d+$", "", row["venue"]),
-                row["running"] == row["signal"] == "True", int(row["cluster"]), int(row["link_bytes"]),
-                row["state"], int(row["latency_ms"]), bound_m, int(row["peers"] or 0),
-                row["state"] == "fix" and int(row["error_m"]) <= 15 and bound_m <= 75))
-    return list(devices.values())
-
-
-def quantiles(values: Iterable[float], *shares: float) -> str:
-    ordered = sorted(values)
-    found = (ordered[math.ceil(share * len(ordered)) - 1] for share in shares if ordered)
-    return "/".join(f"{round(value, 2):g}" for value in found)
-
-
-def describe(name: str, seconds: Sequence[Second]) -> None:
-    if not seconds:
+def describe(name: str, tally: Tally, seconds: Container[int], venue: str = "", company: str = "") -> None:
+    outcomes: Counter[str] = Counter()
+    for (place, among, outcome), bins in tally.named("outcome", "settled"):
+        if venue in ("", place) and company in ("", among):
+            outcomes[outcome] += sum(count for second, count in bins.items() if second in seconds)
+    total = outcomes.total()
+    if not total:
         return
-    fixes = [each for each in seconds if each.state == "fix"]
-    states = Counter(each.state for each in seconds if each.state != "fix")
-    print(f"{name:28} {len(seconds):7} s, good {sum(each.is_good for each in seconds) / len(seconds):7.2%},",
-          f"bound {quantiles((each.bound_m for each in fixes), 0.5, 0.9)} m,",
-          f"peers {quantiles((each.peers for each in fixes), 0.5)},",
-          f"latency {quantiles((each.latency_ms for each in fixes), 0.5, 0.999)} ms,",
-          *(f"{state} {count / len(seconds):.2%}" for state, count in states.most_common(3)))
+    good = outcomes.pop("good", 0)
+    sound = good + outcomes.pop("only sound", 0)
+    missed = outcomes.pop("missed", 0)
+    print(f"{name:32} {total:8} s, good {good / total:7.2%}, sound {sound / total:7.2%},",
+          f"missed after a first fix {missed / total:6.2%};",
+          ", ".join(f"{state} {count / total:.2%}" for state, count in (+outcomes).most_common(3)))
 
 
-def describe_waits(devices: Sequence[list[Second]]) -> None:
-    waits: dict[tuple[str, int], list[float]] = defaultdict(list)
-    for seconds in devices:
-        for k in range(1, len(seconds) - FAIR_WAIT_S):
-            back = seconds[k]
-            if back.has_signal and not seconds[k - 1].has_signal:
-                good = (each.second + 1 - back.second for each in seconds[k:] if each.is_good)
-                waits[back.venue, back.second].append(next(good, math.inf))
-    for (venue, second), each in sorted(waits.items()):
-        print(f"{venue} at {second} s: {len(each)} riders wait {quantiles(each, 0.5, 0.9)} s")
+def describe_periods(tally: Tally, faults: range, end_s: int) -> None:
+    calm = set(range(WARM_UP_S, end_s)) - set(faults)
+    describe("  all", tally, range(WARM_UP_S, end_s))
+    describe("  in the faults", tally, faults)
+    if faults:
+        describe("  outside the faults", tally, calm)
+    describe("    among ten or more", tally, calm, company="crowd")
+    describe("    among fewer", tally, calm, company="few")
 
 
-def describe_loads(devices: Sequence[list[Second]]) -> None:
-    def load(window: Sequence[Second]) -> float:
-        return sum(each.link_bytes for each in window) * 8 / 1000 / BUDGET_WINDOW_S
-
-    def window_from(seconds: list[Second], k: int) -> list[Second]:
-        end = seconds[k].second + BUDGET_WINDOW_S
-        return [each for each in seconds[k:k + BUDGET_WINDOW_S] if each.second < end]
-
-    peaks = [max((window_from(seconds, k) for k in range(len(seconds))), key=load) for seconds in devices]
-    over = sorted((window for window in peaks if load(window) > BUDGET_KBIT_S), key=load, reverse=True)
-    print(f"link: at most {max(map(load, peaks)):.0f} kbit/s, and {len(over)} devices pass the budget")
-    for window in over[:12]:
-        first = window[0]
-        print(f"  {load(window):.0f} kbit/s at {first.second} s, age {first.age_s} s, {first.venue},",
-              f"machine {first.machine}:", *(each.link_bytes for each in window))
+def describe_venues(tally: Tally, faults: range, end_s: int) -> None:
+    calm = set(range(WARM_UP_S, end_s)) - set(faults)
+    venues = sorted({name[0] for name, _ in tally.named("outcome", "settled")})
+    for title, seconds in (("outside", calm), ("in", set(faults)))[:1 + bool(faults)]:
+        print(f"venues {title} the faults")
+        for venue in venues:
+            describe(f"  {venue}", tally, seconds, venue)
+    for venue in venues:
+        print(f"{venue}: bound {quantiles(tally.total('bound', venue), 0.5, 0.9)} m at 50 and 90%,",
+              f"peers {quantiles(tally.total('peers', venue), 0.1, 0.5)} at 10 and 50%")
 
 
-def describe_machines(folders: Sequence[Path]) -> None:
-    figures = defaultdict(list)
-    for folder in folders:
-        run = json.loads((folder / "run.json").read_text())
-        machine, cpu, duration_s = run["machine"], run["cpu"], run["duration_s"]
-        if run["down"] or not cpu["device_seconds"]:
-            continue
-        times = [[float(word) for word in line.split()] for line in (folder / "cpu").open()]
-        times = [each for each in times if WARM_UP_S <= each[0] - machine["start_unix_s"] <= duration_s]
-        ticks = [last - first for first, last in zip(times[0][1:], times[-1][1:])]
-        for name, value in {
-                "devices": cpu["device_seconds"] / duration_s,
-                "canopyd, ms a device-second": 1000 * cpu["canopyd_s"] / cpu["device_seconds"],
-                "world, ms a device-second": 1000 * cpu["world_s"] / cpu["device_seconds"],
-                "canopyd and world, cores": (cpu["canopyd_s"] + cpu["world_s"]) / duration_s,
-                "idle, %": 100 * (ticks[3] + ticks[4]) / sum(ticks), "stolen, %": 100 * ticks[7] / sum(ticks),
-                "sent, kB/s": machine["bytes_sent"] / duration_s / 1000,
-                "sent, packets/s": machine["packets_sent"] / duration_s,
-                "late datagrams, %": 100 * machine["datagrams_late"] / max(machine["datagrams_received"], 1),
-                "lost signal, %": 100 * machine["signal_ms_lost"] / machine["signal_ms_made"]}.items():
-            figures[name].append(value)
-    for name, values in figures.items():
-        print(f"{name}: {quantiles(values, 0.1, 0.5, 0.9)} on the machines at 10, 50 and 90%")
+def describe_arrivals(title: str, tally: Tally) -> None:
+    print(f"waits for a good fix at 50 and 90%, {title}")
+    arrivals = sorted((int(second), venue, waits) for (venue, second), waits in tally.named("arrival"))
+    for second, venue, waits in arrivals:
+        print(f"  {venue} at {second} s: {waits.total()} riders wait {quantiles(waits, 0.5, 0.9)} s")
+
+
+def describe_links(tally: Tally) -> None:
+    over = {venue: sum(count for kbit_s, count in peaks.items() if kbit_s > BUDGET_KBIT_S)
+            for (venue,), peaks in tally.named("link")}
+    print(f"link: at most {quantile(tally.total('link'), 1):.0f} kbit/s,",
+          f"and {sum(over.values())} devices pass the budget",
+          *(f"{venue}: {count}" for venue, count in over.items() if count))
+
+
+def describe_machines(title: str, machines: Sequence[Tally]) -> None:
+    print(f"{len(machines)} machines {title}, at 10, 50, 90 and 100%")
+    for name in dict.fromkeys(name for machine in machines for name in machine.figures):
+        values = Counter(machine.figures[name] for machine in machines if name in machine.figures)
+        print(f"  {name}: {quantiles(values, 0.1, 0.5, 0.9, 1)}")
 
 
 def main() -> None:
@@ -132,29 +83,36 @@ def main() -> None:
     parser.add_argument("--faults", type=int, nargs=2, default=(0, 0), metavar=("FROM_S", "TO_S"))
     parser.add_argument("--failed", type=int, nargs="*", default=[], help="the machines that failed")
     parser.add_argument("--follow", help="a venue to describe in steps of 5 s")
+    parser.add_argument("--seconds", type=int, nargs=2, default=(0, 0), metavar=("FROM_S", "TO_S"),
+                        help="describe each of these seconds")
     arguments = parser.parse_args()
-    folders = [folder for folder in arguments.kept if (folder / "seconds.csv.gz").exists()]
-    print(f"{len(folders)} of {len(arguments.kept)} machines")
-    devices = [device for folder in folders for device in read_devices(folder)]
-    eligible = [each for device in devices for each in device if each.is_eligible]
-    calm = [each for each in eligible if each.second not in range(*arguments.faults)]
-    describe("all", eligible)
-    describe("on unharmed machines", [each for each in eligible if each.machine not in arguments.failed])
-    describe("in the faults", [each for each in eligible if each.second in range(*arguments.faults)])
-    describe("outside the faults", calm)
-    describe("  among ten or more", [each for each in calm if each.cluster >= 10])
-    describe("  among fewer", [each for each in calm if each.cluster < 10])
-    for venue in sorted({each.venue for each in calm}):
-        describe(f"  {venue}", [each for each in calm if each.venue == venue])
-    steps = defaultdict(list)
-    for each in (each for device in devices for each in device if each.venue == arguments.follow):
-        if each.has_signal:
-            steps[each.second // 5 * 5].append(each)
-    for second, step in sorted(steps.items()):
-        describe(f"{arguments.follow} from {second} s", step)
-    describe_waits(devices)
-    describe_loads(devices)
-    describe_machines(folders)
+    machines = [tally for tally in map(machine_tally.read, arguments.kept) if tally]
+    print(f"{len(machines)} of {len(arguments.kept)} machines")
+    faults = range(*arguments.faults)
+    failed = [each for each in machines if each.was_down or each.machine in arguments.failed]
+    unharmed = [each for each in machines if not each.was_down and each.machine not in arguments.failed]
+    parts = {"on unharmed machines": unharmed, "on failed machines": failed} if failed else {}
+    groups = {title: merged(part) for title, part in parts.items()}
+    whole = merged(groups.values() if groups else machines)
+    groups = {"on all machines": whole} | groups
+    end_s = 1 + max(whole.total("outcome"), default=0)
+    for title, tally in groups.items():
+        print(title)
+        describe_periods(tally, faults, end_s)
+        for second in range(*arguments.seconds):
+            describe(f"  at {second} s", tally, [second])
+        print(f"  latency {quantiles(tally.total('latency', 'answer'), 0.5, 0.99, 0.999)} ms",
+              "at 50, 99 and 99.9%")
+        describe_arrivals(title, tally)
+    describe_venues(whole, faults, end_s)
+    if arguments.follow:
+        for second in range(0, end_s, STEP_S):
+            describe(f"{arguments.follow} from {second} s", whole, range(second, second + STEP_S),
+                     arguments.follow)
+        describe_machines(f"of {arguments.follow}",
+                          [each for each in unharmed if each.total("outcome", "settled", arguments.follow)])
+    describe_links(whole)
+    describe_machines("unharmed", unharmed)
 
 
 if __name__ == "__main__":

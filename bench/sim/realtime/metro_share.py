@@ -47,7 +47,7 @@ def next_phase(phase: str, truth: dict[str, Any], line: dict[str, Any]) -> str:
 
 def rows(folder: Path, start_epoch: int) -> Iterator[list[object]]:
     yield ["device", "second", "age_s", *TRUTH_FIELDS, "phase", "state", "latency_ms", "error_m", "bound_m",
-           "peers"]
+           "peers", "sound_bound_m"]
     for path in sorted((folder / "truth").iterdir()):
         outputs = {line["epoch"]: line for line in lines(folder / "outputs" / path.name)}
         phase = "cold start"
@@ -59,7 +59,8 @@ def rows(folder: Path, start_epoch: int) -> Iterator[list[object]]:
                    line["reason_code"] if line["status"] == "no_fix" else line["status"],
                    round(line.get("latency_ms", 0))]
             if line["status"] == "fix":
-                row += [math.ceil(error_m(line, truth)), math.ceil(line["bound_h_m"]), line["peers"]]
+                row += [math.ceil(error_m(line, truth)), math.ceil(line["bound_h_m"]), line["peers"],
+                        math.ceil(line["sound_bound_h_m"])]
             yield row
 
 
@@ -83,7 +84,8 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True, help="the run's folder")
     parser.add_argument("--perf", metavar="PROGRAM", help="profile this process's cores with Linux's perf")
     arguments, options = parser.parse_known_args()
-    arguments.kept.mkdir(parents=True, exist_ok=True)
+    for folder in (arguments.kept, arguments.out.parent):
+        folder.mkdir(parents=True, exist_ok=True)
     with (arguments.kept / "log").open("a") as log:
         run = subprocess.Popen([arguments.canopy, "run", "--quiet", "--out", arguments.out, *options],
                                stdout=log, stderr=log)

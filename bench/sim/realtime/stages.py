@@ -1,7 +1,13 @@
-"""Sorts a profile's symbols into the stages of a device's work, and gives the least that each could cost."""
+#!/usr/bin/env python3
+"""Sorts a profile's symbols into the stages of a device's work, and gives the least that each could cost.
 
+`stages.py BUILD` prints each symbol's stages, for machines that lack the build.
+"""
+
+import json
 import re
 import subprocess
+import sys
 from collections import defaultdict
 from pathlib import Path
 
@@ -9,6 +15,7 @@ SCANS, CORRELATORS = "Scans and steering", "Filters, correlators, time"
 SIGNATURES, GEOMETRY, INTEGRITY, FUSION = "Signatures", "Geometry", "Integrity", "Fusion"
 LINK, ALLOCATION, KERNEL, REST = "Link", "Allocation", "Kernel and log", "libm, libc, main loop, output"
 GENERATOR, RELAY = "Generator and recorder", "Relay"
+ACTIVITIES = ("computing", "sending", "disk", "other kernel", "other programs")
 
 # In milliseconds for each device-second of the metro's lines, by journal/system/where-the-time-goes.md.
 ROOFLINE_MS = {SCANS: 0.6, CORRELATORS: 1.8, SIGNATURES: 0.16, GEOMETRY: 0.2, INTEGRITY: 0.17, FUSION: 0.12,
@@ -26,6 +33,9 @@ class Stages:
     def __init__(self, build: Path) -> None:
         """A function belongs to the module whose objects in `build` define it."""
         self.stages: dict[str, set[str]] = defaultdict(set)
+        if build.is_file():
+            self.stages = {symbol: set(stages) for symbol, stages in json.loads(build.read_text()).items()}
+            return
         for module in build.glob("src/receiver/*/"):
             objects = sorted(module.glob("CMakeFiles/**/*.o"))
             if not objects:
@@ -64,3 +74,7 @@ def activity_of(program: str, part: str, library: str, symbol: str) -> str:
     if not is_kernel(library):
         return "computing"
     return "disk" if DISK.search(symbol) else "other kernel"
+
+
+if __name__ == "__main__":
+    json.dump(Stages(Path(sys.argv[1])).stages, sys.stdout, default=sorted)
