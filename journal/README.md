@@ -166,6 +166,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Motion and acceleration from raw sensors](system/dead-reckoning.md)
 - [How long a turn to search lasts](system/longer-turns-to-search.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)
+- [Placing a connected city](system/placing-a-connected-city.md)
 - [What an outsider can follow](system/what-an-outsider-can-follow.md)
 - [Finding a fair draw of any crowd: the roll call](system/roll-call.md)
 - [A crowd that the link cannot carry](system/crowds-beyond-the-link.md)
@@ -257,3 +258,4 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Trying to break the optional equipment](testing/breaking-the-equipment.md)
 - [A hunt of five million fixes](testing/hunt-of-five-million-fixes.md)
 - [The metro at rush hour](testing/metro.md)
+- [The connected city on many machines](testing/city.md)

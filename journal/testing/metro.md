@@ -24,6 +24,8 @@ Commit 232d6162 claims to mend two things that only many machines had shown, and
 **Does the interchange now reach 95%, without its spells of few peers? And does every link keep its budget when the machines are short of CPU?**
 Run D repeats run C on a new seed. Run E confines each share of the same machines to fewer cores.
 
+The [connected city](city.md) has its own questions.
+
 ## The interchange, with faults
 
 All in real time on samples with `--audit`, without the stagger, for 180 s, with an MTU of 1500. Each run has the smallest cut: about 2,500 devices at a time, of which 2,000 are in the interchange. That makes all machines one team.

@@ -47,6 +47,12 @@ void reserve_room(int devices, int samples_per_frame) {
 
 double own_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
+double own_peak_mb() {
+  rusage use{};
+  getrusage(RUSAGE_SELF, &use);
+  return static_cast<double>(use.ru_maxrss) * 1024 / 1e6;
+}
+
 std::string processor_name() {
   std::ifstream in("/proc/cpuinfo");
   for (std::string line; std::getline(in, line);) {

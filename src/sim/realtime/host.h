@@ -12,6 +12,7 @@ std::filesystem::path find_daemon();
 void reserve_room(int devices, int samples_per_frame);
 
 double own_cpu_s();
+double own_peak_mb();
 std::string processor_name();
 
 }  // namespace canopy::realtime

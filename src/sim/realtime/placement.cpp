@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <map>
 #include <numeric>
-#include <set>
 
+#include "realtime/districts.h"
 #include "realtime/site_cost.h"
 
 namespace canopy::realtime {
@@ -22,51 +23,79 @@ struct Team {
   std::vector<DeviceId> devices{};
 
   double load() const { return cost / machines; }
+  void add(const world::Population& population, int site, double site_cost, int shift) {
+    cost += site_cost;
+    shift_costs[shift] += site_cost;
+    for (const world::Member& member : population.members_at(site)) devices.push_back(member.id);
+  }
 };
 
 void sort_by_entry(const world::Population& population, std::vector<DeviceId>& devices) {
   std::ranges::stable_sort(devices, {}, [&](DeviceId id) { return population.member(id).enter_s; });
 }
 
-// A site lies on one team, so teams are fewer and larger if the costliest site is more than a team's share.
-std::vector<Team> form_teams(int machines, double costliest_share) {
-  const int wanted = (machines + Placement::kMaxTeam - 1) / Placement::kMaxTeam;
-  const auto count = static_cast<int>(std::min<double>(wanted, kMostOfShare / costliest_share));
-  std::vector<Team> teams(count);
-  for (int k = 0; k < count; ++k) {
-    teams[k].first_machine = k * machines / count;
-    teams[k].machines = (k + 1) * machines / count - teams[k].first_machine;
+std::vector<double> costs_of_groups(const world::Population& population, std::span<const double> costs) {
+  std::vector<double> group_costs(population.groups.size());
+  for (const world::Site& site : population.sites) group_costs[site.group] += costs[site.index];
+  return group_costs;
+}
+
+// Teams for the groups that are too large for one, with their sites. They have the first machines.
+std::vector<Team> teams_of_large_groups(const world::Population& population, std::span<const double> costs,
+                                        const std::vector<int>& sites, int machines) {
+  if (sites.empty()) return {};
+  double cost = 0;
+  for (const int site : sites) cost += costs[site];
+  const auto due = static_cast<int>(std::lround(machines * cost / std::reduce(costs.begin(), costs.end())));
+  std::vector<Team> teams;
+  int first_machine = 0;
+  for (const District& district :
+       divide(population, costs, {sites, machines - due < District::kLeastMachines ? machines : due})) {
+    Team& team = teams.emplace_back(Team{first_machine, district.machines});
+    for (const int site : district.sites) team.add(population, site, costs[site], 0);
+    first_machine += district.machines;
   }
   return teams;
 }
 
-std::vector<int> costliest_groups_first(const world::Population& population, std::span<const double> costs) {
-  std::vector<double> group_costs(population.groups.size());
-  for (const world::Site& site : population.sites) group_costs[site.group] += costs[site.index];
-  std::vector<int> order(group_costs.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(), [&](int group) { return group_costs[group]; });
-  return order;
+// Shares out the machines that are in no team yet.
+void add_empty_teams(int machines, std::vector<Team>& teams) {
+  const int first = teams.empty() ? 0 : teams.back().first_machine + teams.back().machines;
+  const int left = machines - first;
+  const int count = (left + Placement::kMaxTeam - 1) / Placement::kMaxTeam;
+  for (int k = 0; k < count; ++k)
+    teams.push_back({first + k * left / count, (k + 1) * left / count - k * left / count});
 }
 
 }  // namespace
 
-// Each group goes to the team with the least load, and to that team's emptiest shift. The small ones come
-// last, and even out what the large ones left.
+// Each group that a team can hold goes to the team with the least load, and to that team's emptiest shift.
+// The small ones come last, and even out what the large ones left.
 Placement::Placement(const world::Population& population, int machines, bool stagger)
     : population_(population), machines_(population.members.size()), shifts_(population.groups.size()) {
   const std::vector<double> costs = site_costs(population);
-  const double total = std::reduce(costs.begin(), costs.end());
-  std::vector<Team> teams = form_teams(machines, std::ranges::max(costs) / total);
+  const double most_load = kMostOfShare * std::reduce(costs.begin(), costs.end()) / machines;
+  const std::vector<double> group_costs = costs_of_groups(population, costs);
+  const double mean_team = machines / std::ceil(static_cast<double>(machines) / kMaxTeam);
+  std::vector<int> small_groups;
+  std::vector<int> sites_of_large;
+  for (int group = 0; group < std::ssize(group_costs); ++group) {
+    if (group_costs[group] > most_load * mean_team) {
+      std::ranges::copy(population.groups[group], std::back_inserter(sites_of_large));
+    } else {
+      small_groups.push_back(group);
+    }
+  }
+  std::vector<Team> teams = teams_of_large_groups(population, costs, sites_of_large, machines);
+  add_empty_teams(machines, teams);
+  std::ranges::stable_sort(small_groups, std::greater(), [&](int group) { return group_costs[group]; });
   const auto least_loaded = [&] { return &*std::ranges::min_element(teams, {}, &Team::load); };
-  for (const int group : costliest_groups_first(population, costs)) {
+  for (const int group : small_groups) {
     Team* team = least_loaded();
     if (stagger) shifts_[group] = std::ranges::min_element(team->shift_costs) - team->shift_costs.begin();
     for (const int site : population.groups[group]) {
-      if (team->cost + costs[site] > kMostOfShare * total * team->machines / machines) team = least_loaded();
-      team->cost += costs[site];
-      team->shift_costs[shifts_[group]] += costs[site];
-      for (const world::Member& member : population.members_at(site)) team->devices.push_back(member.id);
+      if (team->cost + costs[site] > most_load * team->machines) team = least_loaded();
+      team->add(population, site, costs[site], shifts_[group]);
     }
   }
   for (Team& team : teams) deal(std::move(team.devices), team.first_machine, team.machines);
@@ -108,14 +137,18 @@ std::vector<DeviceId> Placement::devices_on(int machine) const {
   return devices;
 }
 
-std::vector<int> Placement::partners_of(int machine) const {
+std::set<int> Placement::sites_near(int machine) const {
   std::set<int> sites;
   for (const DeviceId id : devices_on(machine)) {
     const std::vector<int>& nearby = population_.sites[population_.member(id).site].nearby;
     sites.insert(nearby.begin(), nearby.end());
   }
+  return sites;
+}
+
+std::vector<int> Placement::partners_of(int machine) const {
   std::set<int> partners;
-  for (const int site : sites) {
+  for (const int site : sites_near(machine)) {
     for (const world::Member& member : population_.members_at(site)) partners.insert(machine_of(member.id));
   }
   partners.erase(machine);

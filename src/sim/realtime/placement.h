@@ -1,14 +1,17 @@
 // Which machine runs which device, and when. Every machine works it out alone, and gets the same answer.
 #pragma once
 
+#include <set>
+
 #include "world/population.h"
 
 namespace canopy::realtime {
 
 // Machines form teams, and each venue's devices are dealt out over one team. So neighbours are on different
-// machines, yet a machine talks to its team alone, however large the metro.
+// machines, yet a machine talks only to its own team and to those of the next venues, however large the city.
 class Placement {
  public:
+  // A team is larger only where its venues cannot be parted.
   static constexpr int kMaxTeam = 32;
   // A device's rush for its deadline takes a quarter of a second, so four shifts do not meet in it.
   static constexpr int kShifts = 4;
@@ -24,6 +27,8 @@ class Placement {
   int machine_of(DeviceId id) const { return machines_.at(population_.index_of(id)); }
   // In the order in which they enter.
   std::vector<DeviceId> devices_on(int machine) const;
+  // The sites that have a possible neighbour of one of this machine's devices.
+  std::set<int> sites_near(int machine) const;
   // The other machines that have a possible neighbour of one of this machine's devices, in order.
   std::vector<int> partners_of(int machine) const;
 

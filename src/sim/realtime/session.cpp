@@ -19,7 +19,7 @@ using nlohmann::json;
 constexpr std::size_t kMaxHosts = 10000;
 constexpr double kLongestWaitS = 86400;
 // Of the packets between machines and of the placement. Machines that differ in it ignore each other.
-constexpr int kMeshVersion = 3;
+constexpr int kMeshVersion = 4;
 
 // From a run.json: what the machines of a run must agree on. The scenario's files may be in another folder on
 // each, so their content stands for them.
@@ -82,7 +82,20 @@ void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
                            {"packets_sent", outcome.network.packets_sent},
                            {"bytes_sent", outcome.network.bytes_sent},
                            {"datagrams_received", outcome.network.datagrams_received},
-                           {"datagrams_late", outcome.network.datagrams_late}});
+                           {"datagrams_late", outcome.network.datagrams_late},
+                           {"world_peak_mb", own_peak_mb()}});
+}
+
+// A machine rewrites its run.json while it serves, so that must not grow with the city.
+void keep_to_machine(const world::World& world, const Placement& placement, int machine,
+                     run::Manifest& manifest) {
+  const auto is_elsewhere = [&](DeviceId id) { return placement.machine_of(id) != machine; };
+  std::erase_if(manifest.info.stays, [&](const records::Stay& stay) { return is_elsewhere(stay.device); });
+  std::erase_if(manifest.used_devices,
+                [&](const std::string& id) { return is_elsewhere(static_cast<DeviceId>(std::stoul(id))); });
+  const std::set<int> near = placement.sites_near(machine);
+  for (records::EventInfo& event : manifest.info.events)
+    std::erase_if(event.devices, [&](DeviceId id) { return !near.contains(world.member(id).site); });
 }
 
 // Nothing if the folder holds no run, or one that is over and may be replaced.
@@ -139,9 +152,7 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   info.hosts = share.hosts;
   info.host_index = share.host_index;
   const Placement placement(world.population(), std::max<int>(1, std::ssize(share.hosts)), options.stagger);
-  std::erase_if(info.stays, [&](const records::Stay& stay) {
-    return placement.machine_of(stay.device) != share.host_index;
-  });
+  keep_to_machine(world, placement, share.host_index, manifest);
   for (const records::Stay& stay : info.stays) {
     if (const int shift = placement.shift_of(stay.device))
       info.lag_ns[stay.device] = std::llround(Placement::lag_s(shift) * 1e9);
@@ -173,6 +184,7 @@ int run_share(const world::World& world, const run::Options& options, const Shar
                                  .run = run_hash(manifest.to_json()),
                                  .threads = threads};
   manifest.machine.update(machine_json(settings));
+  manifest.machine["partners"] = placement.partners_of(share.host_index).size();
   info.clock_zero_ns = settings.clock.monotonic_ns(0);
   const std::optional<records::RunInfo> earlier = earlier_part(folder, manifest.to_json());
   if (earlier && earlier->complete) {

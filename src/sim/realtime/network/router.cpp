@@ -1,6 +1,24 @@
 #include "realtime/network/router.h"
 
 namespace canopy::realtime {
+namespace {
+
+void join_overlaps(std::vector<world::Interval>& spans) {
+  std::ranges::sort(spans, {}, &world::Interval::low);
+  std::vector<world::Interval> joined;
+  for (const world::Interval& span : spans) {
+    if (joined.empty() || span.low > joined.back().high) joined.push_back(span);
+    joined.back().high = std::max(joined.back().high, span.high);
+  }
+  spans = std::move(joined);
+}
+
+bool contains(const std::vector<world::Interval>& spans, double time_s) {
+  const auto span = std::ranges::lower_bound(spans, time_s, {}, &world::Interval::high);
+  return span != spans.end() && span->low <= time_s;
+}
+
+}  // namespace
 
 Router::Router(const world::World& world, const Placement& placement, int machine,
                const std::vector<std::vector<DeviceId>>& lanes)
@@ -15,11 +33,16 @@ Router::Router(const world::World& world, const Placement& placement, int machin
     }
   }
   for (auto& [site, audience] : audiences_) {
-    for (const int near : sites[site].nearby) {
-      for (const world::Member& member : world.population().members_at(near))
-        audience.machines.insert(placement.machine_of(member.id));
+    for (std::size_t k = 0; k < sites[site].nearby.size(); ++k) {
+      const world::Interval meeting = sites[site].meetings[k];
+      for (const world::Member& member : world.population().members_at(sites[site].nearby[k])) {
+        const world::Interval span{std::max(meeting.low, member.enter_s),
+                                   std::min(meeting.high, member.leave_s)};
+        if (span.low <= span.high) audience.machines[placement.machine_of(member.id)].push_back(span);
+      }
     }
     audience.machines.erase(machine);
+    for (auto& [other, spans] : audience.machines) join_overlaps(spans);
   }
 }
 
@@ -29,11 +52,22 @@ const Router::Audience* Router::audience_of(DeviceId sender) const {
   return found == audiences_.end() ? nullptr : &found->second;
 }
 
+std::vector<int> Router::machines_near(DeviceId sender, double time_s) const {
+  std::vector<int> found;
+  if (const Audience* audience = audience_of(sender)) {
+    for (const auto& [machine, spans] : audience->machines) {
+      if (contains(spans, time_s)) found.push_back(machine);
+    }
+  }
+  return found;
+}
+
 void Router::route(run::Transmission transmission) {
   if (transmission.multicast) {
     // The real network need not have multicast: each machine gets one copy.
-    if (const Audience* audience = audience_of(transmission.from); audience != nullptr && mesh_ != nullptr) {
-      for (const int machine : audience->machines) mesh_->post(machine, transmission);
+    if (mesh_ != nullptr) {
+      for (const int machine : machines_near(transmission.from, transmission.sent_s))
+        mesh_->post(machine, transmission);
     }
     deliver(std::move(transmission));
     return;

@@ -1,6 +1,7 @@
 // Takes each transmission to the relay that serves its addressee, on this machine or another.
 #pragma once
 
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -21,6 +22,8 @@ class Router {
   const std::vector<DeviceId>& devices_of(int lane) const { return lanes_[lane].devices; }
   Mailbox<run::Transmission>& inbox(int lane) { return lanes_[lane].inbox; }
 
+  // The other machines that get a multicast from one of this machine's devices.
+  std::vector<int> machines_near(DeviceId sender, double time_s) const;
   void route(run::Transmission transmission);
   // Drops what is not for a device of this machine. A multicast goes to every lane near its sender.
   void deliver(run::Transmission transmission);
@@ -35,7 +38,7 @@ class Router {
 
   // Those that serve a device which can ever be in range of a site's.
   struct Audience {
-    std::set<int> machines;
+    std::map<int, std::vector<world::Interval>> machines;  // with the times at which they can, in order
     std::set<Lane*> lanes;
   };
 
