@@ -163,6 +163,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
 - [The cost of signatures](system/cost-of-signatures.md)
 - [A radio that the daemon opens itself, and ephemerides that it fetches](system/radio.md)
+- [A fleet's health in one place](system/fleet-health.md)
 - [Motion and acceleration from raw sensors](system/dead-reckoning.md)
 - [How long a turn to search lasts](system/longer-turns-to-search.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)

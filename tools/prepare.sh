@@ -29,6 +29,10 @@ install_packages() {
   "${as_root[@]}" apt-get update -qq >&2
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 -o Dpkg::Use-Pty=0 "${missing[@]}" >&2
+  # Debian starts a service with this package. The tests start their own, on loopback.
+  if [[ " ${missing[*]} " == *" prometheus "* ]]; then
+    "${as_root[@]}" sh -c 'invoke-rc.d prometheus stop; update-rc.d prometheus disable' >&2 || true
+  fi
 }
 
 # configure FOLDER [CMAKE OPTIONS...]: a folder that exists keeps its generator and its other settings.

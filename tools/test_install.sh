@@ -34,6 +34,11 @@ sed "s|/run/|$scratch/mock/run/|" control/postinst | PATH=$scratch/mock:$PATH sh
 grep -q "^ExecStart=$scratch/from-git/bin/canopyd" from-git/lib/systemd/system/canopyd.service
 grep -q '^ExecStart=/usr/bin/canopyd' from-deb/usr/lib/systemd/system/canopyd.service
 
+for prefix in from-git from-deb/usr; do
+  promtool check config "$prefix/share/canopy/monitoring/prometheus.yml" >/dev/null
+  [[ -s $prefix/share/canopy/monitoring/dashboard.json ]]
+done
+
 # The installed README names the installed scenarios, and each of its links leads to a file.
 grep -q '^scenarios=/usr/share/canopy/scenarios$' from-deb/usr/share/doc/canopy/README.md
 grep -oP '\]\(\K[^)#]+' from-git/share/doc/canopy/README.md | (cd from-git/share/doc/canopy && xargs ls >/dev/null)

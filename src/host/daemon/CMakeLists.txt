@@ -1,7 +1,7 @@
 canopy_library(daemon canopy_base canopy_bulletin canopy_claims canopy_client canopy_device canopy_dsp canopy_formats
                canopy_frontend canopy_gnss canopy_hal canopy_link canopy_os canopy_recording canopy_snapshot
                canopy_standalone canopy_store CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::sodium
-               canopy_radio canopy_relative_nav canopy_surveyed canopy_toml_text)
+               canopy_radio canopy_relative_nav canopy_surveyed canopy_toml_text simdjson::simdjson)
 set(version_file ${CMAKE_CURRENT_BINARY_DIR}/version.cpp)
 add_custom_target(write_version BYPRODUCTS ${version_file}
                   COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DRELEASE=${PROJECT_VERSION}

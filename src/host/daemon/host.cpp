@@ -11,6 +11,7 @@
 #include "daemon/bulletin_files.h"
 #include "daemon/deadline_record.h"
 #include "daemon/diagnosis.h"
+#include "daemon/fleet/pusher.h"
 #include "daemon/input_monitor.h"
 #include "daemon/keys/key_watcher.h"
 #include "daemon/keys/roles.h"
@@ -121,10 +122,12 @@ class Host {
   void reload();
   void say_starting();
   void review();
+  void count_second();
   Status status();
 
   const Options& options_;
   Supervisor& supervisor_;
+  Pusher pusher_{options_.push, note};  // its last push comes once the ports have closed
   Poller poller_;
   os::Bell log_settled_;
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
@@ -241,6 +244,7 @@ void Host::run() {
     if (nmea_port_) nmea_port_->stand_in(os::monotonic_ns());
     say_starting();
     review();
+    if (pusher_.is_due()) count_second();
     sleep_until(next);
   }
 }
@@ -306,6 +310,14 @@ void Host::review() {
   std::string summary = status_summary(present);
   if (summary != reported_ && !options_.quiet) note(summary);
   reported_ = std::move(summary);
+}
+
+void Host::count_second() {
+  pusher_.count(status(), [this] {
+    const auto& venues = device_.bulletins().held().venues.content;
+    return venues ? venue_of(*venues, publisher_.last_place(), inputs_.assistance(), os::boottime_ns())
+                  : kOutside;
+  });
 }
 
 Status Host::status() {

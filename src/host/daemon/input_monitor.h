@@ -44,6 +44,7 @@ class InputMonitor final : public hal::Hardware {
   // With the records of a bulletin. Null until either has come.
   std::shared_ptr<const gnss::NavigationData> navigation() const { return navigation_; }
   Inputs inputs() const;
+  const std::optional<hal::Assistance>& assistance() const { return assistance_; }
 
  private:
   frontend::Receiver& front_end_;

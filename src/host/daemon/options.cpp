@@ -87,6 +87,17 @@ void add_device_options(CLI::App& app, Options& o) {
       ->type_name("GROUP");
   app.add_option("--metrics", o.metrics, "Prometheus metrics over HTTP")->type_name(kEndpointType);
 
+  app.option_defaults()->group("The fleet's health");
+  CLI::Option* const push =
+      app.add_option("--push-url", o.push.url, "Push counts of good fixes and waits to this Prometheus");
+  app.add_option("--push-venue", o.push.venue,
+                 "Label them with this name, or `auto` for the bulletin's venue")
+      ->needs(push);
+  app.add_option("--push-period-s", o.push.period_s, "The mean time between pushes")
+      ->capture_default_str()
+      ->check(CLI::Range(1.0, 1800.0).description(""))
+      ->needs(push);
+
   app.option_defaults()->group("The link");
   app.add_option("--multicast", o.multicast.interface, "Find peers and multicast to them on this interface");
   app.add_option("--multicast-port", o.multicast.port, "The same on all devices. The family is that of --udp")
@@ -329,6 +340,7 @@ std::optional<Options> parse_all(int argc, const char* const* argv, bool is_push
   }
   if (is_pushed) refuse_options_of_daemon(app);
   if (options.retract) return options;
+  check(options.push);
   if (!typed.surveyed.empty()) resolve_surveyed(typed, options);
   if (!options.solo && !options.guest && options.key.empty()) {
     throw InputError("--key is required, unless --solo. `canopy keys certify` or `canopy keygen` makes one");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "daemon/fleet/settings.h"
 #include "daemon/ports/admission.h"
 #include "daemon/ports/multicast_socket.h"
 #include "formats/stated_bound.h"
@@ -50,6 +51,7 @@ struct Options {
   formats::StatedBound nmea_bound = formats::StatedBound::kStrict;
   Admission readers;  // of `listen` and `nmea`
   std::string metrics;
+  PushSettings push;
   // Needs no key and sends nothing. It is off because pooling is the product: 60 devices need 10 to 15 dB
   // less signal than one. Turn it on for a lone receiver, or as a baseline. See
   // journal/position/fusion-limit-results.md.

@@ -2,7 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include <regex>
 #include <set>
 
 #include "gnss/rinex.h"
@@ -59,8 +58,7 @@ void require_as_good(const gnss::NavigationData& fresh, const std::filesystem::p
 }  // namespace
 
 void check_navigation_url(const std::string& url) {
-  static const std::regex safe(R"((https://|http://(localhost|127\.0\.0\.1|\[::1\])(:\d+)?/).+)");
-  if (url.size() > 2000 || !std::regex_match(url, safe)) {
+  if (!is_safe_url(url)) {
     throw InputError(
         "--navigation-url must begin with https://, since forged orbits would move every fix. Plain http:// "
         "is "

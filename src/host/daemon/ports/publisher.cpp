@@ -117,6 +117,8 @@ void Publisher::publish(const hal::Output& output, const Deadline& deadline) {
   if (nmea_ != nullptr) nmea_->forward(line);
   last_at_ns_ = os::boottime_ns();
   last_due_ns_ = deadline.boottime_ns;
+  if (output.status == hal::Status::kFix) last_place_ = {output.fix.position, last_at_ns_};
+  if (output.estimate) last_place_ = {{output.estimate->lat_deg, output.estimate->lon_deg, 0}, last_at_ns_};
 }
 
 void Publisher::say_starting(std::string_view line) {

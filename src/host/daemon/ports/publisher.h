@@ -1,6 +1,7 @@
 // Hands the device's outputs to its clients.
 #pragma once
 
+#include "daemon/fleet/whereabouts.h"
 #include "daemon/options.h"
 #include "daemon/ports/broadcaster.h"
 #include "daemon/ports/nmea_port.h"
@@ -38,6 +39,7 @@ class Publisher final : public hal::OutputSink {
   std::optional<Epoch> present_epoch() const;
   // Fills in the latest output, and the counts of outputs and of clients.
   void describe(Status& status) const;
+  const std::optional<LastPlace>& last_place() const { return last_place_; }
 
  private:
   using Deadline = frontend::Deadline;
@@ -62,6 +64,7 @@ class Publisher final : public hal::OutputSink {
   NmeaPort* nmea_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
   std::optional<LastOutput> last_;
+  std::optional<LastPlace> last_place_;
   hal::Reason why_withheld_ = hal::Reason::kNone;  // the latest output, if its deadline could not be placed
   std::int64_t last_at_ns_ = 0;                    // on os::boottime_ns
   std::int64_t last_due_ns_ = 0;                   // likewise
