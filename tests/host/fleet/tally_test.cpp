@@ -30,7 +30,7 @@ class Counting : public ::testing::Test {
     return sum_[venue][{"canopy_fleet_wait_seconds", "cause", cause}];
   }
 
-  const Status searching_;
+  const Status searching_{};
   Tally tally_;
   Report sum_;
   std::int64_t second_ = 100;

@@ -33,7 +33,7 @@ void add_to(Report& sum, const Report& more) {
 
 void Tally::add(const Status& status, std::string_view venue, std::int64_t second) {
   if (!second_ || second - *second_ > kLongestStallS) {
-    wait_.emplace();
+    wait_ = Wait{};
     venue_ = venue;
   } else if (second - *second_ > 1) {
     count(hal::reason_code(hal::Reason::kLate), second - *second_ - 1);
@@ -42,7 +42,7 @@ void Tally::add(const Status& status, std::string_view venue, std::int64_t secon
   if (venue != venue_) {
     if (venue_ != kOutside) end_wait(false);
     venue_ = venue;
-    if (venue_ != kOutside && !wait_) wait_.emplace();
+    if (venue_ != kOutside && !wait_) wait_ = Wait{};
   }
   count(cause_of(status), 1);
   for (const Problem problem : status.problems) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 #include <utility>
 
 #include "daemon/status.h"
@@ -14,7 +15,9 @@ struct Series {
   std::string_view label;
   std::string_view value;
 
-  auto operator<=>(const Series&) const = default;
+  bool operator<(const Series& other) const {
+    return std::tie(metric, label, value) < std::tie(other.metric, other.label, other.value);
+  }
 };
 using Counts = std::map<Series, std::uint64_t>;
 using Report = std::map<std::string, Counts>;  // by venue

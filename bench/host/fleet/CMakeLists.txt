@@ -1,0 +1,2 @@
+add_executable(push_load push_load.cpp)
+target_link_libraries(push_load PRIVATE canopy_daemon canopy_standalone)
