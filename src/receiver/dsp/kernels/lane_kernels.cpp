@@ -28,6 +28,16 @@ constexpr int kWidth = hn::MaxLanes(Bytes());
 constexpr int kBlock = 16;
 constexpr std::uint8_t kMiddle = 128;
 
+constexpr bool kHasFewRegisters = HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3;
+
+// Hides where a pointer comes from, so that the compiler neither remembers what it points to nor works out
+// addresses ahead.
+template <typename Value>
+HWY_INLINE Value* opaque(Value* pointer) {
+  asm volatile("" : "+r"(pointer));
+  return pointer;
+}
+
 HWY_INLINE ByteVector load(const LaneBytes& bytes, int lane) {
   return hn::BitCast(Bytes(), hn::Load(Chars(), &bytes[lane]));
 }
@@ -458,23 +468,46 @@ class LaneCarrier {
 };
 #endif
 
+// A run's chips, from the last to the first.
+class Chips {
+ public:
+  HWY_INLINE explicit Chips(const std::uint8_t* bits) : bits_(hn::LoadU(Bytes(), bits)) {}
+
+  // Without a test of bits, doubling them is as quick, and needs no register for each chip's bit.
+  HWY_INLINE hn::Mask<Bytes> is_negative(int chip) {
+    if constexpr (!kHasFewRegisters) return hn::TestBit(bits_, all(1 << chip));
+    if (chip < kRunChips - 1) bits_ = hn::Add(bits_, bits_);
+    return hn::RebindMask(Bytes(), hn::Lt(hn::BitCast(Chars(), bits_), hn::Zero(Chars())));
+  }
+
+ private:
+  ByteVector bits_;
+};
+
 // Half of a correlation is half of the total, less the values at the negative chips.
 template <Lattice Of, int Runs>
 HWY_INLINE void sum_runs(const LaneRows& rows, const LaneReplica& replica, int first_run, int lane,
                          ByteVector (&taps)[2 * Of.taps]) {
-  const LaneRow* const values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases];
+  const auto row_at = [](const std::int8_t* first, int k) HWY_ATTR {
+    return hn::BitCast(Bytes(), hn::Load(Chars(), first + std::ptrdiff_t{k} * kLanes));
+  };
+  const std::int8_t* const totals =
+      opaque(&rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row][0][lane]);
   CANOPY_UNROLL(12)
-  for (int k = 0; k < 2 * Of.taps; ++k) {
-    const LaneRow& totals = rows.half_totals[Runs == kRuns ? kRuns : first_run][replica.first_row + k / 2];
-    taps[k] = hn::Xor(load(totals[k % 2], lane), all(kMiddle - kSampleBias));
-  }
-  CANOPY_UNROLL(16)
-  for (int chip = 0; chip < Runs * kRunChips; ++chip) {
-    const auto chips = hn::LoadU(Bytes(), replica.code[first_run + chip / kRunChips] + lane);
-    const auto is_negative = hn::TestBit(chips, all(1 << chip % kRunChips));
-    CANOPY_UNROLL(12)
-    for (int k = 0; k < 2 * Of.taps; ++k)
-      subtract_where(is_negative, load(values[chip * Of.phases + k / 2][k % 2], lane), taps[k]);
+  for (int k = 0; k < 2 * Of.taps; ++k) taps[k] = hn::Xor(row_at(totals, k), all(kMiddle - kSampleBias));
+  const std::int8_t* values = &rows.values[replica.first_row + first_run * kRunChips * Of.phases][0][lane];
+  CANOPY_UNROLL(2)
+  for (int run = 0; run < Runs; ++run) {
+    Chips chips(replica.code[first_run + run] + lane);
+    CANOPY_UNROLL(8)
+    for (int chip = kRunChips - 1; chip >= 0; --chip) {
+      const auto is_negative = chips.is_negative(chip);
+      // Otherwise the rows that the next chip reads again are kept, on the stack.
+      if constexpr (kHasFewRegisters) values = opaque(values);
+      CANOPY_UNROLL(12)
+      for (int k = 0; k < 2 * Of.taps; ++k)
+        subtract_where(is_negative, row_at(values, 2 * (run * kRunChips + chip) * Of.phases + k), taps[k]);
+    }
   }
 }
 
