@@ -1,6 +1,7 @@
 // One satellite's replicas in a search, which are correlated as their samples arrive.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -13,10 +14,12 @@ class ReplicaQueue {
   // Replicas must be added in order of time. Returns the stored copy.
   hal::Replica& add(const hal::Replica& replica) { return replicas_.emplace_back(replica); }
 
-  // The replicas that no earlier call has taken, and whose whole blocks lie before `end_sample`.
-  std::span<const hal::Replica> take_ready(std::int64_t end_sample) {
+  // Of the first `most` replicas, those that no earlier call has taken, and whose whole blocks lie before
+  // `end_sample`.
+  std::span<const hal::Replica> take_ready(std::int64_t end_sample, std::size_t most = SIZE_MAX) {
     const std::size_t from = taken_;
-    while (!is_done() && replicas_[taken_].first_sample + hal::kSamplesPerBlock <= end_sample) ++taken_;
+    const std::size_t end = std::min(most, replicas_.size());
+    while (taken_ < end && replicas_[taken_].first_sample + hal::kSamplesPerBlock <= end_sample) ++taken_;
     return std::span(replicas_).subspan(from, taken_ - from);
   }
 
