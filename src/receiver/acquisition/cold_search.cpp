@@ -16,17 +16,6 @@ constexpr double kLeastMotionMS = 8;
 // straddle the edges of the bits.
 constexpr double kMotionLead = 1.5;
 
-// journal/signal/what-need-not-be-done.md has the runs behind these numbers. Noise passes the first margin in
-// about one round of 1,000.
-constexpr double kLeadingMargin = 1.3;
-constexpr double kTrailingMargin = 0.3;
-// The main lobe of a block, at both edges.
-constexpr int kRivalsHz = 2 * kGuessStepHz;
-// A signal is 13 dB stronger than its sidelobes, so a few blocks show it.
-constexpr std::size_t kTrailingBlocks = 2;
-constexpr double kFirstLookBlocks = 8;
-constexpr double kBlocksBetweenLooks = 5;
-
 // The finer lattice loses 0.3 dB, and the coarser 0.6. Few blocks are not worth the finer one.
 double lattice_step_m(int blocks) { return blocks < kWholeWindow / 2 ? 220 : 160; }
 
@@ -40,8 +29,6 @@ SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& pla
       quick_(plan.quick),
       makes_shortlist_(plan.blocks == kWholeWindow && limits_.velocities_m_s.empty() &&
                        std::isinf(limits_.clock_m)),
-      looks_early_(plan.blocks == kWholeWindow && std::isinf(limits_.clock_m) &&
-                   (limits_.likely_m || limits_.radius_m <= kNearbyM)),
       result_{{}, {centre, {}}} {
   if (limits_.radius_m > kNearbyM || !limits_.velocities_m_s.empty())
     wide_.emplace(sky_, limits_.radius_m, lattice_step_m(plan.blocks), limits_.clock_m);
@@ -81,59 +68,14 @@ void SearchRound::advance(hal::Correlator& correlator) {
     const std::span<Trial> comb = rest.first(teeth);
     rest = rest.subspan(teeth);
     const std::int64_t end_sample = correlator.end_sample();
-    for (Trial& trial : comb) give_up_if_noise(trial);
     for (std::size_t s = 0; s < sky_.size(); ++s) {
-      for (Trial& trial : comb) {
-        trial.scan.advance_satellite(s, end_sample, correlator, trial.profiles,
-                                     trails(trial) ? kTrailingBlocks : SIZE_MAX);
-      }
+      for (Trial& trial : comb) trial.scan.advance_satellite(s, end_sample, correlator, trial.profiles);
     }
-    // A bank takes its scans in order, and they may not end in order.
-    if (!limits_.velocities_m_s.empty()) continue;
     for (Trial& trial : comb) {
-      give_up_if_noise(trial);
-      trial.scan.is_done() ? judge(trial) : look_early(trial);
+      // A bank takes its scans in order, and they may not end in order.
+      if (trial.scan.is_done() && limits_.velocities_m_s.empty()) judge(trial);
     }
   }
-}
-
-// Only a guess near the leader's can show that signal better, unless the leader is a Doppler sidelobe.
-bool SearchRound::trails(const Trial& trial) const {
-  return leader_ && !trial.shows_signal &&
-         std::abs(trial.guess.oscillator_hz - leader_->oscillator_hz) > kRivalsHz;
-}
-
-// A quick round fits a motion to all its guesses, so it has no leader.
-void SearchRound::note_lead(Trial& trial, const Hit& hit) {
-  if (quick_ || !limits_.velocities_m_s.empty() || hit.margin < kLeadingMargin || !hit.has_witness) return;
-  trial.shows_signal = true;
-  if (!leader_ || hit.power > leader_->power) leader_ = {trial.guess.oscillator_hz, hit.power};
-}
-
-// The guesses of a whole window run side by side, so one must take the lead before they end. Summing a wide
-// lattice again would cost more than that saves.
-void SearchRound::look_early(Trial& trial) {
-  const double blocks = trial.scan.blocks();
-  const bool is_due = blocks >= kFirstLookBlocks && blocks >= trial.looked_at_blocks + kBlocksBetweenLooks;
-  if (!looks_early_ || leader_ || !is_due || trial.profiles.empty()) return;
-  trial.looked_at_blocks = blocks;
-  const Lattice& lattice = likely_ ? *likely_ : nearby_;
-  const CollectiveDetector detector(sky_, trial.profiles, blocks);
-  note_lead(trial, {result_.shortlist.centre, trial.guess, detector, detector.within(lattice),
-                    lattice.cells() * static_cast<double>(trials_.size())});
-}
-
-void SearchRound::give_up_if_noise(Trial& trial) {
-  if (!trails(trial) || trial.profiles.empty() || trial.scan.is_done() ||
-      trial.scan.blocks() < kTrailingBlocks)
-    return;
-  Detection detection;
-  const std::optional<Hit> hit = detect(CollectiveDetector(sky_, trial.profiles, trial.scan.blocks()),
-                                        trial.guess, trial.after_s, detection);
-  trial.shows_signal = hit && hit->margin > kTrailingMargin;
-  if (trial.shows_signal) return;
-  trial.scan.stop();
-  trial.profiles = {};
 }
 
 bool SearchRound::is_done() const {
@@ -184,7 +126,6 @@ void SearchRound::judge(Trial& trial) {
     result_.shortlist.lists.push_back({trial.guess, detector.candidates(Shortlist::kCandidates)});
   Detection detection;
   if (std::optional<Hit> hit = detect(detector, trial.guess, trial.after_s, detection)) {
-    note_lead(trial, *hit);
     result_.hits.push_back(std::move(*hit));
   }
   if (!limits_.velocities_m_s.empty()) bank_.add(trial.guess, std::move(profiles));

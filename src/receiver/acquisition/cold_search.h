@@ -45,8 +45,7 @@ class SearchRound {
   // The places times the clocks at which it sums a whole window.
   static double sums_of_guess(const SearchLimits& limits);
 
-  // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own. Once
-  // one guess shows a signal, the others are given up, unless they may show it better.
+  // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own.
   void advance(hal::Correlator& correlator);
   bool is_done() const;
   SearchResult finish();
@@ -57,21 +56,10 @@ class SearchRound {
     double after_s;  // from the centre's middle to that of its blocks
     ProfileScan scan;
     std::vector<hal::LagProfile> profiles;
-    double looked_at_blocks = 0;
-    bool shows_signal = false;
-  };
-  // The guess that shows the most power, of those that show a signal.
-  struct Leader {
-    int oscillator_hz;
-    double power;
   };
 
   std::optional<Hit> detect(const CollectiveDetector& detector, const Guess& guess, double after_s,
                             Detection& detection) const;
-  bool trails(const Trial& trial) const;
-  void look_early(Trial& trial);
-  void note_lead(Trial& trial, const Hit& hit);
-  void give_up_if_noise(Trial& trial);
   void judge(Trial& trial);
   void judge_motion();
 
@@ -82,9 +70,7 @@ class SearchRound {
   std::optional<Lattice> wide_;
   bool quick_;
   bool makes_shortlist_;
-  bool looks_early_;
   std::vector<Trial> trials_;
-  std::optional<Leader> leader_;
   double blocks_ = 1;  // in each profile
   DopplerPeaks peaks_;
   VelocityBank bank_;

@@ -17,10 +17,8 @@ void ProfileScan::advance(hal::Correlator& correlator, std::vector<hal::LagProfi
 }
 
 void ProfileScan::advance_satellite(std::size_t satellite, std::int64_t end_sample,
-                                    hal::Correlator& correlator, std::vector<hal::LagProfile>& profiles,
-                                    std::size_t most_blocks) {
-  if (lanes_.empty()) return;
-  const std::span<const hal::Replica> ready = lanes_[satellite].take_ready(end_sample, most_blocks);
+                                    hal::Correlator& correlator, std::vector<hal::LagProfile>& profiles) {
+  const std::span<const hal::Replica> ready = lanes_[satellite].take_ready(end_sample);
   if (ready.empty()) return;
   profiles.resize(lanes_.size());
   correlator.scan(ready, profiles[satellite]);

@@ -14,12 +14,10 @@ class ProfileScan {
   // Adds the blocks whose samples have arrived to `profiles`, which are in the order of the sky. It leaves
   // them empty until the first block.
   void advance(hal::Correlator& correlator, std::vector<hal::LagProfile>& profiles);
-  // The same for one satellite's blocks that lie before `end_sample`, up to `most_blocks` in all.
+  // The same for one satellite's blocks that lie before `end_sample`.
   void advance_satellite(std::size_t satellite, std::int64_t end_sample, hal::Correlator& correlator,
-                         std::vector<hal::LagProfile>& profiles, std::size_t most_blocks = SIZE_MAX);
+                         std::vector<hal::LagProfile>& profiles);
   bool is_done() const;
-  // Gives up the remaining blocks.
-  void stop() { lanes_.clear(); }
   // Of one satellite, so far.
   double blocks() const { return lanes_.empty() ? 0 : static_cast<double>(lanes_.front().taken()); }
 

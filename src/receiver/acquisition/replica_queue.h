@@ -1,7 +1,6 @@
 // One satellite's replicas in a search, which are correlated as their samples arrive.
 #pragma once
 
-#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -14,12 +13,10 @@ class ReplicaQueue {
   // Replicas must be added in order of time. Returns the stored copy.
   hal::Replica& add(const hal::Replica& replica) { return replicas_.emplace_back(replica); }
 
-  // Of the first `most` replicas, those that no earlier call has taken, and whose whole blocks lie before
-  // `end_sample`.
-  std::span<const hal::Replica> take_ready(std::int64_t end_sample, std::size_t most = SIZE_MAX) {
+  // The replicas that no earlier call has taken, and whose whole blocks lie before `end_sample`.
+  std::span<const hal::Replica> take_ready(std::int64_t end_sample) {
     const std::size_t from = taken_;
-    const std::size_t end = std::min(most, replicas_.size());
-    while (taken_ < end && replicas_[taken_].first_sample + hal::kSamplesPerBlock <= end_sample) ++taken_;
+    while (!is_done() && replicas_[taken_].first_sample + hal::kSamplesPerBlock <= end_sample) ++taken_;
     return std::span(replicas_).subspan(from, taken_ - from);
   }
 
