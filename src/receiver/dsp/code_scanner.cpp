@@ -56,18 +56,17 @@ float CodeScanner::fold(Block& block) {
   BlockTerms terms{};
   std::uint32_t delivered = 0;  // a bit for each frame of the pairs
   const std::uint32_t wanted = ((1U << frames) - 1) << skipped;
-  for (int pair = 0; pair < std::ssize(terms); ++pair) {
+  for (int pair = 0; pair < std::ssize(terms.pairs); ++pair) {
     const unsigned halves = wanted >> 2 * pair & 3;
     const FramePairs::View view =
-        halves != 0 ? frames_.at((first_frame >> 1) + pair, halves) : FramePairs::View{terms[0].frames};
-    terms[pair].frames = view.samples;
+        halves != 0 ? frames_.at((first_frame >> 1) + pair, halves) : FramePairs::View{terms.pairs[0]};
+    terms.pairs[pair] = view.samples;
     delivered |= view.delivered << 2 * pair;
   }
   const auto weigh = [&](int ms, std::complex<double> weight) {
     if ((delivered >> (ms + skipped) & 1) == 0) return;
-    PairTerm& term = terms[(ms + skipped) / 2];
-    term.cos[(ms + skipped) % 2] = nearest(weight.real());
-    term.sin[(ms + skipped) % 2] = nearest(weight.imag());
+    terms.cos[ms + skipped] = nearest(weight.real());
+    terms.sin[ms + skipped] = nearest(weight.imag());
   };
   const std::complex<double> turn = phasor(block.replica.doppler_hz * gnss::kCodePeriodS);
   std::complex<double> carrier = kBlockPhasorScale;
@@ -86,12 +85,12 @@ float CodeScanner::fold(Block& block) {
   }
   if (block.samples == 0) return 0;
   block.centre = index_sum / block.samples - static_cast<double>(block.replica.first_sample - first + edge);
-  const float energy = fold_block(terms, edge, kFrame, work_);
+  const float energy = fold_block(terms, skipped, edge, kFrame, work_);
   if (edge == 0) return energy;
   // The samples before the edge are those of the next frames.
   weigh(0, 0);
   weigh(hal::kMsPerBlock, carrier);
-  return energy + fold_block(terms, 0, edge, work_);
+  return energy + fold_block(terms, skipped + 1, 0, edge, work_);
 }
 
 const CodeScanner::Block& CodeScanner::make(const hal::Replica& replica) {

@@ -295,30 +295,34 @@ HWY_INLINE hn::Vec<Floats> power_at(const WrappedFrame& lags, int lag) {
   return hn::MulAdd(re, re, hn::Mul(im, im));
 }
 
-// The sums start at minus what the samples' bias adds.
-template <bool Quads>
-HWY_INLINE float fold_pairs(const BlockTerms& terms, int from, int to, ShortFrame& out) {
-  constexpr std::size_t kPairs = std::tuple_size_v<BlockTerms>;
-  std::array<FourWeights, kPairs> re_weights;
-  std::array<FourWeights, kPairs> im_weights;
+// Without quads the frames of a pair are still apart, so any two can be taken together. The sums start at minus
+// what the samples' bias adds.
+template <bool Quads, std::size_t Pairs>
+HWY_INLINE float fold_pairs(const BlockTerms& terms, int first, int from, int to, ShortFrame& out) {
+  std::array<const std::int16_t*, 2 * Pairs> frames;
+  std::array<FourWeights, Pairs> re_weights;
+  std::array<FourWeights, Pairs> im_weights;
   int re_start = 0;
   int im_start = 0;
-  for (std::size_t pair = 0; pair < kPairs; ++pair) {
-    const auto& [frames, cos, sin] = terms[pair];
-    re_weights[pair] = {cos[0], sin[0], cos[1], sin[1]};
-    im_weights[pair] = {-sin[0], cos[0], -sin[1], cos[1]};
-    re_start -= kSampleBias * (cos[0] + sin[0] + cos[1] + sin[1]);
-    im_start -= kSampleBias * (cos[0] - sin[0] + cos[1] - sin[1]);
+  for (std::size_t pair = 0; pair < Pairs; ++pair) {
+    const auto& [pairs, cos, sin] = terms;
+    const std::size_t a = (Quads ? first & ~1 : first) + 2 * pair;
+    const std::size_t b = a + 1;
+    frames[2 * pair] = &pairs[a / 2]->samples[a % 2 * kShorts];
+    frames[2 * pair + 1] = &pairs[b / 2]->samples[b % 2 * kShorts];
+    re_weights[pair] = {cos[a], sin[a], cos[b], sin[b]};
+    im_weights[pair] = {-sin[a], cos[a], -sin[b], cos[b]};
+    re_start -= kSampleBias * (cos[a] + sin[a] + cos[b] + sin[b]);
+    im_start -= kSampleBias * (cos[a] - sin[a] + cos[b] - sin[b]);
   }
   auto energy = hn::Zero(Floats());
   for (int at = from; at < to; at += kShorts) {
     LaneSum<Quads> re(re_start);
     LaneSum<Quads> im(im_start);
 #pragma GCC unroll 11
-    for (std::size_t pair = 0; pair < kPairs; ++pair) {
-      const std::int16_t* const both = &terms[pair].frames->samples[std::size_t{2} * at];
-      const Short a = load_once(both);
-      const Short b = load_once(both + kShorts);
+    for (std::size_t pair = 0; pair < Pairs; ++pair) {
+      const Short a = load_once(frames[2 * pair] + std::ptrdiff_t{2} * at);
+      const Short b = load_once(frames[2 * pair + 1] + std::ptrdiff_t{2} * at);
       re.add_arranged(a, b, re_weights[pair]);
       im.add_arranged(a, b, im_weights[pair]);
     }
@@ -343,9 +347,12 @@ void pair_frames(const hal::Sample* earlier, const hal::Sample* later, FramePair
   });
 }
 
-void fold_block(const BlockTerms& terms, int from, int to, ShortFrame& out, float& energy) {
-  with_quads(
-      [&]<bool Quads>(std::bool_constant<Quads>) { energy = fold_pairs<Quads>(terms, from, to, out); });
+void fold_block(const BlockTerms& terms, int first, int from, int to, ShortFrame& out, float& energy) {
+  constexpr std::size_t kPairs = hal::kMsPerBlock / 2;
+  with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
+    energy = Quads && first % 2 != 0 ? fold_pairs<Quads, kPairs + 1>(terms, first, from, to, out)
+                                     : fold_pairs<Quads, kPairs>(terms, first, from, to, out);
+  });
 }
 
 // Each step doubles the rows that are done.
@@ -457,9 +464,9 @@ void pair_frames(std::span<const hal::Sample, kFrame> earlier, std::span<const h
   HWY_DYNAMIC_DISPATCH(pair_frames)(earlier.data(), later.data(), out);
 }
 
-float fold_block(const BlockTerms& terms, int from, int to, ShortFrame& out) {
+float fold_block(const BlockTerms& terms, int first, int from, int to, ShortFrame& out) {
   float energy = 0;
-  HWY_DYNAMIC_DISPATCH(fold_block)(terms, from, to, out, energy);
+  HWY_DYNAMIC_DISPATCH(fold_block)(terms, first, from, to, out, energy);
   return energy;
 }
 

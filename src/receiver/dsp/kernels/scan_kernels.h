@@ -27,18 +27,17 @@ struct alignas(64) FramePair {
 void pair_frames(std::span<const hal::Sample, kFrame> earlier, std::span<const hal::Sample, kFrame> later,
                  FramePair& out);
 
-struct PairTerm {
-  const FramePair* frames = nullptr;
-  // For each of the two, times kBlockPhasorScale.
-  std::array<int, 2> cos{};
-  std::array<int, 2> sin{};
+// A block's frames, which may start with the later one of a pair.
+struct BlockTerms {
+  std::array<const FramePair*, hal::kMsPerBlock / 2 + 1> pairs{};
+  // For each frame of those, times kBlockPhasorScale.
+  std::array<int, hal::kMsPerBlock + 2> cos{};
+  std::array<int, hal::kMsPerBlock + 2> sin{};
 };
-// A block may start with the later frame of a pair.
-using BlockTerms = std::array<PairTerm, hal::kMsPerBlock / 2 + 1>;
 
-// out[n] = the sum of frame[n] * (cos - i sin), for n in [from, to). Both are multiples of kChunk. Returns
-// the energy of those values.
-float fold_block(const BlockTerms& terms, int from, int to, ShortFrame& out);
+// out[n] = the sum of frame[n] * (cos - i sin) over a block of frames from the `first`, for n in [from, to).
+// Both are multiples of kChunk, and the other frames' weights are zero. Returns the energy of those values.
+float fold_block(const BlockTerms& terms, int first, int from, int to, ShortFrame& out);
 
 // out[n] = phasor(n * step_cycles), in fractions, and a hundredth short so that rounding cannot overflow.
 void fill_carrier(double step_cycles, ShortFrame& out);
