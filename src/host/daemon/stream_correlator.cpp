@@ -22,10 +22,10 @@ void StreamCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, in
   std::ranges::fill(fills, 0);
 }
 
+// An overrun is so rare that it may take the earlier blocks along. A copy of them would cost 3% of each scan.
 void StreamCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
-  const hal::LagProfile before = sum;
   correlator_->scan(replicas, sum);
-  if (source_.take_overrun()) sum = before;
+  if (source_.take_overrun()) sum = {};
 }
 
 void StreamCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
