@@ -92,14 +92,12 @@ CarrierScan::CarrierScan(const Reference& reference, const Sky& sky, const Offse
 }
 
 void CarrierScan::advance(hal::Correlator& correlator) {
-  const std::int64_t end_sample = correlator.end_sample();
-  std::vector<hal::BlockGrid> grids;
+  std::vector<ReplicaQueue*> queues;
+  for (ReplicaQueue& lane : lanes_) queues.push_back(&lane);
+  const auto results = correlate_ready(queues, correlator);
   for (std::size_t s = 0; s < lanes_.size(); ++s) {
-    const std::size_t from = lanes_[s].taken();
-    const std::span<const hal::Replica> ready = lanes_[s].take_ready(end_sample);
-    if (ready.empty()) continue;
-    grids.assign(ready.size(), {});
-    correlator.correlate(ready, grids);
+    const std::vector<hal::BlockGrid>& grids = results[s];
+    const std::size_t from = lanes_[s].taken() - grids.size();
     for (std::size_t r = 0; r < grids.size(); ++r)
       spectrum_.add(s, (from + r) % spectrum_.frequencies(), grids[r]);
   }

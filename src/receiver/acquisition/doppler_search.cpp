@@ -73,14 +73,13 @@ DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double 
 
 void DopplerSearch::advance(hal::Correlator& correlator) {
   using Cells = Eigen::Matrix<std::complex<float>, hal::kTaps, hal::kQuarters>;
-  const std::int64_t end_sample = correlator.end_sample();
-  std::vector<hal::BlockGrid> grids;
-  for (Channel& channel : channels_) {
-    const std::size_t from = channel.replicas.taken();
-    const std::span<const hal::Replica> ready = channel.replicas.take_ready(end_sample);
-    if (ready.empty()) continue;
-    grids.assign(ready.size(), {});
-    correlator.correlate(ready, grids);
+  std::vector<ReplicaQueue*> queues;
+  for (Channel& channel : channels_) queues.push_back(&channel.replicas);
+  const auto results = correlate_ready(queues, correlator);
+  for (std::size_t s = 0; s < channels_.size(); ++s) {
+    Channel& channel = channels_[s];
+    const std::vector<hal::BlockGrid>& grids = results[s];
+    const std::size_t from = channel.replicas.taken() - grids.size();
     for (std::size_t r = 0; r < grids.size(); ++r) {
       const auto first_bin = static_cast<Eigen::Index>((from + r) * kBinsPerReplica) % channel.power.cols();
       const float fill = Eigen::Map<const Eigen::Array4f>(grids[r].fill.data()).mean();

@@ -88,31 +88,22 @@ void PullIn::begin(const gnss::NavigationData& navigation, LocalNs middle, doubl
     look.emplace_back(hit_.knows_edge ? 1 : hal::kQuarters, patch);
     Lane& lane = lanes_.emplace_back();
     for (const BitBlock& block : bit_blocks(satellite, reference, from_s, from_s + to_s))
-      lane.replicas.push_back(block.replica);
+      lane.replicas.add(block.replica);
   }
   has_failed_ = lanes_.empty();
 }
 
-// Satellites that share a call and their milliseconds share the filtering of the samples, so the blocks of
-// all go together, in order of time.
-void PullIn::advance(hal::Correlator& correlator) {
-  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
-  std::vector<std::pair<const hal::Replica*, hal::BlockGrid*>> ready;
-  for (Lane& lane : lanes_) {
-    const std::size_t from = lane.grids.size();
-    lane.grids.resize(std::ranges::upper_bound(lane.replicas, last_start, {}, &hal::Replica::first_sample) -
-                      lane.replicas.begin());
-    for (std::size_t b = from; b < lane.grids.size(); ++b)
-      ready.emplace_back(&lane.replicas[b], &lane.grids[b]);
+void PullIn::advance(std::span<PullIn> pull_ins, hal::Correlator& correlator) {
+  if (pull_ins.empty()) return;
+  std::vector<ReplicaQueue*> queues;
+  for (PullIn& each : pull_ins) {
+    for (Lane& lane : each.lanes_) queues.push_back(&lane.replicas);
   }
-  if (ready.empty()) return;
-  std::ranges::stable_sort(ready, {}, [](const auto& block) { return block.first->first_sample; });
-  std::vector<hal::Replica> replicas;
-  replicas.reserve(ready.size());
-  for (const auto& block : ready) replicas.push_back(*block.first);
-  std::vector<hal::BlockGrid> grids(ready.size());
-  correlator.correlate(replicas, grids);
-  for (std::size_t b = 0; b < ready.size(); ++b) *ready[b].second = grids[b];
+  const auto results = correlate_ready(queues, correlator);
+  auto grids = results.begin();
+  for (PullIn& each : pull_ins) {
+    for (Lane& lane : each.lanes_) std::ranges::copy(*grids++, std::back_inserter(lane.grids));
+  }
 }
 
 void PullIn::finish() {

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "acquisition/hit.h"
+#include "acquisition/replica_queue.h"
 
 namespace canopy::device {
 
@@ -16,7 +17,8 @@ class PullIn {
 
   // Starts an epoch, whose signal is taken up to `to_s` of the window with this middle.
   void begin(const gnss::NavigationData& navigation, LocalNs middle, double to_s);
-  void advance(hal::Correlator& correlator);
+  // Correlates the blocks whose samples have arrived, of all in one pass.
+  static void advance(std::span<PullIn> pull_ins, hal::Correlator& correlator);
   void finish();
 
   const Hit& hit() const { return hit_; }
@@ -44,7 +46,7 @@ class PullIn {
   using Edges = std::vector<Patch>;
   using Look = std::vector<Edges>;
   struct Lane {
-    std::vector<hal::Replica> replicas;
+    ReplicaQueue replicas;
     std::vector<hal::BlockGrid> grids;
   };
 

@@ -49,7 +49,7 @@ class Receiver {
     ++second_;
     for (PullIn& each : pull_ins) each.begin(navigation(), truth().middle, kWindowS);
     play([&] {
-      for (PullIn& each : pull_ins) each.advance(correlator_);
+      PullIn::advance(pull_ins, correlator_);
     });
     for (PullIn& each : pull_ins) each.finish();
   }
