@@ -44,7 +44,7 @@ struct TunedCarrier {
 };
 
 // Undoes a carrier's turn from quarter chip 0 to one nearby, to first order.
-inline std::complex<float> unturn_to(int quarter_chip, double carrier_hz) {
+inline std::complex<float> unturn_to(double quarter_chip, double carrier_hz) {
   return {1, static_cast<float>(-2 * kPi * carrier_hz * quarter_chip / (kChipPhases * gnss::kChipRateHz))};
 }
 
@@ -55,6 +55,13 @@ struct ChipPlace {
     const auto whole = static_cast<int>(chips);
     return {whole / code.primary_chips(), whole % code.primary_chips(),
             kChipPhases * (whole + 0.5 - chips) - 0.5};
+  }
+
+  void add_frame(const ChipCode& code) {
+    chip += gnss::kChipsPerMs;
+    if (chip < code.primary_chips()) return;
+    chip -= code.primary_chips();
+    ++period;
   }
 
   // The first quarter chip of a lattice with this many taps, and the prompt's offset from its middle.

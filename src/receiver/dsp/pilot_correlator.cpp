@@ -21,6 +21,7 @@ constexpr std::size_t kMostCarriers = 64;
 constexpr int kSparePeriods = 3;
 constexpr int kMostPeriods =
     hal::kMsPerBlock / gnss::signal_of(gnss::System::kGalileo).code_period_ms() + kSparePeriods;
+constexpr std::size_t kLongestPeriodMs = gnss::signal_of(gnss::System::kBeidou).code_period_ms();
 
 // Two quarter chips give the prompt between them.
 const TapInterpolator<2, 1>& interpolator(hal::Band band) {
@@ -39,7 +40,7 @@ struct PilotCorrelator::Block {
   std::size_t index = 0;  // of the replica
   std::int64_t first_frame = 0;
   const ChipCode* code = nullptr;
-  const TunedCarrier* carrier = nullptr;
+  const ShiftCarrier* carrier = nullptr;
   double first_chips = 0;  // the code phase as the first frame starts
   double slip_chips = 0;   // in a millisecond
   double carrier_hz = 0;
@@ -78,9 +79,8 @@ struct PilotCorrelator::Block {
     if (ms % hal::kMsPerQuarter == 0) {
       place = ChipPlace::at(
           first_chips + ms * gnss::kChipsPerMs + (ms + hal::kMsPerQuarter / 2.0) * slip_chips, *code);
-    } else if ((place.chip += gnss::kChipsPerMs) >= code->primary_chips()) {
-      place.chip -= code->primary_chips();
-      ++place.period;
+    } else {
+      place.add_frame(*code);
     }
   }
 };
@@ -100,7 +100,7 @@ const ChipCode& PilotCorrelator::code_of(const hal::Replica& replica) {
   return *code;
 }
 
-const TunedCarrier& PilotCorrelator::carrier_of(const hal::Replica& replica) {
+const ShiftCarrier& PilotCorrelator::carrier_of(const hal::Replica& replica) {
   const long steps = std::lround(replica.doppler_hz / TunedCarrier::kStepHz);
   auto& [last_steps, carrier] = last_carriers_[replica.id().index()];
   if (std::exchange(last_steps, steps) != steps || carrier == nullptr)
@@ -133,7 +133,7 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
     block.first_chips = std::fmod(replica.code_phase_chips, period_chips) + 2 * period_chips +
                         start_s / kFrameS * (gnss::kChipsPerMs + block.slip_chips);
     const double middle_s = start_s + (TunedCarrier::kMiddle + 0.5 / kChipPhases) / gnss::kChipRateHz;
-    block.unturn = block.carrier->correction * phasor(-replica.carrier_cycles - block.carrier_hz * middle_s);
+    block.unturn = phasor(-replica.carrier_cycles - block.carrier_hz * middle_s);
     block.unturn_step = phasor(-block.carrier_hz * kFrameS);
   }
   if (!std::ranges::is_sorted(blocks, {}, &Block::first_frame))
@@ -167,21 +167,30 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
 // Shifts that are a primary period apart meet the same chips, and differ only in the secondary code's signs.
 void PilotCorrelator::add_shifts(Block& block) const {
   const ChipCode& code = *block.code;
-  const std::pair<int, double> place = block.place.lattice(2);
-  const auto prompt = [&](int chip, bool flipped) {
-    auto taps = correlate_chips<2>(filtered_, place.first, code.from(chip, flipped), block.carrier->values);
-    for (int k = 0; k < 2; ++k) taps[k] = product(taps[k], unturn_to(place.first + k, block.carrier_hz));
-    return product(interpolator(band_)(taps, place.second)[0], Complex(block.unturn));
-  };
-  for (std::size_t first = 0; first < block.by_period.size(); ++first) {
-    const int chips = block.place.chip + static_cast<int>(first) * gnss::kChipsPerMs;
-    const int chip = chips % code.primary_chips();
-    const Complex plain = prompt(chip, false);
+  // A stretch that reaches into the next period is followed by itself with that part negated.
+  std::array<const std::int8_t*, 2 * kLongestPeriodMs> stretches{};
+  std::size_t count = 0;
+  ChipPlace place = block.place;
+  for (std::size_t first = 0; first < block.by_period.size(); ++first, place.add_frame(code)) {
+    stretches.at(count++) = code.from(place.chip, false);
+    if (code.wraps(place.chip)) stretches.at(count++) = code.from(place.chip, true);
+  }
+  const auto [quarter_chip, offset] = block.place.lattice(2);
+  // The interpolator is linear, so each part of this is the weight of one quarter chip.
+  const Complex weights = interpolator(band_)({Complex(1, 0), Complex(0, 1)}, offset)[0];
+  std::array<Complex, stretches.size()> sums;
+  correlate_stretches(filtered_, quarter_chip, {weights.real(), weights.imag()}, *block.carrier,
+                      std::span(stretches).first(count), sums);
+  const Complex unturn = product(unturn_to(quarter_chip + 0.5 + offset, block.carrier_hz), Complex(block.unturn));
+  auto sum = sums.begin();
+  place = block.place;
+  for (auto& parts : block.by_period) {
+    const Complex plain = product(*sum++, unturn);
     // The part that lies in the next period.
-    const Complex next = code.wraps(chip) ? (plain - prompt(chip, true)) / 2.0F : 0;
-    const int period = block.place.period + chips / code.primary_chips() - block.first_period;
-    block.by_period[first].at(period) += plain - next;
-    block.by_period[first].at(period + 1) += next;
+    const Complex next = code.wraps(place.chip) ? (plain - product(*sum++, unturn)) / 2.0F : 0;
+    parts.at(place.period - block.first_period) += plain - next;
+    parts.at(place.period - block.first_period + 1) += next;
+    place.add_frame(code);
   }
   block.noise += filtered_.energy;
   ++block.frames;

@@ -1,13 +1,14 @@
 // Searches BOC(1,1) pilots over whole milliseconds of time.
 //
 // Each frame passes once through the chip's matched filter. While it is in the cache, every replica that
-// covers it is correlated at one value a chip, on a lattice of quarter chips.
+// covers it is correlated at one value a chip.
 #pragma once
 
 #include <map>
 #include <memory>
 
 #include "dsp/chip_replica.h"
+#include "dsp/kernels/shift_kernels.h"
 
 namespace canopy::dsp {
 
@@ -25,7 +26,7 @@ class PilotCorrelator {
   struct Block;
 
   const ChipCode& code_of(const hal::Replica& replica);
-  const TunedCarrier& carrier_of(const hal::Replica& replica);
+  const ShiftCarrier& carrier_of(const hal::Replica& replica);
   std::vector<Block> begin_blocks(std::span<const hal::Replica> replicas);
   template <typename Visit>
   void sweep(std::span<Block> blocks, const Visit& visit);
@@ -37,8 +38,8 @@ class PilotCorrelator {
   gnss::CodeBook book_;
   // For each satellite, the pilot's and then the page sync's. They are made when first used.
   std::array<std::array<std::unique_ptr<ChipCode>, 2>, gnss::kSatelliteIndices> codes_;
-  std::map<long, TunedCarrier> carriers_;  // by their steps of frequency
-  std::array<std::pair<long, const TunedCarrier*>, gnss::kSatelliteIndices> last_carriers_{};
+  std::map<long, ShiftCarrier> carriers_;  // by their steps of frequency
+  std::array<std::pair<long, const ShiftCarrier*>, gnss::kSatelliteIndices> last_carriers_{};
 };
 
 }  // namespace canopy::dsp

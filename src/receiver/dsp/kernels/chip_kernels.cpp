@@ -67,10 +67,9 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
   }
 }
 
-void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
+void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code,
                      const ChipCarrier& carrier, const std::complex<float>& factor, float* out) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
-    if (taps == 2) return correlate_taps<2, Quads>(frame, first, code, carrier, factor, out);
     correlate_taps<hal::kPilotTaps, Quads>(frame, first, code, carrier, factor, out);
   });
 }
@@ -83,10 +82,10 @@ namespace canopy::dsp {
 
 HWY_EXPORT(correlate_chips);
 
-void correlate_chips(const ChipFrame& frame, int first, int taps, const std::int8_t* code,
+void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code,
                      const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums) {
   HWY_DYNAMIC_DISPATCH(correlate_chips)
-  (frame, first, taps, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
+  (frame, first, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
 }
 
 }  // namespace canopy::dsp

@@ -2,6 +2,7 @@
 #include "dsp/chip_replica.h"
 #include "dsp/kernels/integer_kernels.h"
 #include "dsp/kernels/rate_kernels.h"
+#include "dsp/kernels/shift_kernels.h"
 #include "kernel_case.h"
 
 namespace canopy::synthetic {
@@ -202,6 +203,39 @@ class CorrelateChips final : public FilterChips {
   std::array<std::complex<float>, hal::kPilotTaps> taps_;
 };
 
+class CorrelateStretches final : public FilterChips {
+ public:
+  CorrelateStretches() : FilterChips(hal::Band::kWide) {
+    FilterChips::run();
+    for (std::int8_t& chip : code_) chip = random_() % 2 == 0 ? 0 : dsp::kNegativeChip;
+    for (int k = 0; k < kStretches; ++k) stretches_[k] = &code_[k * gnss::kChipsPerMs];
+  }
+  void run() override { dsp::correlate_stretches(chips_, kFirst, kWeights, carrier_, stretches_, sums_); }
+  Values result() const override { return {sums_.begin(), sums_.end()}; }
+  Values plain() const override {
+    return values(kStretches, [&](int k) {
+      Complex sum;
+      for (int n = 0; n < dsp::kFirLength; ++n) {
+        const int early = kFirst + dsp::kChipPhases * n;
+        const double cycles = (n - (dsp::kFirLength - 1) / 2.0) * kHz / gnss::kChipRateHz;
+        sum += (double{kWeights[0]} * quarter_chip(early) + double{kWeights[1]} * quarter_chip(early + 1)) *
+               std::polar(1.0, -2 * kPi * cycles) * (stretches_[k][n] == 0 ? 1.0 : -1.0);
+      }
+      return sum;
+    });
+  }
+
+ private:
+  static constexpr int kFirst = -1;
+  static constexpr int kStretches = 10;
+  static constexpr double kHz = 3210;
+  static constexpr std::array kWeights{0.8F, 0.4F};
+  dsp::ShiftCarrier carrier_{kHz};
+  std::array<std::int8_t, kStretches * dsp::kFirLength> code_{};
+  std::array<const std::int8_t*, kStretches> stretches_{};
+  std::array<std::complex<float>, kStretches> sums_;
+};
+
 class Rescale final : public KernelCase {
  public:
   void run() override {
@@ -268,6 +302,7 @@ std::vector<Kernel> integer_kernels() {
           kernel<FilterChips>("filter_chips_wide", 0.07, hal::Band::kWide),
           kernel<FilterChips>("filter_chips_narrow", 0.07, hal::Band::kNarrow),
           kernel<CorrelateChips>("correlate_chips", 1e-5),
+          kernel<CorrelateStretches>("correlate_stretches", 0.07),
           kernel<Rescale>("moments_and_rescale", 0.04)};
 }
 
