@@ -28,8 +28,8 @@ class ReplicaQueue {
   std::size_t taken_ = 0;
 };
 
-// For each queue, the grids of its replicas that are ready. All go in one call and in order of time, so that the
-// correlator filters each millisecond once.
+// For each queue, the grids of its replicas that are ready. All go in one call and in order of time, so that
+// the correlator filters each millisecond once.
 std::vector<std::vector<hal::BlockGrid>> correlate_ready(std::span<ReplicaQueue* const> queues,
                                                          hal::Correlator& correlator);
 

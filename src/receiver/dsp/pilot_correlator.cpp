@@ -181,7 +181,8 @@ void PilotCorrelator::add_shifts(Block& block) const {
   std::array<Complex, stretches.size()> sums;
   correlate_stretches(filtered_, quarter_chip, {weights.real(), weights.imag()}, *block.carrier,
                       std::span(stretches).first(count), sums);
-  const Complex unturn = product(unturn_to(quarter_chip + 0.5 + offset, block.carrier_hz), Complex(block.unturn));
+  const Complex unturn =
+      product(unturn_to(quarter_chip + 0.5 + offset, block.carrier_hz), Complex(block.unturn));
   auto sum = sums.begin();
   place = block.place;
   for (auto& parts : block.by_period) {

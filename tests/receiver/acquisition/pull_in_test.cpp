@@ -48,9 +48,7 @@ class Receiver {
   void follow(std::span<PullIn> pull_ins) {
     ++second_;
     for (PullIn& each : pull_ins) each.begin(navigation(), truth().middle, kWindowS);
-    play([&] {
-      PullIn::advance(pull_ins, correlator_);
-    });
+    play([&] { PullIn::advance(pull_ins, correlator_); });
     for (PullIn& each : pull_ins) each.finish();
   }
 

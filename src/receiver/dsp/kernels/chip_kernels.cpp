@@ -67,8 +67,8 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
   }
 }
 
-void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code,
-                     const ChipCarrier& carrier, const std::complex<float>& factor, float* out) {
+void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code, const ChipCarrier& carrier,
+                     const std::complex<float>& factor, float* out) {
   with_quads([&]<bool Quads>(std::bool_constant<Quads>) {
     correlate_taps<hal::kPilotTaps, Quads>(frame, first, code, carrier, factor, out);
   });
@@ -82,8 +82,8 @@ namespace canopy::dsp {
 
 HWY_EXPORT(correlate_chips);
 
-void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code,
-                     const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums) {
+void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code, const ChipCarrier& carrier,
+                     const std::complex<float>& factor, ChipSums& sums) {
   HWY_DYNAMIC_DISPATCH(correlate_chips)
   (frame, first, code, carrier, factor, reinterpret_cast<float*>(sums.data()));
 }

@@ -16,8 +16,8 @@ using ChipSums = std::array<std::complex<float>, hal::kPilotTaps + 1>;
 
 // Adds to element k `factor` times the sum over n of code[n] * conj(carrier[n]) * the frame's value at
 // quarter chip first + k + 4 n. The first and the last of those quarter chips are from -4 to 3 at n = 0.
-void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code,
-                     const ChipCarrier& carrier, const std::complex<float>& factor, ChipSums& sums);
+void correlate_chips(const ChipFrame& frame, int first, const std::int8_t* code, const ChipCarrier& carrier,
+                     const std::complex<float>& factor, ChipSums& sums);
 
 template <int Taps>
 std::array<std::complex<float>, Taps> correlate_chips(const ChipFrame& frame, int first,

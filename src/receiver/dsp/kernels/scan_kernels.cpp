@@ -295,8 +295,8 @@ HWY_INLINE hn::Vec<Floats> power_at(const WrappedFrame& lags, int lag) {
   return hn::MulAdd(re, re, hn::Mul(im, im));
 }
 
-// Without quads the frames of a pair are still apart, so any two can be taken together. The sums start at minus
-// what the samples' bias adds.
+// Without quads the frames of a pair are still apart, so any two can be taken together. The sums start at
+// minus what the samples' bias adds.
 template <bool Quads, std::size_t Pairs>
 HWY_INLINE float fold_pairs(const BlockTerms& terms, int first, int from, int to, ShortFrame& out) {
   std::array<const std::int16_t*, 2 * Pairs> frames;
