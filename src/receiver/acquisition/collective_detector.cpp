@@ -157,8 +157,10 @@ std::vector<std::uint8_t> CollectiveDetector::highest_by_clock(const Lattice& la
   return highest;
 }
 
-int CollectiveDetector::highest_sum(const Lattice& lattice) const {
-  return std::ranges::max(highest_by_clock(lattice));
+BestSum CollectiveDetector::best_cell(const Lattice& lattice, int least) const {
+  std::vector<const ByteScores*> bytes(scores_.size());
+  std::ranges::transform(scores_, bytes.begin(), [](const auto& each) { return &each.bytes(); });
+  return best_sum(bytes, lattice.offsets(), lattice.clocks(), least);
 }
 
 int CollectiveDetector::best_point(const Lattice& lattice, int clock) const {
@@ -197,9 +199,8 @@ Detection CollectiveDetector::refined(Detection detection, const Detection& extr
 }
 
 Detection CollectiveDetector::within(const Lattice& lattice) const {
-  const int clock = first_highest(highest_by_clock(lattice));
-  Detection detection{lattice.points()[best_point(lattice, clock)],
-                      clock_of_cell_m(lattice.first_clock() + clock)};
+  const BestSum best = best_cell(lattice, 0);
+  Detection detection{lattice.points()[best.place], clock_of_cell_m(lattice.first_clock() + best.clock)};
   detection.sigmas = sigmas_of(sum_at(detection));
   return detection;
 }

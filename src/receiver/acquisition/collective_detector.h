@@ -75,8 +75,8 @@ class CollectiveDetector {
   // Moved to the middle of the cells that score alike. `extra_step` frees the time or the height.
   Detection refined(Detection detection, const Detection& extra_step = {}) const;
   Detection nearby() const { return refined(within(Lattice(sky_))); }
-  // That cell's sum, in units that serve only to compare detectors of one sky.
-  int highest_sum(const Lattice& lattice) const;
+  // That cell, if its sum reaches `least`. The units serve only to compare detectors of one sky.
+  BestSum best_cell(const Lattice& lattice, int least) const;
   // The best cells of the numbered points.
   std::vector<Candidate> candidates(std::size_t count) const;
   // The best place with a free time or a free height, if it has at least these deviations.

@@ -1,7 +1,9 @@
 #include "acquisition/score_kernels.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <cstring>
 #include <vector>
 
 #undef HWY_TARGET_INCLUDE
@@ -25,13 +27,42 @@ constexpr int kOctetLanes = hn::MaxLanes(Octets());
 constexpr float kLeastScore = -1.5;
 constexpr float kMostScore = 7.5;
 
-// Three straight lines follow compressed_score() to within a step of the bytes.
-HWY_INLINE auto quantised(hn::Vec<Floats> sigmas, float steps_per_score) {
+// Three straight lines follow compressed_score() to within a step of the bytes. The first ends after this.
+constexpr float kStraightSigmas = 4.5;
+HWY_INLINE hn::Vec<Floats> bent(hn::Vec<Floats> sigmas) {
   const Floats d;
-  const auto bent = hn::Min(hn::MulAdd(sigmas, hn::Set(d, 0.35F), hn::Set(d, 2.95F)),
-                            hn::MulAdd(sigmas, hn::Set(d, 0.07F), hn::Set(d, 5.2F)));
-  const auto score = hn::Clamp(hn::Min(sigmas, bent), hn::Set(d, kLeastScore), hn::Set(d, kMostScore));
-  return hn::NearestInt(hn::Mul(hn::Sub(score, hn::Set(d, kLeastScore)), hn::Set(d, steps_per_score)));
+  return hn::Min(hn::Min(sigmas, hn::MulAdd(sigmas, hn::Set(d, 0.35F), hn::Set(d, 2.95F))),
+                 hn::Min(hn::MulAdd(sigmas, hn::Set(d, 0.07F), hn::Set(d, 5.2F)), hn::Set(d, kMostScore)));
+}
+
+// The result is the lowest byte, and only the highest has other bits. Adding so much leaves none for a
+// fraction.
+HWY_INLINE auto quantised(hn::Vec<Floats> score, float steps_per_score) {
+  const Floats d;
+  const auto steps = hn::Mul(hn::Sub(score, hn::Set(d, kLeastScore)), hn::Set(d, steps_per_score));
+  return hn::BitCast(hn::RebindToSigned<Floats>(), hn::Add(hn::Max(steps, hn::Zero(d)), hn::Set(d, 0x1p23F)));
+}
+
+void complete_cells(ByteScores& scores) {
+  const Octets d;
+  std::copy_n(scores.cells.begin(), kClockCells, scores.cells.begin() + kClockCells);
+  static_assert(kCellsPerGroup == 4);
+  constexpr std::size_t kGroups = kClockCells / kCellsPerGroup;
+  for (std::size_t group = 0; group < kGroups; group += kOctetLanes) {
+    std::uint8_t highest[kCellsPerGroup * kOctetLanes];
+    for (std::size_t at = 0; at < sizeof highest; at += kOctetLanes) {
+      const auto from = [&](std::size_t next) HWY_ATTR {
+        return hn::LoadU(d, &scores.cells[kCellsPerGroup * group + at + next]);
+      };
+      hn::StoreU(hn::Max(hn::Max(from(0), from(1)), hn::Max(from(2), from(3))), d, &highest[at]);
+    }
+    hn::Vec<Octets> rows[kCellsPerGroup];
+    hn::LoadInterleaved4(d, highest, rows[0], rows[1], rows[2], rows[3]);
+    for (std::size_t row = 0; row < kCellsPerGroup; ++row) {
+      hn::StoreU(rows[row], d, &scores.groups[row][group]);
+      hn::StoreU(rows[row], d, &scores.groups[row][kGroups + group]);
+    }
+  }
 }
 
 void score_profile(const hal::LagProfile& profile, float between, int most, ByteScores& scores) {
@@ -50,122 +81,157 @@ void score_profile(const hal::LagProfile& profile, float between, int most, Byte
     sum = hn::MulAdd(value, value, sum);
   }
   centred[kLags] = centred[0];
-  scores.per_sigma = 1 / std::sqrt(hn::GetLane(hn::SumOfLanes(d, sum)) / kLags + 1e-12F);
+  const float per_sigma = scores.per_sigma =
+      1 / std::sqrt(hn::GetLane(hn::SumOfLanes(d, sum)) / kLags + 1e-12F);
 
   const float steps_per_score = static_cast<float>(most) / (kMostScore - kLeastScore);
   for (int stretch = 0; stretch < kStretches; ++stretch) {
+    constexpr int kVectors = kLagsPerStretch / kFloatLanes;
+    hn::Vec<Floats> on[kVectors];
+    hn::Vec<Floats> off[kVectors];
     auto highest = hn::Set(d, kLeastScore);
-    for (int k = stretch * kLagsPerStretch; k < (stretch + 1) * kLagsPerStretch; k += kFloatLanes) {
+    for (int v = 0, k = stretch * kLagsPerStretch; v < kVectors; ++v, k += kFloatLanes) {
       const auto here = hn::LoadU(d, &centred[k]);
-      const auto on = hn::Mul(here, hn::Set(d, scores.per_sigma));
-      const auto off =
-          hn::Mul(hn::Add(here, hn::LoadU(d, &centred[k + 1])), hn::Set(d, scores.per_sigma * between));
-      highest = hn::Max(highest, hn::Max(on, off));
+      on[v] = hn::Mul(here, hn::Set(d, per_sigma));
+      off[v] = hn::Mul(hn::Add(here, hn::LoadU(d, &centred[k + 1])), hn::Set(d, per_sigma * between));
+      highest = hn::Max(highest, hn::Max(on[v], off[v]));
+    }
+    const float highest_sigmas = scores.highest_sigmas[stretch] = hn::GetLane(hn::MaxOfLanes(d, highest));
+    for (int v = 0, k = stretch * kLagsPerStretch; v < kVectors; ++v, k += kFloatLanes) {
+      if (highest_sigmas > kStraightSigmas) {
+        on[v] = bent(on[v]);
+        off[v] = bent(off[v]);
+      }
       const auto both =
-          hn::Or(quantised(on, steps_per_score), hn::ShiftLeft<8>(quantised(off, steps_per_score)));
+          hn::OrAnd(hn::ShiftLeft<8>(quantised(off[v], steps_per_score)), quantised(on[v], steps_per_score),
+                    hn::Set(hn::RebindToSigned<Floats>(), 0xFF));
       hn::StoreU(hn::BitCast(octets, hn::DemoteTo(pairs, both)), octets, &scores.cells[std::size_t{2} * k]);
     }
-    scores.highest_sigmas[stretch] = hn::GetLane(hn::MaxOfLanes(d, highest));
   }
-  std::copy_n(scores.cells.begin(), kClockCells, scores.cells.begin() + kClockCells);
+  HWY_NAMESPACE::complete_cells(scores);
 }
 
-// The stretches of the rows that `Vectors` vectors of clocks need stay in the first cache for all places.
-template <int Vectors>
-HWY_INLINE void highest_sums_from(std::span<const std::uint8_t* const> rows,
-                                  std::span<const std::uint16_t> offsets, std::size_t from,
-                                  std::uint8_t* highest) {
-  const Octets d;
-  hn::Vec<Octets> best[Vectors];
-  for (auto& each : best) each = hn::Zero(d);
-  for (std::size_t place = 0; place < offsets.size(); place += rows.size()) {
-    hn::Vec<Octets> sums[Vectors];
+// One place's sums, from this element of the rows on.
+template <typename Tag, int Vectors>
+HWY_INLINE void sum_rows(Tag d, std::span<const std::uint8_t* const> rows, const std::uint16_t* offsets,
+                         std::size_t from, hn::Vec<Tag> (&sums)[Vectors]) {
 #pragma GCC unroll 8
-    for (auto& each : sums) each = hn::Zero(d);
-    for (std::size_t s = 0; s < rows.size(); ++s) {
-      const std::uint8_t* row = rows[s] + from + offsets[place + s];
-      // Left alone, GCC gives every load an index and copies every sum, which triples the loop's operations.
-      asm("" : "+r"(row));
+  for (auto& each : sums) each = hn::Zero(d);
+  for (std::size_t s = 0; s < rows.size(); ++s) {
+    const std::uint8_t* row = rows[s] + from + offsets[s];
+    // Left alone, GCC gives every load an index and copies every sum, which triples the loop's operations.
+    asm("" : "+r"(row));
 #pragma GCC unroll 8
-      for (std::ptrdiff_t v = 0; v < Vectors; ++v) {
-        sums[v] = hn::Add(sums[v], hn::LoadU(d, row + v * kOctetLanes));
+    for (std::size_t v = 0; v < Vectors; ++v) {
+      sums[v] = hn::Add(sums[v], hn::LoadU(d, row + v * hn::MaxLanes(d)));
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-        auto sum = sums[v].raw;
-        asm("" : "+v"(sum));
-        sums[v].raw = sum;
+      auto sum = sums[v].raw;
+      asm("" : "+v"(sum));
+      sums[v].raw = sum;
 #endif
-      }
     }
-#pragma GCC unroll 8
-    for (int v = 0; v < Vectors; ++v) best[v] = hn::Max(best[v], sums[v]);
   }
-  for (std::ptrdiff_t v = 0; v < Vectors; ++v) hn::StoreU(best[v], d, highest + from + v * kOctetLanes);
 }
 
 void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
                   std::span<std::uint8_t> highest) {
-  constexpr std::size_t kVectors = 8;
-  std::size_t from = 0;
-  for (; from + kVectors * kOctetLanes <= highest.size(); from += kVectors * kOctetLanes)
-    highest_sums_from<kVectors>(rows, offsets, from, highest.data());
-  for (; from < highest.size(); from += kOctetLanes)
-    highest_sums_from<1>(rows, offsets, from, highest.data());
+  const Octets d;
+  constexpr std::size_t kVectors = kCellsPerVector / kOctetLanes;
+  std::ranges::fill(highest, 0);
+  for (std::size_t from = 0; from < highest.size(); from += kCellsPerVector) {
+    for (std::size_t place = 0; place < offsets.size(); place += rows.size()) {
+      hn::Vec<Octets> sums[kVectors];
+      sum_rows(d, rows, &offsets[place], from, sums);
+      for (std::size_t v = 0; v < kVectors; ++v) {
+        std::uint8_t* const best = &highest[from + v * kOctetLanes];
+        hn::StoreU(hn::Max(hn::LoadU(d, best), sums[v]), d, best);
+      }
+    }
+  }
 }
 
-// Four rounds of interleaving transpose a square of 16.
-void transpose_cells(const std::uint8_t* in, std::uint8_t* out) {
-  constexpr std::ptrdiff_t kSide = 16;
-  const hn::FixedTag<std::uint8_t, kSide> d;
-  for (std::ptrdiff_t row = 0; row < kCellsPerVector; row += kSide) {
-    for (std::ptrdiff_t column = 0; column < kCellsPerVector; column += kSide) {
-      hn::Vec<decltype(d)> square[kSide];
-#pragma GCC unroll 16
-      for (std::ptrdiff_t k = 0; k < kSide; ++k)
-        square[k] = hn::LoadU(d, in + (row + k) * kCellsPerVector + column);
-#pragma GCC unroll 4
-      for (int round = 0; round < 4; ++round) {
-        hn::Vec<decltype(d)> before[kSide];
-#pragma GCC unroll 16
-        for (std::ptrdiff_t k = 0; k < kSide; ++k) before[k] = square[k];
+class BestSumSearch {
+ public:
+  HWY_INLINE BestSumSearch(std::span<const ByteScores* const> scores, std::span<const std::uint16_t> offsets,
+                           int clocks, int least)
+      : scores_(scores), offsets_(offsets), clocks_(clocks), least_(std::max(least, 0)) {
+    constexpr int kRowSize = std::tuple_size_v<decltype(ByteScores::groups)::value_type>;
+    for (const ByteScores* const each : scores)
+      rows_.push_back(reinterpret_cast<const std::uint8_t*>(&each->groups));
+    group_offsets_.resize(offsets.size());
+    for (std::size_t k = 0; k < offsets.size(); ++k)
+      group_offsets_[k] =
+          static_cast<std::uint16_t>(offsets[k] % kCellsPerGroup * kRowSize + offsets[k] / kCellsPerGroup);
+  }
+
+  // Takes as many runs of `Vectors` vectors as the clocks fill, and returns the next group. The stretches of
+  // the rows that a run needs stay in the first cache for all places.
+  template <int Vectors, typename Tag>
+  HWY_INLINE int search(Tag d, int group) {
+    constexpr int kLanes = hn::MaxLanes(Tag());
+    const int groups = whole_vectors(clocks_) / kCellsPerGroup;
+    for (; group + Vectors * kLanes <= groups; group += Vectors * kLanes) {
+      for (std::size_t first = 0; first < offsets_.size(); first += rows_.size()) {
+        hn::Vec<Tag> sums[Vectors];
+        sum_rows(d, rows_, &group_offsets_[first], group, sums);
+        auto highest = sums[0];
 #pragma GCC unroll 8
-        for (std::ptrdiff_t k = 0; k < kSide / 2; ++k) {
-          square[2 * k] = hn::InterleaveLower(d, before[k], before[k + kSide / 2]);
-          square[2 * k + 1] = hn::InterleaveUpper(d, before[k], before[k + kSide / 2]);
+        for (int v = 1; v < Vectors; ++v) highest = hn::Max(highest, sums[v]);
+        if (HWY_LIKELY(hn::AllFalse(d, reaches_least(d, highest)))) continue;
+#pragma GCC unroll 8
+        for (int v = 0; v < Vectors; ++v) {
+          std::uint64_t bits = 0;
+          hn::StoreMaskBits(d, reaches_least(d, sums[v]), reinterpret_cast<std::uint8_t*>(&bits));
+          for (; bits != 0; bits &= bits - 1)
+            add_up_cells(first, group + v * kLanes + std::countr_zero(bits));
         }
       }
-#pragma GCC unroll 16
-      for (std::ptrdiff_t k = 0; k < kSide; ++k)
-        hn::StoreU(square[k], d, out + (column + k) * kCellsPerVector + row);
     }
+    return group;
   }
-}
 
-// A load that straddles two cache lines costs twice as much, and nearly every shift of the scores makes one.
-// So here a *line* holds every 64th cell, and a shift by a cell is a step to the next line.
-void highest_sums_by_lines(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
-                           int reach, std::span<std::uint8_t> highest) {
-  static_assert(kClockCells == kCellsPerVector * kCellsPerVector);
-  struct alignas(kCellsPerVector) Line {
-    Line() {}  // NOLINT(modernize-use-equals-default,cppcoreguidelines-pro-type-member-init): all are written
-    std::array<std::uint8_t, kCellsPerVector> cells;
-  };
-  const std::size_t count = kCellsPerVector + 2 * reach;
-  std::vector<Line> lines(rows.size() * count);
-  std::vector<const std::uint8_t*> firsts(rows.size());
-  std::array<std::uint8_t, kClockCells> square{};
-  for (std::size_t s = 0; s < rows.size(); ++s) {
-    firsts[s] = lines[s * count].cells.data();
-    // The last square may overlap the one before it.
-    for (std::size_t done = 0; done < count; done += kCellsPerVector) {
-      const std::size_t first = std::min(done, count - kCellsPerVector);
-      transpose_cells(rows[s] + ((first - reach) & (kClockCells - 1)), lines[s * count + first].cells.data());
+  const BestSum& best() const { return best_; }
+
+ private:
+  template <typename Tag>
+  HWY_INLINE hn::Mask<Tag> reaches_least(Tag d, hn::Vec<Tag> sums) const {
+    return hn::Eq(hn::Max(sums, hn::Set(d, static_cast<std::uint8_t>(least_))), sums);
+  }
+
+  // No sum exceeds a byte, so a word adds a whole group.
+  HWY_NOINLINE void add_up_cells(std::size_t first_offset, int group) {
+    std::uint32_t word = 0;
+    for (std::size_t s = 0; s < scores_.size(); ++s) {
+      std::uint32_t cells = 0;
+      std::memcpy(&cells, &scores_[s]->cells[offsets_[first_offset + s] + kCellsPerGroup * group],
+                  sizeof cells);
+      word += cells;
+    }
+    int clock = kCellsPerGroup * group;
+    for (const int sum : std::bit_cast<std::array<std::uint8_t, kCellsPerGroup>>(word)) {
+      if (clock < clocks_ && sum >= least_ && (sum > best_.sum || clock < best_.clock)) {
+        best_ = {sum, clock, static_cast<int>(first_offset / scores_.size())};
+        least_ = sum;
+      }
+      ++clock;
     }
   }
-  std::vector<std::uint16_t> steps(offsets.size());
-  for (std::size_t k = 0; k < offsets.size(); ++k)
-    steps[k] = static_cast<std::uint16_t>(((offsets[k] + reach) & (kClockCells - 1)) * kCellsPerVector);
-  highest_sums(firsts, steps, square);
-  transpose_cells(square.data(), highest.data());
+
+  std::span<const ByteScores* const> scores_;
+  std::span<const std::uint16_t> offsets_;
+  int clocks_;
+  int least_;
+  std::vector<const std::uint8_t*> rows_;
+  std::vector<std::uint16_t> group_offsets_;
+  BestSum best_;
+};
+
+void best_sum(std::span<const ByteScores* const> scores, std::span<const std::uint16_t> offsets, int clocks,
+              int least, BestSum& best) {
+  BestSumSearch search(scores, offsets, clocks, least);
+  search.search<1>(hn::FixedTag<std::uint8_t, kCellsPerVector / kCellsPerGroup>(),
+                   search.search<8>(Octets(), 0));
+  best = search.best();
 }
 
 void keep_highest(const hal::LagProfile& power, float label, hal::LagProfile& highest,
@@ -188,7 +254,8 @@ namespace canopy::device {
 
 HWY_EXPORT(score_profile);
 HWY_EXPORT(highest_sums);
-HWY_EXPORT(highest_sums_by_lines);
+HWY_EXPORT(complete_cells);
+HWY_EXPORT(best_sum);
 HWY_EXPORT(keep_highest);
 
 void score_profile(const hal::LagProfile& profile, float between, int most, ByteScores& scores) {
@@ -197,16 +264,16 @@ void score_profile(const hal::LagProfile& profile, float between, int most, Byte
 
 void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
                   std::span<std::uint8_t> highest) {
-  // Fewer places do not pay for the lines, and a longer reach would overflow their offsets.
-  constexpr std::size_t kLeastPlaces = 100;
-  constexpr int kMostReach = UINT16_MAX / kCellsPerVector / 2;
-  int reach = kMostReach + 1;
-  if (highest.size() == kClockCells && offsets.size() >= kLeastPlaces * rows.size()) {
-    reach = 0;
-    for (const int offset : offsets) reach = std::max(reach, std::min(offset, kClockCells - offset));
-  }
-  if (reach <= kMostReach) return HWY_DYNAMIC_DISPATCH(highest_sums_by_lines)(rows, offsets, reach, highest);
   HWY_DYNAMIC_DISPATCH(highest_sums)(rows, offsets, highest);
+}
+
+void complete_cells(ByteScores& scores) { HWY_DYNAMIC_DISPATCH(complete_cells)(scores); }
+
+BestSum best_sum(std::span<const ByteScores* const> scores, std::span<const std::uint16_t> offsets,
+                 int clocks, int least) {
+  BestSum best;
+  HWY_DYNAMIC_DISPATCH(best_sum)(scores, offsets, clocks, least, best);
+  return best;
 }
 
 void keep_highest(const hal::LagProfile& power, float label, hal::LagProfile& highest,

@@ -18,6 +18,7 @@ constexpr int whole_vectors(int cells) {
 }
 inline constexpr int kCellsPerStretch = 32;
 inline constexpr int kStretches = kClockCells / kCellsPerStretch;
+inline constexpr int kCellsPerGroup = 4;
 
 struct ByteScores {
   float mean = 0;  // of the profile
@@ -25,7 +26,12 @@ struct ByteScores {
   // Twice round the code, so that shifts need no wrap.
   std::array<std::uint8_t, std::size_t{2} * kClockCells> cells;
   std::array<float, kStretches> highest_sigmas;  // in each stretch
+  // For cell c, the highest of a group from there on is at [c % kCellsPerGroup][c / kCellsPerGroup].
+  std::array<std::array<std::uint8_t, std::size_t{2} * kClockCells / kCellsPerGroup>, kCellsPerGroup> groups;
 };
+
+// Fills in the rest from the first round of the cells.
+void complete_cells(ByteScores& scores);
 
 // A cell between two lags gets their sum times `between`. No score exceeds `most`.
 void score_profile(const hal::LagProfile& profile, float between, int most, ByteScores& scores);
@@ -34,6 +40,18 @@ void score_profile(const hal::LagProfile& profile, float between, int most, Byte
 // one for each row at each place. No sum may exceed 255. The rows are ByteScores::cells.
 void highest_sums(std::span<const std::uint8_t* const> rows, std::span<const std::uint16_t> offsets,
                   std::span<std::uint8_t> highest);
+
+struct BestSum {
+  int sum = -1;
+  int clock = 0;
+  int place = 0;
+};
+
+// The greatest of those sums at the first so many `clocks`, if it reaches `least`. Of equal ones it is that
+// of the first clock, and then of the first place. The groups' sums limit their cells', so few of those are
+// added up.
+BestSum best_sum(std::span<const ByteScores* const> scores, std::span<const std::uint16_t> offsets,
+                 int clocks, int least);
 
 // Wherever `power` exceeds `highest`, replaces that and sets `labels` to `label`.
 void keep_highest(const hal::LagProfile& power, float label, hal::LagProfile& highest,

@@ -72,7 +72,7 @@ std::optional<Hit> VelocityBank::best(const Reference& centre, const Sky& sky, c
   Vec2 velocity_m_s = Vec2::Zero();
   for (const Vec2& tried_m_s : velocities_m_s) {
     for (long tried = 0; tried < std::ssize(scans_); ++tried) {
-      if (const int sum = detector_for(tried, tried_m_s).highest_sum(lattice); sum > best_sum)
+      if (const int sum = detector_for(tried, tried_m_s).best_cell(lattice, best_sum + 1).sum; sum > best_sum)
         std::tie(best_sum, bin, velocity_m_s) = std::tuple(sum, tried, tried_m_s);
     }
   }
