@@ -18,12 +18,13 @@ ProtectionLevels ride_levels(const Source& source, double Margin::*reach_m, doub
   ProtectionLevels levels{{0, Threat::kRide}, {0, Threat::kRide}};
   for (const Margin& margin : source.margins) {
     SeparationInput question = question_for(source, margin, evidence);
-    const std::optional<ProtectionLevels> beside = levels_beside_ride(source.ranges, question);
+    const std::optional<ProtectionLevels> beside =
+        levels_beside_ride(source.ranges, question, margin.*reach_m);
     if (!beside) continue;
     double horizontal_m = margin.*reach_m + beside->horizontal.metres;
     if (margin.*calm_m < margin.*reach_m) {
       question.risk_factor *= kGentleRide.risk_factor();
-      if (const auto gentle = levels_beside_ride(source.ranges, question))
+      if (const auto gentle = levels_beside_ride(source.ranges, question, margin.*calm_m))
         horizontal_m = std::min(horizontal_m, margin.*calm_m + gentle->horizontal.metres);
     }
     levels.horizontal.cover({horizontal_m, Threat::kRide});

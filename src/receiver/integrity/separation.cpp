@@ -88,6 +88,19 @@ class Regions {
                         [&](const Downdates& view) { cover_view(view, separation); });
   }
 
+  ProtectionLevels about_fix(const Subset& subset) const {
+    return about(question_.fix_m, subset, radii_of(subset));
+  }
+
+  // How far beyond the fix the truth lies along any one heading that the errors do not choose. The risk is
+  // that of both ways together.
+  double along_a_heading_m(const Subset& subset) const {
+    return (subset.position_m - question_.fix_m).head<2>().norm() + biases_of(subset).horizontal_m +
+           std::sqrt(major_variance(squared_radii_m2(subset, quantiles_.at(subset.chi2), 0)));
+  }
+
+  const VenueQuantiles& quantiles() const { return quantiles_; }
+
  private:
   void cover_view(const Downdates& fit, Separation& separation) const {
     const Quantiles most = quantiles_.at(fit.all().chi2);
@@ -239,6 +252,39 @@ void cover_storms(std::span<const Pseudorange> ranges, const Downdates& fit, con
   add_bend(off_plane, widest.bend_m_deg, venue.expected_share);
   cover_storm({fit_of(off_plane, question.time_limit_s), errors_m}, widest, calm, question, venue,
               separation);
+}
+
+// The fit that also estimates the calm ionosphere, and weighs the ranges against it as if they had this share
+// of their variances. Any share keeps the risk. It keeps the plain fit's misfit, which is no smaller.
+Subset with_calm_ionosphere(NormalEquations::Misfits plain, double share) {
+  const double scale = 1 / std::sqrt(share);
+  const Eigen::DiagonalMatrix<double, 4> scales(1, scale, scale, scale);
+  plain.products = scales * plain.products * scales;
+  plain.subset.ionosphere_m *= scale;
+  Subset fitted = plain.with_free_ionosphere();
+  fitted.ionosphere_m /= scale;
+  fitted.chi2 = plain.subset.chi2;
+  return fitted;
+}
+
+// Only the error along a ride adds to its reach in full, and only with one sign. The errors across it raise
+// the chance of that by at most the root of the whole distance over the reach, as Rice's distribution shows.
+ProtectionLevels beside_ride(std::span<const Pseudorange> ranges, const SeparationInput& question,
+                             double reach_m) {
+  constexpr Threat kRide = Threat::kRide;
+  const NormalEquations::Solved plain = NormalEquations(ranges, question.time_limit_s).solve();
+  const Venue venue = venue_of(ranges, misfit_of(plain.subset));
+  const double risk = row_of(kRide).risk * question.risk_factor / row_of(kRide).prior;
+  const Regions any_way(question, venue, plain.subset.freedom, risk, kRide);
+  const Subset fitted = with_calm_ionosphere(plain, any_way.quantiles().share_at(plain.subset.chi2));
+  ProtectionLevels levels{any_way.about_fix(fitted).horizontal, any_way.about_fix(plain.subset).vertical};
+  const double ahead_risk =
+      std::min(2 * risk * std::sqrt(reach_m / (reach_m + levels.horizontal.metres)), 1.0);
+  if (ahead_risk > risk) {
+    const Regions ahead(question, venue, plain.subset.freedom, ahead_risk, kRide);
+    levels.horizontal.narrow({ahead.along_a_heading_m(fitted), kRide});
+  }
+  return levels;
 }
 
 bool is_all_clear(const Earlier& earlier) {
@@ -420,20 +466,16 @@ bool must_bound_a_ride(double risk_factor) {
 }
 
 std::optional<ProtectionLevels> levels_beside_ride(std::span<const Pseudorange> ranges,
-                                                   const SeparationInput& question) {
+                                                   const SeparationInput& question, double reach_m) {
   if (!must_bound_a_ride(question.risk_factor)) return std::nullopt;
-  Separation separation;
-  const auto cover = [&](std::span<const Pseudorange> some, const SeparationInput& asked) {
-    const Subset all = NormalEquations(some, asked.time_limit_s).solve().subset;
-    cover_rare(all, all, Threat::kRide, asked, venue_of(some, misfit_of(all)), separation);
-  };
+  ProtectionLevels levels;
   if (const std::optional<MeasuredIonosphere>& measured = question.earlier.ionosphere) {
     SeparationInput biased = question;
     biased.allowance.ionosphere_sigmas = measured->bias_sigmas();
-    cover(measured->correct(ranges), biased);
+    levels.cover(beside_ride(measured->correct(ranges), biased, reach_m));
   }
-  if (!is_all_clear(question.earlier)) cover(ranges, question);
-  return separation.levels;
+  if (!is_all_clear(question.earlier)) levels.cover(beside_ride(ranges, question, reach_m));
+  return levels;
 }
 
 }  // namespace canopy::integrity

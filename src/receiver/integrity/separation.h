@@ -97,10 +97,10 @@ class Separator {
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question);
 Separation separate(const Views& views, const SeparationInput& question);
 
-// The levels with no wrong satellite, at the risk that is left beside the start of a ride. Nothing if a ride
-// is too rare to count.
+// What the errors add to a ride's reach, with no wrong satellite, at the risk that is left beside its start.
+// Nothing if a ride is too rare to count.
 std::optional<ProtectionLevels> levels_beside_ride(std::span<const Pseudorange> ranges,
-                                                   const SeparationInput& question);
+                                                   const SeparationInput& question, double reach_m);
 
 // False if a ride is rarer than this part of its risk.
 bool must_bound_a_ride(double risk_factor);
