@@ -67,10 +67,14 @@ std::vector<relative_nav::Faults> ladder_of(const FusionInput& input, const Sett
                                             const Sum& sum) {
   const OwnReach& own = setting.own_ride;
   double ride_m_s = integrity::most_change_m_s(setting.velocity_m_s);
+  // The fix goes on at the pool's word on this device's velocity, which a repeater cannot keep at rest.
+  double own_ride_m_s =
+      std::max(ride_m_s, integrity::most_change_m_s(setting.velocity_m_s + sum.solution.velocity_m_s));
   for (const NamedGrid* named : input.grids) {
+    const double change_m_s = integrity::most_change_m_s(named->grid.reference.velocity_m_s);
     // A sender may state any velocity.
-    ride_m_s = std::clamp(integrity::most_change_m_s(named->grid.reference.velocity_m_s), ride_m_s,
-                          std::max(ride_m_s, 2 * integrity::kEnvelope.ride_m_s));
+    ride_m_s = std::clamp(change_m_s, ride_m_s, std::max(ride_m_s, 2 * integrity::kEnvelope.ride_m_s));
+    if (named->id.device == input.self) own_ride_m_s = std::max(own_ride_m_s, change_m_s);
   }
   double unwatched_s = std::max(own.from_s - kMiddleS, 0.0);
   for (const Contribution* grid : sum.grids) unwatched_s = std::max(unwatched_s, grid->from_s - kMiddleS);
@@ -81,11 +85,12 @@ std::vector<relative_nav::Faults> ladder_of(const FusionInput& input, const Sett
     const std::size_t wrong = input.trusts_no_signal ? std::min(input.monitor.witnesses().wrong_peers.most(),
                                                                 most_wrong_if_sound(input, sum))
                                                      : rung.count;
-    ladder.push_back(
-        {static_cast<int>(wrong + input.monitor.repeater().strays), input.monitor.witnesses().is_crowd,
-         !input.monitor.trusts_own_signal(), ride_m_s, own.is_dated ? own.reach_m : own.within_m,
-         own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m, own.felt_m,
-         unwatched_s, integrity::must_bound_a_ride(rung.share / rung.chance), false, own.from_s});
+    ladder.push_back({static_cast<int>(wrong + input.monitor.repeater().strays),
+                      input.monitor.witnesses().is_crowd, !input.monitor.trusts_own_signal(), ride_m_s,
+                      own.is_dated ? own.reach_m : own.within_m,
+                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m,
+                      own.felt_m, unwatched_s, integrity::must_bound_a_ride(rung.share / rung.chance), false,
+                      own.from_s, own_ride_m_s});
   }
   return ladder;
 }

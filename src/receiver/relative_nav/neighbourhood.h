@@ -116,6 +116,8 @@ struct Faults {
   bool pool_is_sound = false;
   // The own window shows nothing of so much of its second.
   double own_gap_s = 0;
+  // A ride that takes this device along is no faster than this, whatever a moving peer could do.
+  double own_ride_m_s = std::numeric_limits<double>::infinity();
 };
 
 // The largest term of a bound.
