@@ -4,6 +4,7 @@
 
 #include "base/statistics.h"
 #include "relative_nav/layout/ambiguity.h"
+#include "relative_nav/layout/rest_frame.h"
 #include "relative_nav/math/planar.h"
 
 namespace canopy::relative_nav {
@@ -166,7 +167,7 @@ void rest_the_majority(Layout& layout) {
 
 bool most_drift(const RangeGraph& graph, const Layout& layout) {
   const auto drifting = static_cast<std::size_t>(std::ranges::count_if(layout.places, &Place::drifting));
-  return 3 * drifting > 2 * graph.connected().count();
+  return 3 * drifting > 2 * graph.connected().count() && !has_own_rest(layout);
 }
 
 }  // namespace canopy::relative_nav

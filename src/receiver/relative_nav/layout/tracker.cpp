@@ -6,6 +6,7 @@
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
+#include "relative_nav/layout/rest_frame.h"
 #include "relative_nav/layout/sky_disputes.h"
 
 namespace canopy::relative_nav {
@@ -112,6 +113,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   alternatives_[kWithoutOwnAntenna].reset();
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
+  rest_own_group(layout_);
   sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
   drop_stale_ranges();
   most_rank_ = wanted_rank(layout_);
