@@ -396,5 +396,20 @@ TEST(Survey, DatesAPeersRangesByItsMessagesStampOrByTheUsualDelay) {
   for (const Edge& edge : survey.edges()) EXPECT_NEAR(seconds(kNow - edge.at), 0.7, 0.01) << int{edge.from};
 }
 
+// Its reports in the tunnel came sooner than the usual ones, so they seemed older than they were.
+TEST(Survey, APeerThatKnowsTheTimeAgainIsDatedByItsFirstStamp) {
+  Survey survey(1);
+  for (DeviceId peer = 3; peer < 100; ++peer)
+    survey.add_report(peer, {kStart, Vec2::Zero(), {}, {}}, kStart, 0.3);
+  LocalNs now = kStart;
+  for (int second = 0; second < 4; ++second, now += kNsPerSecond)
+    survey.add_report(2, {now - 50 * kNsPerMs, Vec2::Zero(), {}, {}}, now);
+  survey.add_report(2, {now - 50 * kNsPerMs, Vec2::Zero(), {}, {{1, now - 200 * kNsPerMs, {}, 30}}}, now,
+                    0.05);
+  survey.advance(now);
+  ASSERT_EQ(survey.edges().size(), 1);
+  EXPECT_NEAR(seconds(now - survey.edges().front().at), 0.2, 0.01);
+}
+
 }  // namespace
 }  // namespace canopy::relative_nav

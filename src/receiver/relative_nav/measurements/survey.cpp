@@ -229,6 +229,8 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now, std::o
   node.last_reports.back() = report.at;
   std::ranges::sort(node.last_reports, std::greater());
   note_base(least_ns, node.arrival_bases_ns, node.least_base_ns);
+  // The highest of a few guesses is about 0.1 s too high, which would add 10 m to the reach of a ride.
+  if (std::exchange(node.is_age_guessed, !age_s) && age_s) node.sent_base_ns.reset();
   note_base(least_ns + age_ns(age_s), node.sent_bases_ns, node.sent_base_ns);
   for (const Ranging& ranging : report.rangings) {
     if (remember_ranging(node, ranging)) add_waiting(slot, ranging);

@@ -30,6 +30,7 @@ struct Node {
   // would seem to exclude a ride that began after it.
   std::optional<std::int64_t> sent_base_ns;
   std::array<std::int64_t, 4> sent_bases_ns{};
+  bool is_age_guessed = false;  // of its last report
   // The peer and the time of the rangings in its last reports, which may overlap.
   std::array<std::pair<DeviceId, LocalNs>, 2 * kMaxReportRangings> last_rangings{};
   std::optional<Anchor> anchor;     // if it is one
