@@ -1,5 +1,6 @@
 #include "link/call_record.h"
 
+#include <algorithm>
 #include <cmath>
 #include <span>
 
@@ -55,7 +56,8 @@ std::size_t most_failures(std::size_t successes, double odds, double tail) {
 struct CallRecord::Window {
   LocalNs length = 0;
   std::size_t news = 0;       // those of them that have been heard
-  double odds = 0;            // that one of them has not
+  double odds = 0;            // that one of them has not, if they are spread evenly over the cells
+  double worst_odds = 0;      // wherever they may be
   bool is_whole = false;      // each cell of the arc was listened to for a beacon's time
   double missed_young = 0;    // the expected number that began within the window, in cells that were not
   std::size_t forgotten = 0;  // within it. These were known at its start, and are hidden too
@@ -87,9 +89,11 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
   const LocalNs first_call_at = first_call_at_.value_or(open.from);
   std::array<double, hal::kCells> beacons{};  // that a neighbour in each cell has sent to this device
   double pips = 0;                            // that any neighbour has
+  bool has_widened = false;                   // some cells were not tracked all through the window
   const auto listen = [&](const Call& call, LocalNs from, LocalNs to) {
     const double seconds = to_s(std::min(call.to, to) - std::max(call.from, from));
     if (seconds <= 0) return;
+    has_widened = has_widened || call.tracked < arc;
     // A crowd that was unknown then sent at its own rates, which are the present ones.
     const double called = seconds * std::min(call.rates.in_all, open.rates.in_all);
     const double others = seconds * std::min(call.rates.to_all, open.rates.to_all);
@@ -131,7 +135,13 @@ std::vector<CallRecord::Window> CallRecord::windows(std::size_t arc, const Call&
       unlistened += std::max(1 - count - std::floor(pips), 0.0);
     }
     const auto cells = static_cast<double>(arc);
-    all.push_back({now - from, old + strangers, odds_of(lost, cells), unlistened == 0,
+    const double odds = odds_of(lost, cells);
+    // Where an arc has widened, the unknown are not spread evenly, but gather in its new cells.
+    const double worst_odds =
+        has_widened && !is_start
+            ? odds_of(all_lost(std::ranges::min(std::span(beacons).first(arc))) * pips_lost, 1)
+            : odds;
+    all.push_back({now - from, old + strangers, odds, worst_odds, unlistened == 0,
                    is_start || young == 0 ? 0 : static_cast<double>(young) * odds_of(unlistened, cells),
                    forgotten + strangers});
     if (from <= first_call_at) break;
@@ -153,7 +163,7 @@ CallRecord::Hidden CallRecord::least_of(std::span<const Window> all, double tail
   Hidden least;
   for (const Window& window : std::span(whole, all.end())) {
     const std::size_t most =
-        std::max(most_failures(window.news + 1, window.odds, tail) + window.forgotten, arrivals);
+        std::max(most_failures(window.news + 1, window.worst_odds, tail) + window.forgotten, arrivals);
     // A neighbour's first beacon leaves within a second of its start.
     if (most < least.most) least = {most, to_s(window.length) + 1};
     if (most == arrivals) break;
@@ -161,13 +171,22 @@ CallRecord::Hidden CallRecord::least_of(std::span<const Window> all, double tail
   return least;
 }
 
-CallRecord::Hidden CallRecord::hidden(std::size_t arc, const Call& open) const {
-  return least_of(windows(arc, open), kTail);
+std::size_t CallRecord::always_tracked(const Call& open) const {
+  return calls_.empty()
+             ? open.tracked
+             : std::min(open.tracked, std::ranges::min_element(calls_, {}, &Call::tracked)->tracked);
+}
+
+CallRecord::Hidden CallRecord::hidden(std::size_t arc, const Call& open, double tail) const {
+  return least_of(windows(arc, open), tail);
 }
 
 std::size_t CallRecord::worth_seeking(std::size_t arc, const Call& open) const {
   std::vector<Window> all = windows(arc, open);
-  for (Window& window : all) window.forgotten = 0;
+  for (Window& window : all) {
+    window.forgotten = 0;
+    window.worst_odds = window.odds;
+  }
   return least_of(all, kRoughTail).most;
 }
 

@@ -36,7 +36,8 @@ class CallRecord {
   using Cells = std::bitset<hal::kCells>;
   static constexpr int kMostWindows = 64;
   // The chance that one bound is too small. A sample's counts are the least of so many: one for each length
-  // of window in two arcs, and one for each count that goes beyond either arc.
+  // of window in two arcs, and one for each count that goes beyond either arc. Three arcs share
+  // the same risk.
   static constexpr int kMostBounds = 2 * (kMostWindows + 10);
   static constexpr double kTail = kCountRisk / kMostBounds;
   // Stands for a count that nothing limits.
@@ -72,7 +73,9 @@ class CallRecord {
   void forget_pips();
   // `open` is the call that is going on, and ends at the present.
   // No neighbour is taken to have sent more than its rates.
-  Hidden hidden(std::size_t arc, const Call& open) const;
+  Hidden hidden(std::size_t arc, const Call& open, double tail) const;
+  // The arc that every remembered call has tracked.
+  std::size_t always_tracked(const Call& open) const;
   // Those that more listening may find, with a small margin. It paces the calls, and no bound rests on it.
   std::size_t worth_seeking(std::size_t arc, const Call& open) const;
 

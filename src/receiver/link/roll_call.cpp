@@ -563,24 +563,31 @@ RollCall::Count RollCall::count_among(double neighbours, std::uint32_t draw,
   const CallRecord::Rates fewest = rates_among(
       neighbours, std::min(crowd_to_all(), to_all_of(kWitnessCapacity) / real(link_.beacon_bytes)));
   open.rates = {std::min(open.rates.in_all, fewest.in_all), std::min(open.rates.to_all, fewest.to_all)};
-  const std::array arcs{std::min(arc_within(draw), tracked_), tracked_};
-  const CallRecord::Hidden in_draw = record_.hidden(arcs[0], open);
-  const std::array counted{in_draw, arcs[1] == arcs[0] ? in_draw : record_.hidden(arcs[1], open)};
+  std::vector arcs{std::min(arc_within(draw), tracked_), tracked_};
+  // A draw that has widened has a poor count of its own until its new cells have been called.
+  if (const std::size_t known = record_.always_tracked(open); known < arcs[0]) arcs.push_back(known);
+  const double tail = CallRecord::kTail * (2 / real(arcs.size()));
+  std::vector<CallRecord::Hidden> counted;
+  counted.reserve(arcs.size());
+  for (const std::size_t arc : arcs)
+    counted.push_back(!counted.empty() && arc == arcs[0] ? counted[0] : record_.hidden(arc, open, tail));
   const auto hidden_in = [&](std::size_t arc) {
     std::size_t least = CallRecord::kAnyNumber;
     for (std::size_t i = 0; i < arcs.size(); ++i) {
       std::size_t hidden = counted[i].most;
       if (arc > arcs[i]) {
-        const std::size_t beyond = most_failures(listed_in(arcs[i]) + hidden + 1,
-                                                 real(arc - arcs[i]) / real(arcs[i]), CallRecord::kTail);
+        const std::size_t beyond =
+            most_failures(listed_in(arcs[i]) + hidden + 1, real(arc - arcs[i]) / real(arcs[i]), tail);
         hidden += beyond - std::min(listed_in(arc) - listed_in(arcs[i]), beyond);
       }
       least = std::min(least, hidden);
     }
     return least;
   };
-  Count count{
-      hidden_in(arc_within(draw)), {}, hidden_in(kCells), std::max(counted[0].for_s, counted[1].for_s)};
+  Count count{hidden_in(arc_within(draw)),
+              {},
+              hidden_in(kCells),
+              std::ranges::max(counted, {}, &CallRecord::Hidden::for_s).for_s};
   for (const std::uint32_t distance : others) count.in_others.push_back(hidden_in(arc_within(distance)));
   return count;
 }

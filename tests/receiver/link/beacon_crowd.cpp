@@ -42,7 +42,7 @@ std::optional<Beacon> BeaconCrowd::step(Device& device) {
                   .peers_load = peers_load(),
                   .beacon_bytes = kBeaconBytes,
                   .message_bytes = kMessageBytes,
-                  .drawn = kDrawn,
+                  .drawn = draw,
                   .lapse = device.network.lapse(to_s(now))});
   ++device.ticks;
   if (roll.take_found_changed()) device.found = roll.found().size();
@@ -89,8 +89,8 @@ BeaconCrowd::Counts BeaconCrowd::counts(const Device& device) const {
   const std::vector<DeviceId> found = device.roll.found();
   std::vector<DeviceId> drawn = found;
   std::ranges::sort(drawn, {}, distance);
-  const std::uint32_t edge = drawn.size() > kDrawn ? distance(drawn[kDrawn]) - 1 : ~0U;
-  drawn.resize(std::min(drawn.size(), kDrawn));
+  const std::uint32_t edge = drawn.size() > draw ? distance(drawn[draw]) - 1 : ~0U;
+  drawn.resize(std::min(drawn.size(), draw));
   Counts counts{.most = device.roll.count_hidden(edge, {}), .drawn = drawn};
   for (const Device& other : devices) {
     if (&other == &device || other.place != device.place || std::ranges::binary_search(found, other.id))

@@ -57,6 +57,7 @@ class BeaconCrowd {
   std::deque<Device> devices;      // device n has the id n + 1
   std::map<int, int> sent_to_all;  // by second
   int capacity = kCapacity;
+  std::size_t draw = kDrawn;
   double loss = 0.02;
   int least_delay_ticks = 1;
   int most_delay_ticks = 3;

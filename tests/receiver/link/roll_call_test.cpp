@@ -123,6 +123,25 @@ TEST(RollCall, NeighboursThatALossTakesOffTheListCountAsHidden) {
   EXPECT_EQ(sum.too_small, 0);
 }
 
+// The cells that were listed have few strangers left, so their silence says nothing of the others.
+TEST(RollCall, ADrawThatWidensIsNotCountedByTheCellsThatAreKnown) {
+  for (const double loss : {0.02, kMostLoss}) {
+    BeaconCrowd crowd(1);
+    crowd.loss = loss;
+    crowd.draw = 25;
+    crowd.add(260);
+    crowd.run(70);
+    crowd.draw = 100;
+    Tally sum;
+    for (int second = 0; second < 12; ++second) {
+      crowd.run(1);
+      sum.add(crowd, 40);
+    }
+    EXPECT_EQ(sum.too_small, 0) << loss;
+    EXPECT_LT(sum.most_in_draw, 260) << loss;
+  }
+}
+
 // The first calls cannot know how many beacons are being lost, or are still on their way.
 TEST(RollCall, OpenAVeryLargeCrowdThatStartsOnTheWorstLinkKeepsTheBudget) {
   BeaconCrowd crowd(1);
