@@ -142,7 +142,7 @@ int Multicast::cost(const Contact& contact, LocalNs now) const {
 
 // Neighbours' messages grow together, as when all leave a cold start.
 void Multicast::update_typical_demand(LocalNs now) {
-  int sum = demand_;
+  int sum = demand_ + tags_.bytes_s();
   int count = 1;
   for (const Contact* contact : end_.roster.subscriptions()) {
     if (now - contact->group.heard_at >= kFreshNs) continue;
@@ -178,10 +178,11 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   planned_bytes_s_ = bytes_s;
   bytes_s -= extra_ranging_load(now);
   const bool offered = end_.offer.multicast;
-  const int sending = offered ? std::max(demand_, kLeastDemand) : 0;
+  const int sending = offered ? std::max(demand_, kLeastDemand) + tags_.bytes_s() : 0;
   update_typical_demand(now);
-  // Not all neighbours of a device that sends copies do so too.
-  const int each = copies_.are_planned() ? std::max(typical_demand_, kLeastDemand) : sending;
+  // Not all neighbours send copies or tags if this device does, or none if it does not.
+  const int each =
+      copies_.are_planned() || tags_.is_room() ? std::max(typical_demand_, kLeastDemand) : sending;
   places_ = offered ? std::min<std::size_t>(std::max(bytes_s - sending, 0) / each, most_groups) : 0;
   // The first beacons of a large crowd come from all round the ring. Places are filled no faster than the
   // list, or most would soon have to change hands.
@@ -293,7 +294,7 @@ void Multicast::join_groups() {
   end_.network.set_groups(groups_);
 }
 
-void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
+void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now, bool has_guests) {
   const int bytes = end_.wire_bytes(Cast::kMulticast, bodies.front().size());
   // On a shared channel, copies would hold up the messages of others.
   const int room = end_.offer.air_mbit_s == 0 && end_.offer.multicast ? planned_bytes_s_ : 0;
@@ -304,6 +305,10 @@ void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
   started_at_ = started_at_.value_or(now.local);
   published_at_ = now.local;
   demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
+  // A device that lacks the time needs its room for searching and for finding its neighbours.
+  tags_.plan({room, demand_, sharers_, end_.budget.rangings_per_second(),
+              now.is_from_signal && !doubles && !has_guests, end_.roster.subscriptions()},
+             now.local);
   if (!end_.offer.multicast || end_.age_s(now) < kLeastAgeS) return;
   for (const Bytes& body : bodies) {
     if (!send_within_rate(body, now)) continue;
@@ -374,27 +379,30 @@ bool Multicast::is_air_free(LocalNs now, double turn_s) const {
   return since_s < std::max(1 - turn_s, kStraightAfterS);
 }
 
-int Multicast::notified_demand(LocalNs now) const {
+Multicast::Statement Multicast::notified(LocalNs now) const {
   // The lowest of what has been stated lately, and of what stood before that.
-  int lowest = kMaxRateBytes;
+  Statement lowest{now, kMaxRateBytes, tags_.bytes_s()};
   for (auto statement = stated_.rbegin(); statement != stated_.rend(); ++statement) {
-    lowest = std::min(lowest, statement->second);
-    if (now - statement->first >= kNoticeNs) return lowest;
+    lowest = {now, std::min(lowest.demand, statement->demand), std::min(lowest.tags, statement->tags)};
+    if (now - statement->at >= kNoticeNs) return lowest;
   }
-  return std::min(lowest, kFirstDemand);
+  return {now, std::min(lowest.demand, kFirstDemand), 0};
 }
 
 bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
-  const int rate = std::min(notified_demand(now.local), end_.budget.capacity());
+  const Statement allowed = notified(now.local);
+  const int rate = std::min(allowed.demand, end_.budget.capacity());
   const LocalNs start = now.is_from_signal ? signal_window_start(now) : window_start(now);
   // Receivers fill their budgets by the rates, so a quiet past leaves no room for a burst.
   const int spare = std::min(rate - introduction_bytes_, kWindowSeconds * rate - used_.since(start)) +
                     kGrowthBytes - end_.wire_bytes(Cast::kMulticast, body.size());
   if (spare < 0) return false;
   const auto partners = static_cast<int>(end_.roster.subscriptions().size() + end_.roster.chosen().size());
-  Header header = end_.next_header(
-      Cast::kMulticast,
-      {.demand = demand_, .ranging = end_.budget.rangings_per_second(), .partners = partners}, now);
+  Header header = end_.next_header(Cast::kMulticast,
+                                   {.demand = demand_ + tags_.bytes_s(),
+                                    .ranging = end_.budget.rangings_per_second(),
+                                    .partners = partners},
+                                   now);
   if (spare > 0) {
     header.asks_citation = needs_citation(now);
     // A multicast without a message is sent out of turn, so it stays short.
@@ -412,15 +420,16 @@ bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
   const bool has_room_for_copy = spare >= bytes + static_cast<int>(citation_bytes);
   const int times = !body.empty() && copies_.are_due(now.local) && has_room_for_copy ? 2 : 1;
   used_.add(now.local, times * bytes);
-  stated_.emplace_back(now.local, demand_);
+  stated_.push_back({now.local, demand_, tags_.bytes_s()});
   if (stated_.size() > kStatementsKept) stated_.erase(stated_.begin());
-  send(end_.self, header, body, now, times);
+  send(end_.self, header, body, now, times,
+       tags_.take(body.empty() || times > 1 ? 0 : allowed.tags, start, now.local));
   return true;
 }
 
-void Multicast::send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now,
-                     int times) {
-  const Bytes datagram = end_.sealer.seal(group, header, body);
+void Multicast::send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now, int times,
+                     std::span<const DeviceId> listeners) {
+  const Bytes datagram = end_.sealer.seal(group, header, body, listeners);
   if (datagram.empty()) return;
   citations_.note_new(header, now.elapsed());
   for (int copy = 0; copy < times; ++copy) {

@@ -6,6 +6,7 @@
 #include "link/copies.h"
 #include "link/demand.h"
 #include "link/endpoint.h"
+#include "link/tag_plan.h"
 
 namespace canopy::link {
 
@@ -40,8 +41,8 @@ class Multicast {
   // The groups that fit if their messages are like this device's.
   std::size_t places() const { return places_; }
 
-  // Sends the first of `bodies` that the stated rate covers.
-  void publish(std::span<const Bytes> bodies, const LinkTime& now);
+  // Sends the first of `bodies` that the stated rate covers. Guests have no room for tags.
+  void publish(std::span<const Bytes> bodies, const LinkTime& now, bool has_guests);
   // Tells the group of a change at once.
   void send_terms(const LinkTime& now);
   // Call at every step. A new process that lacks the time gives its neighbours a multicast to cite.
@@ -70,23 +71,30 @@ class Multicast {
   double turn_s(double bytes) const { return static_cast<double>(sharers_) * end_.offer.air_s(bytes); }
   // The longest datagram that this device's share of the channel carries in time.
   int air_ration() const;
-  // The rate that receivers have had time to allow for.
-  int notified_demand(LocalNs now) const;
+  struct Statement {
+    LocalNs at = 0;
+    int demand = 0;
+    int tags = 0;  // their bytes a second, which are stated on top
+  };
+  // The rates that receivers have had time to allow for.
+  Statement notified(LocalNs now) const;
   bool is_starting(LocalNs now) const;
   bool needs_citation(const LinkTime& now) const;
   bool send_within_rate(ByteView body, const LinkTime& now);
-  void send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now, int times = 1);
+  void send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now, int times = 1,
+            std::span<const DeviceId> listeners = {});
 
   Endpoint& end_;
   Citations citations_;
   Copies copies_;
+  TagPlan tags_;
   bool is_introduced_ = false;
   int introduction_bytes_ = 0;  // until the first message has paid for them
   Demand offered_;
   std::optional<LocalNs> started_at_;
   std::optional<LocalNs> published_at_;
   int demand_ = 0;
-  std::vector<std::pair<LocalNs, int>> stated_;  // the last few rates that it sent, and when
+  std::vector<Statement> stated_;  // the last few
   ByteMeter<16> used_;
   int typical_demand_ = 0;  // of the neighbours
   std::size_t sharers_ = 1;

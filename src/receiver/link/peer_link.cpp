@@ -466,7 +466,7 @@ void PeerLink::keep_alive(const LinkTime& now) {
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
   const std::vector<Bytes> bodies = state.bodies_of(message, now);
-  state.multicast.publish(bodies, now);
+  state.multicast.publish(bodies, now, state.desk.has_guests());
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
   if (message.grid) state.grid_bytes = message.grid->payload.size();
   const Bytes& stand_in = message.provisional_grid ? message.provisional_grid->payload : message.shortlist;

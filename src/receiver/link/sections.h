@@ -22,6 +22,7 @@ enum class SectionType : std::uint32_t {
   kDatum = 11,
   kThronged = 12,
   kCalm = 13,
+  kTags = 14,
   // In bulk datagrams.
   kNoticeToOne = 16,
   kNoticeToAll = 17,

@@ -15,6 +15,9 @@ constexpr std::uint32_t kUnreadableS = 15;
 constexpr std::size_t kMaxRememberedPeers = 4096;
 // A forged multicast costs a verification for each.
 constexpr std::size_t kMostMessageKeys = 3;
+// A guess at a tag is right less than once in 2^56 times. After each wrong one, so many messages are checked
+// by their signatures, so that guesses stay few.
+constexpr int kSignaturesAfterForgery = 4096;
 
 static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kSignatureBytes == crypto_sign_BYTES);
 
@@ -181,12 +184,22 @@ const Sealer::PairKeys* Sealer::pair_keys(Keys& keys, DeviceId id) {
               theirs.data()) != 0) {
       return nullptr;
     }
+    pair.receive_tags = tag_key(pair.receive);
+    pair.send_tags = tag_key(pair.send);
     peer->pair = pair;
   }
   return &*peer->pair;
 }
 
-Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
+std::vector<TagKey> Sealer::tag_keys(Keys& keys, std::span<const DeviceId> listeners) {
+  std::vector<TagKey> found;
+  for (const DeviceId listener : listeners) {
+    if (const PairKeys* pair = pair_keys(keys, listener)) found.push_back(pair->send_tags);
+  }
+  return found;
+}
+
+Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body, std::span<const DeviceId> listeners) {
   sealed_second_ = header.second;
   Keys* keys = sealing_keys(to, header);
   if (keys == nullptr || (header.cast == Cast::kMulticast && keys->credentials.is_group_key_exposed))
@@ -196,6 +209,8 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
   put_head(datagram, header, !body.empty());
   const std::size_t head_bytes = datagram.size();
   put_secret_part(datagram, header, body);
+  put_tags(datagram, head_bytes, keys->credentials.message_key.value_or(keys->veil),
+           tag_keys(*keys, listeners));
   const std::size_t secret_bytes = datagram.size() - head_bytes;
 
   if (header.cast == Cast::kMulticast) {
@@ -272,6 +287,19 @@ std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& s
   return decode(header, ByteView(plain).first(sealed.secret.size()));
 }
 
+std::optional<Opened> Sealer::open_by_tag(Keys& keys, const Sealed& sealed,
+                                          const std::optional<Secret>& message_key) {
+  if (signatures_owed_ > 0) return std::nullopt;
+  std::array<std::uint8_t, hal::kMaxDatagramBytes> room;
+  apply_group_key(message_key.value_or(keys.credentials.group_key), sealed.header, sealed.secret,
+                  room.data());
+  const ByteView plain = ByteView(room).first(sealed.secret.size());
+  const PairKeys* pair = has_tags(plain) ? pair_keys(keys, sealed.header.from) : nullptr;
+  if (pair == nullptr || !has_tag(pair->receive_tags, message_key.value_or(keys.veil), sealed.head(), plain))
+    return std::nullopt;
+  return decode(sealed.header, plain);
+}
+
 std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
   const Header& header = sealed.header;
   opened_until_ = keys.credentials.until_second;
@@ -285,12 +313,16 @@ std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
   };
   if (sealed.is_beacon())
     return is_signed_with(keys.veil) ? decrypt(keys, header.from, sealed) : std::nullopt;
+  const std::optional<Secret>& last_key = keys.message_keys[peer->message_key % keys.message_keys.size()];
+  if (std::optional<Opened> opened = open_by_tag(keys, sealed, last_key)) return opened;
   for (std::size_t tried = 0; tried < keys.message_keys.size(); ++tried) {
     const std::size_t k = (peer->message_key + tried) % keys.message_keys.size();
     if (!is_signed_with(keys.message_keys[k].value_or(keys.veil))) continue;
     peer->message_key = k;
+    signatures_owed_ = std::max(signatures_owed_ - 1, 0);
     return decrypt(keys, header.from, sealed, keys.message_keys[k]);
   }
+  signatures_owed_ = kSignaturesAfterForgery;
   return std::nullopt;
 }
 

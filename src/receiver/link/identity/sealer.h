@@ -7,6 +7,7 @@
 
 #include "link/envelope.h"
 #include "link/identity/notice.h"
+#include "link/identity/tags.h"
 #include "link/identity/verifier.h"
 #include "link/parcel_port.h"
 
@@ -29,8 +30,9 @@ class Sealer {
   const Secret* alias_key(std::uint32_t second);
 
   // The header's second picks the generation, unless the receiver has shown that it needs the other. A
-  // multicast ignores `to`. Empty if either end is no member, or if a multicast's key is exposed.
-  Bytes seal(DeviceId to, const Header& header, ByteView body);
+  // multicast ignores `to`. Empty if either end is no member, or if a multicast's key is exposed. A
+  // multicast with a body gets a tag for each of `listeners`.
+  Bytes seal(DeviceId to, const Header& header, ByteView body, std::span<const DeviceId> listeners = {});
   // A unicast that every member can unveil and none can open. Empty if this device has no keys.
   Bytes seal_for_no_one(const Header& header, std::size_t body_bytes);
   // Reads the preamble, which costs little and proves nothing. Nothing unless the datagram is a sealed one of
@@ -70,6 +72,8 @@ class Sealer {
   struct PairKeys {
     Secret receive;
     Secret send;
+    TagKey receive_tags;
+    TagKey send_tags;
   };
   struct Peer {
     PublicKey public_key;
@@ -102,6 +106,9 @@ class Sealer {
   const PairKeys* pair_keys(Keys& keys, DeviceId id);
   std::optional<Opened> decrypt(Keys& keys, DeviceId peer, const Sealed& sealed,
                                 const std::optional<Secret>& message_key = {});
+  std::vector<TagKey> tag_keys(Keys& keys, std::span<const DeviceId> listeners);
+  std::optional<Opened> open_by_tag(Keys& keys, const Sealed& sealed,
+                                    const std::optional<Secret>& message_key);
   std::optional<Opened> open_with(Keys& keys, const Sealed& sealed);
 
   DeviceId self_;
@@ -109,6 +116,7 @@ class Sealer {
   std::uint32_t opened_until_ = 0;                  // the end of the keys that were tried last
   std::uint32_t sealed_second_ = 0;                 // of its latest datagram
   std::optional<std::uint32_t> unreadable_second_;  // the same, when a datagram last had an unknown veil
+  int signatures_owed_ = 0;                         // that must pass before tags are believed again
   std::uint64_t public_key_operations_ = 0;
 };
 
