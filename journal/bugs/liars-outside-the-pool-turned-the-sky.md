@@ -9,4 +9,5 @@ But the lever by this epoch's sky searches for the worst 13, and never found the
 
 **Fix.** Where the peers without a share are many, the sound geometry always tries the whole of them. That adds a hypothesis and removes none. The claim is now 41 m, and the run's worst 0.75.
 
-**Left.** The strict geometry has the same search, and its worst lever in this scenario is 0.79 to 0.92. It allows for more peers, and has not been false.
+**The strict geometry** has the same search, and its worst lever in this scenario was 0.79 to 0.92. It now tries the outsiders together too.
+No run has needed that: on six seeds with GPS alone, every figure was the same with and without, and the worst lever was 0.72. So no test fails without it.

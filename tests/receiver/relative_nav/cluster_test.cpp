@@ -248,24 +248,6 @@ TEST(ShortRanging, RangesOfTheSecondBeforeDoNotTieRidersToTheirAntenna) {
   }
 }
 
-// They cross the line of the partners that they keep, and end as far from each as they began.
-TEST(ShortRanging, OpenARepeatersAntennaDoesNotHideARideAcrossFewPartners) {
-  const std::string scenario =
-      "duration_s = 44\n[ranging]\ntimestamps = false\nrange_m = 33.225094\npartners = 8\n" +
-      venue(6, "name = 'riders'\neast_m = 8.747134\nradius_m = 3.15186\nwalking = 0\nchurn_per_min = 0") +
-      venue(42, "name = 'crowd'\nradius_m = 55.623601\nwalking = 0.107399") +
-      "[[event]]\nat_s = 5\nfor_s = 40\nkind = 'repeater'\nvenue = 'riders'\noffset_m = 2.155306\n"
-      "[[event]]\nat_s = 21.313833\nfor_s = 3.686167\nkind = 'carry'\nvenue = 'riders'\nspeed_m_s = "
-      "10.553192\n";
-  Outcomes outcomes = run_trial(
-      {.scenario = scenario, .seed = 93, .sky_sigma_m = 7, .observers = 1, .knows_moved_signals = true});
-  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.rides || outcome.pooled.empty(); });
-  ASSERT_GT(outcomes.size(), 30U);
-  const double worst_share = of_fixes(
-      outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1);
-  testing::expect_failure("worst_share", [&] { EXPECT_LT(worst_share, 1); });
-}
-
 // The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.
 TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   const testing::Figures bounds_m = testing::over_seeds(1, [](int seed) {

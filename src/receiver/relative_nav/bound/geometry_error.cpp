@@ -88,6 +88,9 @@ GeometryErrors bound_geometry(const Weights& weights, std::span<const Faults> la
   const SlotSet sound_sky = ladder.front().pool_is_sound
                                 ? with_sound_sky(weights, tracker, estimates.orientation.evidence())
                                 : SlotSet();
+  SlotSet outsiders;
+  for (int slot = 1; slot < kSlots; ++slot)
+    outsiders[slot] = layout.places[slot].placed && weights.peers[slot] == 0;
   const auto problem_of = [&](const Weights& of, const Faults& faults) {
     const Lever lever = lever_of(of, layout);
     return Problem{estimates.tracker,
@@ -96,7 +99,8 @@ GeometryErrors bound_geometry(const Weights& weights, std::span<const Faults> la
                    faults,
                    lever,
                    lever.in(layout),
-                   sound_sky};
+                   sound_sky,
+                   outsiders};
   };
   const Problem whole = problem_of(weights, ladder.back());
   const bool has_lever = layout.places[kSelf].placed && whole.lever.coefficients[kSelf] > 0;

@@ -12,7 +12,7 @@ double loss_of(const Alternative& alternative, const Problem& problem) {
   const Faults& faults = problem.faults;
   BySlot<double> leads = alternative.sky_leads;
   if (faults.own_signal) leads[kSelf] = std::min(leads[kSelf], 0.0);
-  return alternative.ranges_loss + safe_lead(leads, faults.peers, problem.sound_sky);
+  return alternative.ranges_loss / kRangeOverbound + safe_lead(leads, faults.peers, problem.sound_sky);
 }
 
 double moved_m(const Alternative& alternative, const Lever& lever) {
@@ -55,6 +55,9 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   if (problem.faults.peers == 0) result.variance_m2 = std::max(0.0, result.variance_m2 - blocked_m2);
   for (const std::optional<Alternative>& alternative : problem.tracker.alternatives()) {
     if (alternative) result.include(moved_m(*alternative, problem.lever), loss_of(*alternative, problem));
+  }
+  for (const Alternative& ride : problem.tracker.hidden_rides()) {
+    if (problem.faults.own_signal) result.include(moved_m(ride, problem.lever), loss_of(ride, problem));
   }
   // The last epoch's layout is one too. New ranges that bend several places at once can draw the fit out of
   // it, and no search that moves one device finds the way back.

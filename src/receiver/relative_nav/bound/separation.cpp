@@ -82,14 +82,13 @@ std::optional<Problem> without_weight_of(std::span<const int> peers, Problem pro
   return problem;
 }
 
-// Liars that the gate has left out of a sound pool can have turned this epoch's sky together. While some of
+// Liars that the gate has left out of the pool can have turned this epoch's sky together. While some of
 // them remain, leaving out another shows little, so a search misses them. A few outsiders it does find.
 std::optional<Suspects> outsiders_of(const Problem& problem, const SkyPlaces& sky) {
   constexpr int kFew = 2;
   Suspects outsiders;
   for (int slot = 1; slot < kSlots; ++slot) {
-    if (sky[slot] && problem.layout().places[slot].placed && problem.lever.coefficients[slot] == 0)
-      outsiders.peers.push_back(slot);
+    if (sky[slot] && problem.outsiders[slot]) outsiders.peers.push_back(slot);
   }
   if (std::ssize(outsiders.peers) <= std::max(kFew, problem.faults.peers / 2)) return std::nullopt;
   return outsiders;
@@ -178,7 +177,7 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
   const Adjustment::Response first = respond(problem, whole_, turned);
   const Vec2 centre_m = problem.lever_m - used_m;
   std::vector<Suspects> sets = suspects_of(problem, hypothesis_, whole_, first, is_turned);
-  if (is_turned && problem.faults.pool_is_sound) {
+  if (is_turned && problem.faults.peers > 0) {
     if (std::optional<Suspects> outsiders = outsiders_of(problem, hypothesis_.sky))
       sets.push_back(std::move(*outsiders));
   }

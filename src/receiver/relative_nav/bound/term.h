@@ -42,6 +42,8 @@ struct Problem {
   Vec2 lever_m;  // in the frame
   // The peers whose sky positions of the last few epochs are right, though their ranges may not be.
   SlotSet sound_sky{};
+  // The peers without a share in the whole pool, whichever others this lever leaves out.
+  SlotSet outsiders{};
 
   const Layout& layout() const { return tracker.layout(); }
   const RangeGraph& graph() const { return tracker.graph(); }

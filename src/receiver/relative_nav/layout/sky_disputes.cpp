@@ -36,6 +36,8 @@ double distance_m(const SkyPlace& a, const SkyPlace& b, double dt_s) {
   return std::min(offset_m.norm(), (offset_m + parting_m_s * dt_s).norm());
 }
 
+}  // namespace
+
 SlotSet at_antenna_of(int slot, const SkyPlaces& sky) {
   SlotSet slots;
   const std::optional<SkyPlace>& seen = sky[slot];
@@ -45,8 +47,6 @@ SlotSet at_antenna_of(int slot, const SkyPlaces& sky) {
   }
   return slots;
 }
-
-}  // namespace
 
 bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b) {
   return (a.position_m - b.position_m).squaredNorm() <= square(kApartSigmas) * usual_m2(a, b);

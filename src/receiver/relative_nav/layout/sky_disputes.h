@@ -13,6 +13,8 @@ namespace canopy::relative_nav {
 
 // Whether the two are no further apart than their usual noise explains.
 bool may_be_one_antenna(const SkyPlace& a, const SkyPlace& b);
+// All whose positions may be of that device's antenna, itself included. None if it has no position.
+SlotSet at_antenna_of(int slot, const SkyPlaces& sky);
 
 // Whether the ranges of the last `age_s` join this device to enough others that cannot be fellow riders under
 // one repeater. A radio with few sessions may ask only such riders, so no silence would show their ride.

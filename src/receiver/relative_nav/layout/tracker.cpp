@@ -1,6 +1,5 @@
 #include "relative_nav/layout/tracker.h"
 
-#include <numeric>
 #include <utility>
 
 #include "relative_nav/heights.h"
@@ -87,13 +86,6 @@ bool ranges_with_all(int slot, const RangeGraph& graph) {
   return partners == graph.connected();
 }
 
-SkyPlaces without(const SlotSet& slots, SkyPlaces sky) {
-  for (int slot = 0; slot < kSlots; ++slot) {
-    if (slots[slot]) sky[slot].reset();
-  }
-  return sky;
-}
-
 // How many of each device's newest ranges a solve uses.
 int wanted_rank(const Layout& layout) {
   const CentralCircle half = core_of(layout, 0.5);
@@ -156,6 +148,13 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     layout_.places = {};
     findings_ = {};
     fits_ = false;
+  }
+  if (adjustment_ && inputs.has_few_sessions && !ranges_with_all(kSelf, graph_) &&
+      sky_has_extent(sky_, graph_)) {
+    hidden_rides_.update(
+        {graph_, layout_, framed_sky_, as_guides(framed_sky_), seconds(kUnconfirmedWindowNs)});
+  } else {
+    hidden_rides_.forget();
   }
   solid_.update(graph_, layout_, inputs.heights_m, agreeing_rebuilds_ < kAgreeingRebuilds);
   assess();
@@ -419,27 +418,17 @@ bool LayoutTracker::try_without_own_antenna() {
 }
 
 // Whichever layout loses becomes the alternative.
-bool LayoutTracker::take_if_better(Layout other, const SkyPlaces& sky, Start start) {
-  const SkyPlaces* const guides = std::exchange(layout_.guides, nullptr);
-  other.guides = nullptr;
-  const double ranges_loss = other.loss(graph_.ranges()) - layout_.loss(graph_.ranges());
-  other.guides = layout_.guides = guides;
-  BySlot<double> leads = bring_into_frame(sky, other).losses;
-  std::ranges::transform(leads, bring_into_frame(sky, layout_).losses, leads.begin(), std::minus());
-  const bool better = std::reduce(leads.begin(), leads.end(), ranges_loss) < -kClearLoss;
+bool LayoutTracker::take_if_better(const Layout& other, const SkyPlaces& sky, Start start) {
+  Alternative alternative = Alternative::of(other, layout_, graph_.ranges(), sky);
+  const bool better = alternative.loss() < -kClearLoss;
   if (better) {
-    std::swap(other, layout_);
+    const SkyPlaces* const guides = layout_.guides;
+    layout_ = other;
+    layout_.guides = guides;
+    alternative.reverse();
     alternatives_ = {};
   }
-  Alternative& alternative = alternatives_[start].emplace();
-  const double sign = better ? -1 : 1;
-  alternative.ranges_loss = sign * ranges_loss / kRangeOverbound;
-  for (int slot = 0; slot < kSlots; ++slot) {
-    alternative.sky_leads[slot] = sign * leads[slot];
-    const Vec2 move_m = other.places[slot].position_m - layout_.places[slot].position_m;
-    const bool apart = layout_.places[slot].placed && move_m.norm() > kSamePlaceM;
-    alternative.moves_m[slot] = apart ? move_m : Vec2::Zero();
-  }
+  alternatives_[start] = alternative;
   return better;
 }
 

@@ -3,6 +3,7 @@
 
 #include "relative_nav/clocks/clocks.h"
 #include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/hidden_ride.h"
 #include "relative_nav/layout/review.h"
 #include "relative_nav/layout/sky_drifts.h"
 #include "relative_nav/layout/solid.h"
@@ -21,13 +22,6 @@ struct PlaceQuality {
   bool continuous = false;     // it lies where the last epoch's place and its steps put it
   bool has_changed = false;    // its ranges have lately stopped fitting, and the older ones have been dropped
   Vec2 jump_m = Vec2::Zero();  // from where it was expected, if it has moved to another minimum
-};
-
-// Another layout of the same devices that fits nearly as well.
-struct Alternative {
-  BySlot<Vec2> moves_m;        // from each device's place
-  double ranges_loss = 0;      // over the layout's
-  BySlot<double> sky_leads{};  // what each device's sky position holds against it
 };
 
 class LayoutTracker {
@@ -58,6 +52,8 @@ class LayoutTracker {
   const Findings& findings() const { return findings_; }
   // One for each kind of start from which the layout has lately been rebuilt.
   std::span<const std::optional<Alternative>> alternatives() const { return alternatives_; }
+  // Those that are open only if this device's signal is a repeater's.
+  std::span<const Alternative> hidden_rides() const { return hidden_rides_.alternatives(); }
   // Empty unless the ranges show that the barometers' heights are wrong.
   std::span<const SolidLayout> solids() const { return solid_.tilts(); }
   // Its drift, or zero as far as noise could have made that.
@@ -99,7 +95,7 @@ class LayoutTracker {
   void test_and_mend();
   bool try_rebuild();
   bool try_without_own_antenna();
-  bool take_if_better(Layout other, const SkyPlaces& sky, Start start);
+  bool take_if_better(const Layout& other, const SkyPlaces& sky, Start start);
   void read_residuals();
   void assess();
 
@@ -134,6 +130,7 @@ class LayoutTracker {
   int epochs_to_rebuild_ = 0;
   std::uint64_t rebuilds_ = 0;
   std::array<std::optional<Alternative>, kStarts> alternatives_;
+  HiddenRides hidden_rides_;
   SolidTracker solid_;
 };
 
