@@ -37,10 +37,10 @@ With Wi-Fi's errors, a sound shopper in `life/mall` counts as deserted in a fift
 |---|---|---|---|
 | eae28779 | 70.3, 75.3 | 79.4, 64.1 | 95.3, 93.1 |
 | With the search | 73.3, 76.2 | 76.6, 64.2 | 94.5, 92.3 |
-| A silence disputes only if no three others have answered in the last second (REJ) | 73.4, 77.8 | 76.9, 72.0 | 91.8, 92.8 |
+| A silence disputes only if no three others have answered in the last second | 73.4, 77.8 | 76.9, 72.0 | 91.8, 92.8 |
 | No dispute at all, as a ceiling | 76.2, 77.5 | 84.1, 76.3 | |
 
-The narrower rule had a false lever in 3 of the 212 scenarios above, for none, so it was reverted. The ceiling could be had safely from a second layout, which only the sound bounds use and no dispute touches.
+The narrower rule had a false lever in 3 of the 212 scenarios above, for none, so it was reverted. Its commit is "Let a silence cost no guides while other partners answer". The ceiling could be had safely from a second layout, which only the sound bounds use and no dispute touches.
 
 ## What is left
 

@@ -162,18 +162,14 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
 
 void LayoutTracker::note_disputes(const Inputs& inputs, std::span<const Check> checks) {
   Desertion desertion = inputs.desertion;
-  const bool is_cut_off = inputs.has_few_sessions && !reaches_beyond_antenna(sky_, graph_, kLatelyS);
-  if (is_cut_off) {
+  if (inputs.has_few_sessions && !reaches_beyond_antenna(sky_, graph_, kLatelyS)) {
     desertion = reaches_beyond_antenna(sky_, graph_, kLongS) ? std::max(desertion, Desertion::kPossible)
                                                              : Desertion::kLasting;
   }
   desertion_ = desertion;
-  // Real radios often lose a pair to a wall. One with few sessions seeks the ride that the remaining partners
-  // leave open, so while it has them, a silence need not cost the layout its guides.
-  const bool has_left = inputs.has_few_sessions
-                            ? (has_lost_partners() && is_cut_off) || has_left_antenna(sky_, checks)
-                            : has_lost_partners();
-  const SlotSet disputed = disputed_sky(sky_, graph_, has_left);
+  const SlotSet disputed = disputed_sky(
+      sky_, graph_,
+      desertion == Desertion::kLasting || (inputs.has_few_sessions && has_left_antenna(sky_, checks)));
   for (int slot = 0; slot < kSlots; ++slot) {
     if (disputed[slot]) disputed_at_[slot] = instant_;
   }
@@ -412,7 +408,7 @@ bool LayoutTracker::try_rebuild() {
 // Riders who have left their antenna fold their new partners back towards it, and a dispute takes the guides
 // of both. Ranges alone seldom undo such a fold, so this start believes the partners and not the riders.
 bool LayoutTracker::try_without_own_antenna() {
-  if (!(is_disputed(kSelf) || has_lost_partners()) || ranges_with_all(kSelf, graph_)) return false;
+  if (!is_disputed(kSelf) || ranges_with_all(kSelf, graph_)) return false;
   const SlotSet riders = fellow_riders(sky_, graph_);
   if (riders.none()) return false;
   const std::optional<Layout> other = rebuild_on(as_guides(without(riders, framed_sky_)), graph_, layout_);
