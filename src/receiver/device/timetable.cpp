@@ -112,13 +112,19 @@ void place_answer(Timetable& table, const Situation& situation, const Budget& bu
   }
 }
 
-double common_head_start_s(const HeadStarts& head_starts, bool is_for_all) {
-  if (!is_for_all || head_starts.asked_s.empty()) return head_starts.own_s;
+// Without timestamps, each 0.1 s of a head start adds 10 m to every bound in the crowd. A peer that asks for
+// little still gets most grids without it, so it is not worth that. See journal/system/rolling-upgrade.md.
+double common_head_start_s(const Situation& situation) {
+  constexpr double kLeastCostlyRequestS = 0.19;
+  const HeadStarts& head_starts = situation.head_starts;
+  if (!(situation.multicasts || situation.sleeps) || head_starts.asked_s.empty()) return head_starts.own_s;
   std::vector<double> asked_s;
   for (const auto& [peer, each_s] : head_starts.asked_s) asked_s.push_back(each_s);
   const auto left_out = static_cast<std::size_t>(kLeftOutShare * static_cast<double>(asked_s.size()));
-  return std::max(head_starts.own_s,
-                  std::min(ranked(asked_s, asked_s.size() - 1 - left_out), kMostMulticastRequestS));
+  const double request_s = std::min(ranked(asked_s, asked_s.size() - 1 - left_out), kMostMulticastRequestS);
+  const bool is_costly = situation.multicasts && situation.needs_ranges && !situation.has_clocks;
+  return is_costly && request_s < kLeastCostlyRequestS ? head_starts.own_s
+                                                       : std::max(head_starts.own_s, request_s);
 }
 
 Timetable lay_out(const Situation& situation, const Budget& budget, bool is_alone) {
@@ -159,9 +165,7 @@ Timetable lay_out(const Situation& situation, const Budget& budget, bool is_alon
 
   // The last turn's messages wait for one another, so it starts that much earlier.
   // With signal to spare, an earlier end for all costs less than one more part and its sync.
-  const double head_start_s =
-      std::max(common_head_start_s(head_starts, situation.multicasts || situation.sleeps), hurry_s) +
-      situation.air_wait_s;
+  const double head_start_s = std::max(common_head_start_s(situation), hurry_s) + situation.air_wait_s;
   table.given_head_start_s = head_start_s;
   double last_s = end_for(is_alone ? kLatestSendS
                                    : kSendByS - std::max(head_start_s, crowded_lead_s(budget)) -

@@ -187,6 +187,17 @@ TEST(EpochPlan, PeersThatDoNotFollowAHeadStartDoNotDriveItUp) {
   EXPECT_LT(table.head_start_s, 0.25);
 }
 
+TEST(EpochPlan, ACrowdWithoutTimestampsKeepsItsRangesFreshUnlessPeersAskForMuch) {
+  const auto sent_after = [](double request_s, bool has_clocks) {
+    Schedule schedule;
+    schedule.note_request(2, request_s);
+    return schedule.plan({.multicasts = true, .has_clocks = has_clocks, .needs_ranges = true}).sent_s.back();
+  };
+  EXPECT_EQ(sent_after(0.18, false), sent_after(0, false));
+  EXPECT_LT(sent_after(0.18, true), 0.71);
+  EXPECT_LT(sent_after(0.2, false), 0.69);
+}
+
 TEST(EpochPlan, ABurstLeadsItsMessageByNoMoreThanItsResultsTake) {
   Schedule schedule;
   schedule.note_request(2, 0.3);
