@@ -7,6 +7,7 @@
 #include <functional>
 #include <set>
 
+#include "check/promises.h"
 #include "gnss/geodesy.h"
 #include "support/expected_failure.h"
 #include "twins.h"
@@ -102,9 +103,10 @@ bool pools(const check::Seconds& seconds) {
 }
 
 // Why `twin` does not show that the wrong fixes of `faulty` could not be known. With `widened`, the same for
-// that device's fixes that only a wide bound keeps from being wrong.
+// that device's fixes that only a wide bound keeps from being wrong: they err by more than their sound bound,
+// or than `misled_m`.
 std::set<std::string> objections(const World& faulty, const World& twin, bool solo,
-                                 std::optional<DeviceId> widened = {}) {
+                                 std::optional<DeviceId> widened = {}, double misled_m = INFINITY) {
   if (const auto objection = objection_to_setting(faulty, twin)) return {*objection};
   const run::Options options{.signal = run::Signal::kCorrelator, .solo = solo};
   const SecondsByDevice in_twin = seconds_of(twin, options);
@@ -117,7 +119,8 @@ std::set<std::string> objections(const World& faulty, const World& twin, bool so
     };
     std::optional<Epoch> last;
     for (const auto& [epoch, second] : seconds) {
-      const bool counts = widened ? id == *widened && second.fix && second.error_h_m > second.sound_bound_h_m
+      const bool counts = widened ? id == *widened && second.fix &&
+                                        second.error_h_m > std::min(second.sound_bound_h_m, misled_m)
                                   : is_wrong(second);
       if (!second.covered || !counts) continue;
       const check::Second& sound = in_twin.at(id).at(epoch);
@@ -183,12 +186,13 @@ TEST(StormTwin, IsSeenThroughWithoutTheReflectionThatHidesTheStorm) {
 }
 
 TEST(UnheardTwins, AreSoundAndGiveTheMisledDeviceTheSameInputs) {
-  for (const auto& [name, id] : {std::pair<std::string, DeviceId>("guest_hears_only_liars", 1),
-                                 {"unlisted_fifth_breaks_a_bound", 6}}) {
-    EXPECT_THAT(objections(World(load("unheard/" + name)), World(load("twins/" + name)), false, id),
-                ::testing::IsEmpty())
-        << name;
-  }
+  const auto objections_to = [](const std::string& name, DeviceId id, double misled_m) {
+    return objections(World(load("unheard/" + name)), World(load("twins/" + name)), false, id, misled_m);
+  };
+  EXPECT_THAT(objections_to("guest_hears_only_liars", 1, INFINITY), ::testing::IsEmpty());
+  // Alone with GPS, its sound bound is about 250 m, and a little more than that grows by an image's width.
+  EXPECT_THAT(objections_to("unlisted_fifth_breaks_a_bound", 6, check::kAvailableBoundM),
+              ::testing::IsEmpty());
 }
 
 // Sound riders at 80 and 95 m/s have the inputs of the eleven whom a liar moves in a short tunnel.
