@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <csignal>
+#include <thread>
 
 #include "client/geoid.h"
 #include "client/json.h"
@@ -109,6 +110,11 @@ class SignalSupervisor final : public Supervisor {
   Signals signals_{SIGINT, SIGTERM, SIGHUP};
 };
 
+class KernelScheduler final : public hal::Scheduler {
+ public:
+  void give_way() override { std::this_thread::yield(); }
+};
+
 class Host {
  public:
   Host(const Options& options, Supervisor& supervisor);
@@ -147,6 +153,7 @@ class Host {
   ReplayGuard outputs_;
   StatusPort status_port_;
   std::optional<StatusPort> metrics_port_;
+  KernelScheduler scheduler_;
   device::Device device_;
   BulletinFiles bulletins_{options_.bulletins, options_.data, keys_.beside_record("bulletin"),
                            keys_.signers(),    device_,       note};
@@ -198,7 +205,8 @@ Host::Host(const Options& options, Supervisor& supervisor)
                  }),
       outputs_(standalone_.get(), log_, options.data, all_clear_),
       status_port_(options.data, poller_, [this] { return status(); }),
-      device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
+      device_(settings_of(options, keys_.keyring()),
+              {inputs_, *correlator_, network_, log_, outputs_, &scheduler_}) {
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
   }

@@ -2,8 +2,8 @@
 //
 // A good answer needs the last grids, so all of a machine's answers want the same tenth of a second. The
 // devices cannot see one another, but each sees how long its own answer has waited. They spread their answers
-// over a span that grows until those waits are short. Past the core's capacity the last answers stay good,
-// the first are wide, and every device has its share of both.
+// over a span that grows until those waits are short, or until its start would be too early for a good fix.
+// Past the core's capacity the last in the queue rest, and every device has its share of that.
 #pragma once
 
 #include <array>
@@ -26,7 +26,7 @@ class CoreQueue {
   // In place of note_answer().
   void note_rest();
   // In all its steps, the device has waited so long for a core.
-  void close_epoch(LocalNs waited_ns);
+  void close_epoch(LocalNs waited_ns, bool has_searched);
 
   bool is_crowded() const;
   std::optional<Budget::Slot> slot() const;
@@ -40,11 +40,11 @@ class CoreQueue {
   double long_wait_s_ = 0;   // the same over ten seconds or so
   double span_s_ = 0;
   double usual_span_s_ = 0;
-  double turn_;  // from 0 to 1
-  bool has_missed_ = false;
+  double turn_;                // from 0 to 1
+  int misses_ = 0;             // in a row
+  bool has_queued_ = false;    // its last answer, for longer than usual
   bool was_idle_ = false;      // in the last epoch
   LocalNs usual_work_ns_ = 0;  // of an answer
-  int rested_epochs_ = 0;      // in a row
 };
 
 }  // namespace canopy::device

@@ -54,6 +54,8 @@ constexpr double kLeastSearchChance = 1.0 / 32;
 constexpr double kSearchChanceFall = 1.0 / 3;
 // It rises more slowly than it falls, since every device on the machine raises it at once.
 constexpr double kSearchChanceRise = 1.4;
+// On a crowded core, for each epoch without a turn.
+constexpr double kSearchChanceDrift = 1.15;
 
 }  // namespace
 
@@ -92,7 +94,8 @@ void CpuMeter::note_answer(const Answer& answer) {
   // On a crowded core the slot allows for the waits, and the margin only for the device's own work.
   const LocalNs own_ns = std::min(answer.computed_ns.value_or(answer.delay_ns), answer.delay_ns);
   const bool is_queued = queue_.is_crowded() && !is_hurried();
-  queue_.note_answer(answer.delay_ns - own_ns, answer.worked_ns, answer.is_late);
+  queue_.note_answer(answer.delay_ns - own_ns, answer.intake_ns + answer.worked_ns,
+                     answer.is_late && answer.has_kept_slot);
   lateness_.add(std::min(1e-9 * static_cast<double>(is_queued ? own_ns : answer.delay_ns),
                          most_lateness_s(is_hurried(), is_guest_)),
                 is_hurried() || is_guest_ ? Lateness::kMemory : Lateness::kFreeMemory);
@@ -134,14 +137,19 @@ void CpuMeter::close_epoch(bool has_searched, bool hears_a_sample) {
   const double own_share = computed_ns ? std::min(static_cast<double>(*computed_ns) / wanted_ns, 1.0) : 1;
   const bool is_late = std::exchange(is_late_, false) && all.answer_ns > kSlowAnswerNs;
   const Load own = all.scaled(own_share);
-  queue_.close_epoch(std::llround((1 - own_share) * wanted_ns));
+  queue_.close_epoch(std::llround((1 - own_share) * wanted_ns), has_searched);
 
   shed_for_own_load(own, is_late && own.answer_ns > kSlowAnswerNs, has_searched, hears_a_sample);
   bounds_.follow(
       all.answer_ns > kSlowAnswerNs || (all.is_busy() && !has_searched),
       all.answer_ns < kQuickAnswerNs && all.busy_ns < kEasyBusyNs && signal_.level + peers_.level == 0);
   shedding_.fine_bounds = bounds_.level > 0;
-  choose_searches(all.is_busy() || is_late);
+  const std::optional<bool> was_cut_short = std::exchange(was_cut_short_, std::nullopt);
+  if (queue_.is_crowded() && !is_hurried()) {
+    share_searches(was_cut_short);
+  } else {
+    choose_searches(all.is_busy() || is_late);
+  }
   shed_for_crowded_core();
 
   // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
@@ -213,6 +221,17 @@ void CpuMeter::choose_searches(bool is_behind) {
   const bool was_waiting = shedding_.searches;
   shedding_.searches = (is_behind || was_waiting) && !std::bernoulli_distribution(search_chance_)(random_);
   if (was_waiting && !shedding_.searches) turn_epochs_ = kShortestTurnEpochs;
+}
+
+// On a crowded core searches give way to all else, so only a turn shows whether there is room for one. It
+// lasts one epoch, since a find is followed up without a turn.
+void CpuMeter::share_searches(std::optional<bool> was_cut_short) {
+  const double factor = !was_cut_short   ? kSearchChanceDrift
+                        : *was_cut_short ? kSearchChanceFall
+                                         : 1 / kSearchChanceFall;
+  search_chance_ = std::clamp(search_chance_ * factor, kLeastSearchChance, 1.0);
+  shedding_.searches = !std::bernoulli_distribution(search_chance_)(random_);
+  turn_epochs_ = 0;
 }
 
 }  // namespace canopy::device

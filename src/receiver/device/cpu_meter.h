@@ -36,12 +36,16 @@ class CpuMeter {
     bool is_late = false;                      // it has missed its deadline, or nearly
     LocalNs delay_ns = waited_ns + worked_ns;  // all that the margin before the deadline had to hold
     std::optional<LocalNs> computed_ns{};      // of that, if the host can tell
+    LocalNs intake_ns = 0;                     // the end of the wait, in which it took in the last messages
+    bool has_kept_slot = true;  // and not taken a late one, whose miss says nothing of the span
   };
   void note_answer(const Answer& answer);
   // Whether to leave out an answer that has only `left_ns` until its deadline.
   bool should_rest(LocalNs left_ns) const { return queue_.should_rest(left_ns); }
   // In place of note_answer().
   void note_rest(LocalNs waited_ns);
+  // The device has had a turn to search.
+  void note_search(bool was_cut_short) { was_cut_short_ = was_cut_short; }
   void note_processor(bool is_slow) { is_processor_slow_ = is_slow; }
   // The answer was a fix with so many peers, and this bound for sound signals.
   void note_fix(int peers, double sound_bound_m);
@@ -79,6 +83,7 @@ class CpuMeter {
   void shed_for_own_load(const Load& own, bool is_late, bool has_searched, bool hears_a_sample);
   void shed_for_crowded_core();
   void choose_searches(bool is_behind);
+  void share_searches(std::optional<bool> was_cut_short);
   void follow_haste(bool is_slow, bool is_behind);
 
   bool is_guest_;
@@ -108,6 +113,7 @@ class CpuMeter {
   LocalNs wanted_ns_ = 0;  // its steps and all its waits, even those that may be pauses
   std::optional<LocalNs> computed_ns_;
   bool is_late_ = false;
+  std::optional<bool> was_cut_short_;
 };
 
 }  // namespace canopy::device

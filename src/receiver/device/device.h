@@ -11,6 +11,7 @@
 #include "hal/hardware.h"
 #include "hal/network.h"
 #include "hal/output.h"
+#include "hal/scheduler.h"
 #include "link/peer_link.h"
 #include "positioning/anchored_fix.h"
 #include "positioning/bound_cause.h"
@@ -43,6 +44,7 @@ struct Ports {
   hal::Network& network;
   hal::GridLog& log;
   hal::OutputSink& outputs;
+  hal::Scheduler* scheduler = nullptr;  // of a host that may have other devices
 };
 
 // For status commands and metrics.

@@ -36,6 +36,9 @@ constexpr LocalNs kHostRangingStepNs = 18 * kNsPerMs;
 // for five results in six to come back for its message.
 constexpr double kDistancesLeadS = 0.135;
 constexpr LocalNs kDistancesStepNs = 3 * kNsPerMs;
+// An earlier round adds a metre to the bound for each 10 ms, so the round stays in its place while a crowded
+// core's message moves by this much. Three results in five still come back in time.
+constexpr double kMostRoundDelayS = 0.055;
 
 // Some peers get only the first part, so that must meet every request.
 double spare_s(const EnoughSignal& enough, const Timetable& table, double end_s) {
@@ -74,7 +77,7 @@ RangingPlan plan_ranging(const Situation& situation, const Timetable& table) {
   const double end_s = burst_end_s(situation, table);
   if (situation.has_guests) return {end_s - kHostRangingLeadS, kHostRangingStepNs};
   if (!table.is_hurried && (situation.is_asked_for_rounds || !situation.has_clocks))
-    return {end_s - kDistancesLeadS, kDistancesStepNs};
+    return {end_s - kDistancesLeadS + std::min(table.crowded_lead_s, kMostRoundDelayS), kDistancesStepNs};
   return {end_s, std::nullopt};
 }
 
@@ -113,7 +116,9 @@ EpochPlan plan_epoch(Situation situation, Budget budget) {
   plan.gap_s = std::max(skipped_s, plan.spare_s);
   // A device that holds a clear signal needs only an epoch or two of searching for the time.
   const bool lacks_only_time = !knows_time(state) && situation.has_clear_carrier;
-  plan.may_search = (!budget.shedding.searches || lacks_only_time) && !has_lost_start;
+  plan.may_begin_rounds = !budget.shedding.searches || lacks_only_time;
+  // A find is cheap to follow up, and would be lost by the next turn.
+  plan.may_search = (plan.may_begin_rounds || (budget.slot && !budget.is_hurried)) && !has_lost_start;
   plan.awaits_beacons = situation.awaits_beacons;
   plan.hears_signal = situation.hears_signal;
   plan.ranging = plan_ranging(situation, plan.table);

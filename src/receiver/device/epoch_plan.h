@@ -23,7 +23,8 @@ struct EpochPlan {
   double spare_s = 0;        // of the start of the window, which no bound needs
   double gap_s = 0;          // that it sleeps through, unless a search needs the samples
   bool may_search = true;
-  double search_from_s = 0;  // a front end that has only just started has no earlier samples
+  bool may_begin_rounds = true;  // as in SearchContext
+  double search_from_s = 0;      // a front end that has only just started has no earlier samples
   // As in Situation.
   bool awaits_beacons = false;
   bool hears_signal = false;

@@ -16,6 +16,8 @@ constexpr double kCutMarginS = 0.025;
 constexpr LocalNs kLongestSearchNs = 400 * kNsPerMs;
 constexpr LocalNs kLongestWindowStepNs = 500 * kNsPerMs;
 constexpr double kLatestSearchS = 1.2;
+// To give way forfeits a slice of 30 ms. With shorter turns, one busy program would starve a search.
+constexpr LocalNs kScanTurnNs = 5 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 
 }  // namespace
@@ -25,16 +27,30 @@ void Publisher::begin(const Reference& clock, const Timetable& table) {
   table_ = table;
   writer_.begin();
   cuts_ = served_parts_ = 0;
-  has_grid_ = is_provisional_ = false;
+  has_grid_ = is_provisional_ = was_cut_short_ = false;
   unlogged_ = hal::Reason::kLogFailing;
   phase_ = Phase::kCorrelating;
+}
+
+// On a crowded core, scans get mainly the time that is left by the devices which have found a signal.
+void Publisher::give_way() {
+  hal::Scheduler* const scheduler = context_.ports.scheduler;
+  if (scheduler == nullptr || !table_.is_crowded || now() - std::max(gave_way_at_, step_began_) < kScanTurnNs)
+    return;
+  scheduler->give_way();
+  gave_way_at_ = now();
 }
 
 void Publisher::correlate(bool may_wait) {
   // A search that ran on past the answer's time would cost the next window, in which its find is tried.
   const LocalNs until =
       std::clamp(clock_.local_at(kLatestSearchS), step_began_, step_began_ + kLongestSearchNs);
-  TimedCorrelator for_searches(context_.ports.correlator, [&] { return now() <= until; });
+  const auto has_time = [&] {
+    const bool is_early = now() <= until;
+    was_cut_short_ |= !is_early;
+    return is_early;
+  };
+  TimedCorrelator for_searches(context_.ports.correlator, has_time, [this] { give_way(); });
   TimedCorrelator for_window(context_.ports.correlator,
                              [&] { return now() <= step_began_ + kLongestWindowStepNs; });
   context_.navigator.advance(for_window, for_searches, may_wait);

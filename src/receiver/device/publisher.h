@@ -35,6 +35,8 @@ class Publisher {
   std::size_t named_parts() const { return is_provisional_ ? 0 : writer_.durable_parts(); }
   // Why none is durable, if a part was cut.
   hal::Reason why_unlogged() const { return writer_.has_failed() ? hal::Reason::kLogFailing : unlogged_; }
+  // Whether a search has lacked the time for some of its samples.
+  bool was_cut_short() const { return was_cut_short_; }
   double log_lag_s() const { return writer_.lag_s(); }
   void count_into(Health& health) const;
 
@@ -48,6 +50,7 @@ class Publisher {
 
   LocalNs now() const { return context_.guard.read(context_.ports.hardware); }
   bool has_reached(double to_s) const;
+  void give_way();
   void correlate(bool may_wait = false);
   void cut_sent_part();
   void cut_own_part();
@@ -59,6 +62,7 @@ class Publisher {
   Context context_;
   GridWriter writer_;
   LocalNs step_began_ = 0;
+  LocalNs gave_way_at_ = 0;
   std::uint64_t published_ = 0;
   std::uint64_t withheld_ = 0;
 
@@ -68,6 +72,7 @@ class Publisher {
   Timetable table_;
   std::size_t cuts_ = 0;          // of the timetable's sent parts
   std::size_t served_parts_ = 0;  // that were durable at the last turn
+  bool was_cut_short_ = false;    // a search
   bool has_grid_ = false;         // under the epoch's name
   bool is_provisional_ = false;   // its one part went to the log under an epoch that is only a guess
   hal::Reason unlogged_ = hal::Reason::kLogFailing;  // if its first part should not become durable

@@ -27,6 +27,10 @@ class Ranger {
   bool is_round_due(LocalNs present) const {
     return pace_.asks_in_rounds() && peers_at_ && present >= *peers_at_;
   }
+  // Whether the next request follows the last at once.
+  bool is_within_round(LocalNs present) const {
+    return is_round_due(present + 2 * RangingPace::kRoundStepNs);
+  }
   // When the next request is due, as of the last calls.
   std::optional<LocalNs> next_step() const;
 

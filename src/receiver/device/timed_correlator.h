@@ -12,8 +12,9 @@ namespace canopy::device {
 
 class TimedCorrelator final : public hal::Correlator {
  public:
-  TimedCorrelator(hal::Correlator& inner, std::function<bool()> has_time)
-      : inner_(inner), has_time_(std::move(has_time)) {}
+  TimedCorrelator(hal::Correlator& inner, std::function<bool()> has_time,
+                  std::function<void()> before_scan = {})
+      : inner_(inner), has_time_(std::move(has_time)), before_scan_(std::move(before_scan)) {}
 
   hal::Capabilities capabilities() const override { return inner_.capabilities(); }
   std::int64_t end_sample() override { return inner_.end_sample(); }
@@ -39,15 +40,22 @@ class TimedCorrelator final : public hal::Correlator {
     std::ranges::fill(fills, 0);
   }
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override {
-    if (has_time_()) inner_.scan(replicas, sum);
+    if (may_scan()) inner_.scan(replicas, sum);
   }
   void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) override {
-    if (has_time_()) inner_.scan_shifts(pilots, sums);
+    if (may_scan()) inner_.scan_shifts(pilots, sums);
   }
 
  private:
+  bool may_scan() const {
+    if (!has_time_()) return false;
+    if (before_scan_) before_scan_();
+    return true;
+  }
+
   hal::Correlator& inner_;
   std::function<bool()> has_time_;
+  std::function<void()> before_scan_;
 };
 
 }  // namespace canopy::device

@@ -35,9 +35,8 @@ constexpr double kHurriedSpareS = 0.08;
 // A device that is short of CPU takes in its samples and messages this long before it stops, so that few are
 // left by then.
 constexpr double kLastIntakeS = 0.05;
-// An answer that begins after this has enough grids for a narrow bound. On a crowded core all the time from
-// then to the deadline belongs to answers.
-constexpr double kAnswersFromS = 1.08;
+// One on a crowded core does so this often, until the answers of that core begin.
+constexpr double kIntakeStepS = 0.06;
 constexpr double kLeastIntakeGapS = 0.03;
 // An answer that is 40 ms earlier than this span allows loses a tenth of its good fixes. A message that is as
 // much earlier costs a fortieth, since it adds 4 m to the reach of a ride.
@@ -88,11 +87,25 @@ double crowded_lead_s(const Budget& budget) {
   return std::clamp(budget.slot->usual_span_s - kLeadAboveSpanS, 0.0, kMostCrowdedLeadS);
 }
 
+// Signatures are checked as their messages come, so that few are left for the time of the answers.
+std::vector<double> crowded_intakes_s(const Budget& budget, double place, double answers_from_s,
+                                      double fuse_s) {
+  const double first_s = kSendByS - crowded_lead_s(budget) + kIntakeStepS;
+  const double last_s = answers_from_s - kIntakeStepS * (1 - place);
+  std::vector<double> intakes_s;
+  for (auto before = static_cast<int>(std::floor((last_s - first_s) / kIntakeStepS)); before >= 0; --before) {
+    const double at_s = last_s - before * kIntakeStepS;
+    if (at_s < fuse_s - kLeastIntakeGapS) intakes_s.push_back(at_s);
+  }
+  return intakes_s;
+}
+
 // A head start ages every peer's ranges and window, which widens all their bounds. A device that answers
 // early only for lack of a core therefore does without the last grids.
 void place_answer(Timetable& table, const Situation& situation, const Budget& budget) {
   const double usual_s = usual_answer_s(situation, budget);
   table.is_hurried = budget.is_hurried;
+  table.is_crowded = budget.slot.has_value();
   table.fuse_s = usual_s;
   table.grids_by_s =
       budget.is_hurried ? usual_s : std::max(usual_s, kDeadlineS - kLeastMarginS - situation.lead_s);
@@ -104,11 +117,9 @@ void place_answer(Timetable& table, const Situation& situation, const Budget& bu
                                      std::min(span_s, kMostLastSlotLeadS));
     table.fuse_s -= std::lerp(span_s, last_s, budget.slot->place);
     table.sync_wait_s = std::clamp(usual_s - table.fuse_s, 0.0, kMostSyncWaitS);
-    const double intake_s =
-        std::min(kAnswersFromS - situation.lead_s - crowded_lead_s(budget), table.fuse_s - kLeastIntakeGapS);
-    if (intake_s > 1 + kLeastIntakeGapS) table.intake_s = intake_s;
+    table.intakes_s = crowded_intakes_s(budget, budget.slot->place, usual_s - span_s, table.fuse_s);
   } else if (budget.is_short) {
-    table.intake_s = table.fuse_s - kLastIntakeS;
+    table.intakes_s = {table.fuse_s - kLastIntakeS};
   }
 }
 
@@ -167,6 +178,7 @@ Timetable lay_out(const Situation& situation, const Budget& budget, bool is_alon
   // With signal to spare, an earlier end for all costs less than one more part and its sync.
   const double head_start_s = std::max(common_head_start_s(situation), hurry_s) + situation.air_wait_s;
   table.given_head_start_s = head_start_s;
+  table.crowded_lead_s = crowded_lead_s(budget);
   double last_s = end_for(is_alone ? kLatestSendS
                                    : kSendByS - std::max(head_start_s, crowded_lead_s(budget)) -
                                          (table.takes_turns ? kTurnS / 2 : 0));

@@ -32,6 +32,7 @@ struct Timetable {
   bool is_lone = false;              // it takes a lone device's one part, which is too late for peers
   double head_start_s = 0;           // that the device asks of its peers
   double given_head_start_s = 0;     // by which its own message is early, for its links and its peers'
+  double crowded_lead_s = 0;         // and for a crowded core
   // The end of a last part for the device's own fix, and whether the log should have it in time for that.
   // There is none if it ends with the last sent part.
   double own_s = 0;
@@ -40,9 +41,11 @@ struct Timetable {
   double end_s = 0;
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
-  // A device whose core is scarce takes in what has come by then, so that little is left for its answer.
-  std::optional<double> intake_s;
+  // A device whose core is scarce takes in what has come at these times, so that little is left for its
+  // answer.
+  std::vector<double> intakes_s;
   bool is_hurried = false;
+  bool is_crowded = false;  // its core
   // A grid that arrives by then asks for no head start, even if it has missed an early answer.
   double grids_by_s = 0;
   // A device that answers early solves its neighbourhood while its last part is being synced, and then waits

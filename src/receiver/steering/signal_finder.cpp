@@ -90,8 +90,9 @@ void SignalFinder::begin(const Situation& now) {
   if (!context.may_search || context.to_s == 0 || context.systems == gnss::SystemSet{}) return;
 
   const bool has_gps = context.systems.contains(gnss::System::kGps);
+  if (has_gps) code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
+  if (!context.may_begin_rounds) return;
   if (has_gps) {
-    code_.begin_pull_ins(tracker, navigation, context.epoch, context.to_s);
     const bool may_be_faint = turns.is_faint() || !(turns.is_waiting() || turns.is_in_tunnel());
     if (hints_.is_unaided && has_neighbours_ && may_be_faint && lost_epochs >= kEpochsBeforeLongSearch)
       begin_long_search(now);

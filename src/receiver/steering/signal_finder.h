@@ -19,9 +19,10 @@ struct SearchContext {
   std::size_t neighbours = 0;
   gnss::SystemSet systems;
   bool may_search = true;
-  bool awaits_beacons = false;  // `neighbours` may lack a whole crowd
-  bool hears_signal = false;    // most of them have the signal
-  double from_s = 0;            // the start of the signal that a round may take
+  bool awaits_beacons = false;   // `neighbours` may lack a whole crowd
+  bool hears_signal = false;     // most of them have the signal
+  double from_s = 0;             // the start of the signal that a round may take
+  bool may_begin_rounds = true;  // and not only follow up what earlier ones have hit
 };
 
 // Why a device looks for its signal in an epoch.

@@ -125,6 +125,59 @@ TEST(SharedCore, ADeviceWithoutAFixKeepsALateSlotAndSteersAtOnce) {
   }
 }
 
+TEST(SharedCore, AFindIsFollowedUpWithoutATurnUnlessTheProcessorIsSlow) {
+  Budget budget{.shedding = {.searches = true}, .slot = {{0.1, 0}}};
+  const EpochPlan plan = plan_epoch({.state = State::kTiming}, budget);
+  EXPECT_TRUE(plan.may_search);
+  EXPECT_FALSE(plan.may_begin_rounds);
+  budget.is_hurried = true;
+  EXPECT_FALSE(plan_epoch({.state = State::kTiming}, budget).may_search);
+}
+
+TEST(SharedCore, OnlySearchesThatAreCutShortCostTurns) {
+  const auto turns = [](bool are_cut_short) {
+    CpuMeter meter(1);
+    run(meter, 4, 60, false, 150);
+    int count = 0;
+    for (int epoch = 0; epoch < 200; ++epoch) {
+      const bool has_turn = !meter.budget().shedding.searches;
+      if (has_turn) meter.note_search(are_cut_short);
+      count += has_turn ? 1 : 0;
+      close_epoch(meter, 800, 80, has_turn);
+    }
+    return count;
+  };
+  EXPECT_EQ(turns(false), 200);
+  EXPECT_LT(turns(true), 40);
+  EXPECT_GT(turns(true), 10);
+}
+
+TEST(SharedCore, MessagesAreTakenInAsTheyComeUntilTheAnswersBegin) {
+  const Timetable table = plan_epoch({}, {.slot = {{0.2, 0.9}}}).table;
+  ASSERT_GE(table.intakes_s.size(), 2U);
+  EXPECT_LT(table.intakes_s.front(), table.sent_s.back() + 0.13);
+  EXPECT_GT(table.intakes_s.back(), 0.92);
+  EXPECT_LE(table.intakes_s.back(), 0.98);
+}
+
+TEST(SharedCore, ARoundOfRangingMovesByLessThanItsMessage) {
+  const Situation situation{.has_clocks = false, .needs_ranges = true};
+  const EpochPlan usual = plan_epoch(situation, {});
+  const EpochPlan crowded = plan_epoch(situation, {.slot = {{0.2, 1}}});
+  EXPECT_GT(usual.table.sent_s.back() - crowded.table.sent_s.back(), 0.07);
+  EXPECT_LT(usual.ranging.at_s.value() - crowded.ranging.at_s.value(), 0.05);
+}
+
+TEST(SharedCore, TheMissesOfAColdStartLeaveTheSlotsUseful) {
+  CpuMeter meter(1);
+  for (int epoch = 0; epoch < 20; ++epoch) {
+    meter.note_answer(
+        {.worked_ns = 200 * kNsPerMs, .is_late = true, .computed_ns = kAnswerNs, .has_kept_slot = false});
+    close_epoch(meter, 500, 30);
+  }
+  EXPECT_LE(meter.budget().slot.value().span_s, 0.2);
+}
+
 TEST(SharedCore, ItsMarginEndsSoonAfterTheWaitsDo) {
   CpuMeter meter(1);
   run(meter, 10, 300, true, 500);
@@ -138,7 +191,7 @@ class Queue {
   explicit Queue(std::size_t size) {
     for (std::size_t k = 0; k < size; ++k) members_.push_back({CpuMeter(k)});
   }
-  // The timely answers of each of the first `count` devices.
+  // The answers of each of the first `count` devices that are timely, and begin late enough to be good.
   std::vector<int> run(std::size_t count, int epochs) {
     std::vector<int> timely(count);
     std::vector<std::size_t> order(count);
@@ -159,6 +212,7 @@ class Queue {
     Timetable table() const { return plan_epoch({}, meter.budget()).table; }
     bool serve(LocalNs& now, LocalNs other_waits_ns) {
       constexpr LocalNs kDeadlineNs = 1250 * kNsPerMs;
+      constexpr LocalNs kUsefulFromNs = 975 * kNsPerMs;
       const Timetable planned = table();
       const LocalNs wake = std::llround(planned.fuse_s * 1e9);
       now = std::max(now, wake);
@@ -172,20 +226,20 @@ class Queue {
                                  .computed_ns = kAnswerNs});
       meter.note_wait(waited_ns + other_waits_ns);
       close_epoch(meter, 25, 25);
-      return !rests && now <= kDeadlineNs;
+      return !rests && now <= kDeadlineNs && now - kAnswerNs >= kUsefulFromNs;
     }
   };
   std::vector<Member> members_;
 };
 
-// The useful span holds 31 answers, and the longest 48.
-TEST(SharedCore, MostAnswersOfEveryDeviceStayInTimeAndAllComeBack) {
+// The useful span holds 31 answers, however many devices want one.
+TEST(SharedCore, TheUsefulSpanStaysFullIsSharedFairlyAndAllComeBack) {
   for (const std::size_t devices : {30U, 45U}) {
     Queue queue(devices);
     queue.run(devices, 10);
     const std::vector<int> timely = queue.run(devices, 100);
     const int total = std::reduce(timely.begin(), timely.end());
-    EXPECT_GE(total, 0.85 * 100 * static_cast<double>(devices)) << devices;
+    EXPECT_GE(total, 0.95 * 100 * std::min<double>(static_cast<double>(devices), 31)) << devices;
     EXPECT_GE(std::ranges::min(timely), 0.6 * total / static_cast<double>(devices)) << devices;
     queue.run(10, 5);
     EXPECT_EQ(std::ranges::min(queue.run(10, 20)), 20) << devices;
