@@ -158,6 +158,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Why real daemons lost good fixes that virtual ones kept](system/late-devices.md)
 - [A device that only waits for a core](system/waiting-for-a-core.md)
 - [Good fixes that level off under load](system/levelling-off.md)
+- [A queue of answers, and searches that give way](system/a-queue-of-answers.md)
 - [One plan for each epoch](system/one-plan.md)
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
 - [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
