@@ -150,6 +150,8 @@ void CpuMeter::close_epoch(bool has_searched, bool hears_a_sample) {
   } else {
     choose_searches(all.is_busy() || is_late);
   }
+  // A peer ranges with its own peers, so a smaller sample of a large crowd loses nearly all the ranges.
+  can_spare_peers_ &= !hears_a_sample;
   shed_for_crowded_core();
 
   // Searches are dear on any processor, and end by themselves. Haste would outlast them by half a minute.
