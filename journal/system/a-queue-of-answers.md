@@ -32,6 +32,7 @@ The answer's own profile is flat. The layout's solve has 22%, its bound 20%, rid
 
 - **An answer yields its core once before it begins.** That puts it behind the answers under way, so the kernel's queue is served in order. A wait then costs nothing, since the device reads its socket afterwards.
 - **The span ends its growth at 0.2 s.** The answers that do not fit say `resting`, and are worked out after the deadline. Only a device that misses four ever earlier slots in a row goes further.
+- **A device that has rested takes a middle slot next.** With an early one it lost two good fixes in a row, and one device of 24 had a single full pool in 10 s.
 - **Messages are taken in every 60 ms** until the span begins.
 - **The round of ranging stays in place** while the message moves by its first 55 ms. Its steps do nothing else.
 - **Scans yield every 5 ms.** A device takes fewer turns only when its own scans are cut short, and follows up a find without a turn.
@@ -61,7 +62,11 @@ A yield needs no privilege, and gives only the device's own time away. A thread 
 
 ## The result
 
-RESULTS
+| Real daemons from a cold start, with a train, side by side | Good at eae28779 | Now | Missed at eae28779 | Now |
+|---|---|---|---|---|
+| 31 a core | 28% | 58% | 17% | 13% |
+
+The new build also has signatures that take a fifth less.
 
 ## Failures and wrong guesses
 
@@ -73,6 +78,8 @@ RESULTS
 - **Slots that change slowly,** so that a device has long turns, gave 60% against 61% in the simulator.
 - **A later round for every device** narrows the median bound from 60 to 56 m without load, and widens the worst. Good fixes went from 94.5 to 94.0%.
 - **Messages up to 0.2 s early** gave 14%: the bounds pass 75 m.
+- **A pool of 64 is no saving in a large crowd.** Each peer ranges with its own peers, so among 200 few ranges join two of them. The late slots had 1 to 3% good fixes, and 12 to 20% with the whole pool, though twice as many devices rested.
+  Among 96 the small pool gave 64% against 55% at 16 a core, and 74% against 78% at 12. It is now kept to crowds of up to 96 neighbours. Both runs are simulated.
 - **The cold start is no quicker.** A crowd needs about 0.3 s of CPU for each device, and now leaves the tracking devices their share meanwhile. At 40 a core a device took 33 to 39 epochs to find the time, in place of 25.
 
 ## What stands in the way

@@ -40,6 +40,8 @@ constexpr double kMostLongWaitS = 0.3;
 constexpr double kIdleMemory = 0.5;
 // Each miss in a row leaves a device this share of the slots, which are the earliest.
 constexpr double kEarlySlots = 0.6;
+// After a single miss it is owed a good fix, so it leaves those before this to others.
+constexpr double kMiddleSlots = 0.4;
 
 // The devices that are last in a core's queue need this long to say, before the deadline, that they rest.
 constexpr LocalNs kRestLeadNs = 8 * kNsPerMs;
@@ -53,7 +55,9 @@ double seconds(LocalNs span_ns) { return static_cast<double>(span_ns) * 1e-9; }
 CoreQueue::CoreQueue(std::uint64_t entropy)
     : turn_(std::ldexp(static_cast<double>(std::mt19937_64(entropy)()), -64)) {}
 
-double CoreQueue::place() const { return std::pow(kEarlySlots, misses_) * turn_; }
+double CoreQueue::place() const {
+  return misses_ == 1 ? std::lerp(kMiddleSlots, kEarlySlots, turn_) : std::pow(kEarlySlots, misses_) * turn_;
+}
 
 // Only the end of the queue can miss the deadline. An early answer also waits for work that a longer span
 // would not move, so it counts for little.
