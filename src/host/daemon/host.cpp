@@ -15,7 +15,6 @@
 #include "daemon/fleet/pusher.h"
 #include "daemon/input_monitor.h"
 #include "daemon/keys/key_watcher.h"
-#include "daemon/keys/roles.h"
 #include "daemon/note.h"
 #include "daemon/ports/kernel_lacks.h"
 #include "daemon/ports/publisher.h"
@@ -46,7 +45,7 @@ constexpr std::chrono::milliseconds kSlice{30};
 constexpr const char* kUnusedPort = "127.0.0.1:0";
 
 bool is_guest(const link::Keyring& keyring, DeviceId id) {
-  return !keyring.empty() && keyring.back().roles && role_of(*keyring.back().roles, id) == link::Role::kGuest;
+  return !keyring.empty() && link::role_of(keyring.back(), id) == link::Role::kGuest;
 }
 
 device::Settings settings_of(const Options& options, const link::Keyring& keyring) {

@@ -1,4 +1,4 @@
-canopy_library(library canopy_base canopy_client canopy_daemon canopy_frontend canopy_os canopy_standalone)
+canopy_library(library canopy_base canopy_client canopy_daemon canopy_frontend canopy_gnss canopy_os canopy_standalone)
 
 add_library(canopy_shared SHARED exports.cpp)
 add_library(Canopy::canopy ALIAS canopy_shared)

@@ -4,8 +4,10 @@
 
 #include <cmath>
 
+#include "daemon/keys/rider.h"
 #include "daemon/note.h"
 #include "daemon/version.h"
+#include "gnss/time.h"
 #include "library/canopy.h"
 #include "library/hosted_device.h"
 
@@ -131,6 +133,28 @@ void canopy_set_message_handler(void (*handler)(void* context, const char* text)
     std::function<void(const std::string&)> reader;
     if (handler != nullptr) reader = [=](const std::string& text) { handler(context, text.c_str()); };
     canopy::daemon::divert_notes(std::move(reader));
+    return true;
+  });
+}
+
+int canopy_enrol_request(const char* key_file, const char** request) {
+  return guarded([&] {
+    thread_local std::string word;
+    given(request, "request") = nullptr;
+    word = canopy::daemon::enrolment_request(&given(key_file, "key_file"));
+    *request = word.c_str();
+    return true;
+  });
+}
+
+int canopy_enrol_accept(const char* key_file, const char* answer, uint32_t* id, int64_t* until_unix_s) {
+  return guarded([&] {
+    given(id, "id");
+    given(until_unix_s, "until_unix_s");
+    const canopy::daemon::Enrolled rider =
+        canopy::daemon::accept_enrolment(&given(key_file, "key_file"), &given(answer, "answer"));
+    *id = rider.id;
+    *until_unix_s = std::llround(canopy::gnss::unix_from_gps({rider.until_second, 0}));
     return true;
   });
 }

@@ -3,12 +3,14 @@
 #include <sodium.h>
 
 #include "hal/network.h"
+#include "link/identity/card.h"
 #include "link/sections.h"
 
 namespace canopy::link {
 namespace {
 
 // The first byte, a zero by which a reader knows that it has the right key, the session, counter and second.
+// A one in place of the zero says that a card follows.
 constexpr std::size_t kHeadBytesBesideId = 1 + 1 + 4 + 3 + 4;
 
 std::size_t head_bytes(DeviceId from) { return kHeadBytesBesideId + (std::bit_width(from | 1) + 6) / 7; }
@@ -28,12 +30,12 @@ std::optional<DatagramType> type_of(ByteView datagram) {
   return static_cast<DatagramType>(datagram.front() & 0xFU);
 }
 
-void put_head(Bytes& datagram, const Header& header, bool has_body) {
+void put_head(Bytes& datagram, const Header& header, bool has_body, bool has_card) {
   using enum DatagramType;
   const bool is_beacon = header.is_beacon || (!has_body && header.handshake_bytes() == 0);
   ByteWriter out(datagram);
   out.put(first_byte(header.cast == Cast::kUnicast ? kUnicast : is_beacon ? kBeacon : kMulticast));
-  out.put(std::uint8_t{0});
+  out.put(static_cast<std::uint8_t>(has_card));
   put_varint(out, header.from);
   out.put(header.session);
   out.put(static_cast<std::uint16_t>(header.counter));
@@ -56,22 +58,25 @@ void veil_preamble(Bytes& datagram, const Secret& key) {
   apply_veil(datagram, key, std::span(datagram).first(head_bytes(get_varint(in))));
 }
 
-std::optional<Sealed> unveil_preamble(ByteView datagram, const Secret& key) {
+std::optional<Sealed> unveil_preamble(ByteView datagram, const Secret& key, bool may_have_card) {
   if (datagram.size() < Sealed::kMostHeadBytes + kTagBytes || datagram.size() > hal::kMaxDatagramBytes)
     return std::nullopt;
   Sealed sealed;
   std::copy_n(datagram.begin(), sealed.unveiled.size(), sealed.unveiled.begin());
   apply_veil(datagram, key, sealed.unveiled);
   ByteReader in(ByteView(sealed.unveiled).subspan(1));
-  if (in.get<std::uint8_t>() != 0) return std::nullopt;
+  const std::size_t cards = in.get<std::uint8_t>();
+  if (cards > (may_have_card ? 1 : 0)) return std::nullopt;
   Header& header = sealed.header = get_sender(in);
   header.is_beacon = type_of(datagram) == DatagramType::kBeacon;
   if (header.is_beacon || type_of(datagram) == DatagramType::kMulticast) header.cast = Cast::kMulticast;
   sealed.head_bytes = sealed.unveiled.size() - in.remaining();
   const ByteView rest = datagram.subspan(sealed.head_bytes);
   const std::size_t proof = proof_bytes(header.cast);
-  if (header.from == 0 || header.counter > kCounterMask || rest.size() < proof) return std::nullopt;
-  sealed.secret = rest.first(rest.size() - proof);
+  const std::size_t card = cards * kCardBytes;
+  if (header.from == 0 || header.counter > kCounterMask || rest.size() < card + proof) return std::nullopt;
+  sealed.card = rest.first(card);
+  sealed.secret = rest.subspan(card, rest.size() - card - proof);
   sealed.proof = rest.last(proof);
   return sealed;
 }

@@ -31,6 +31,7 @@ struct Sealed {
   Header header;
   std::array<std::uint8_t, kMostHeadBytes> unveiled{};
   std::size_t head_bytes = 0;
+  ByteView card{};  // a rider's, still veiled, or empty
   ByteView secret{};
   ByteView proof{};            // a tag or a signature
   std::size_t generation = 0;  // in the reader's keyring, of the key that unveiled it
@@ -41,15 +42,16 @@ struct Sealed {
 };
 
 // The first byte and the preamble, not yet veiled. A multicast with nothing but its terms is a beacon.
-void put_head(Bytes& datagram, const Header& header, bool has_body);
+// A rider's card may be about to follow it.
+void put_head(Bytes& datagram, const Header& header, bool has_body, bool has_card = false);
 // The sender's id, session, counter and second.
 Header get_sender(ByteReader& in);
 
 // For a whole datagram, with its proof.
 void veil_preamble(Bytes& datagram, const Secret& key);
 // Of any version. Nothing if the datagram is too short, too long or from no device. One that is veiled under
-// another key passes once in 512 times.
-std::optional<Sealed> unveil_preamble(ByteView datagram, const Secret& key);
+// another key passes once in 512 times, or twice if it may have a card.
+std::optional<Sealed> unveil_preamble(ByteView datagram, const Secret& key, bool may_have_card = false);
 
 // The size of a datagram with this body and no challenge, echo or citation, without IP and UDP headers.
 int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes);

@@ -158,6 +158,12 @@ void GuestLink::ask(const Link& link, const LinkTime& now) {
   std::size_t senders = 0;
   std::vector<std::pair<LocalNs, DeviceId>> due;
   for (auto& [id, host] : hosts_) {
+    // Its turn went into fetching the host's card.
+    if (host.awaits_card && host.request && now.local - host.asked_at < kRetryNs &&
+        end_.sealer.is_member_of_any(id)) {
+      --host.unanswered;
+      send(id, host, *std::exchange(host.request, std::nullopt), now);
+    }
     const bool may_send = now.local < host.messages_until;
     senders += may_send && host.unanswered < kMostUnanswered ? 1 : 0;
     // Messages that it no longer wants cost more than their refusal, so that waits for no turn.
@@ -210,6 +216,7 @@ void GuestLink::send(DeviceId to, Host& host, const GuestRequest& request, const
   if (request.wants_messages) host.messages_until = now.local + kLongestPassNs;
   const Bytes datagram =
       end_.sealer.seal(to, end_.next_header(Cast::kUnicast, {}, now), encode_request(*host.request));
+  host.awaits_card = datagram.empty() && end_.sealer.has_ledger();
   if (datagram.empty()) return;
   end_.network.probe(to, datagram);
   ++end_.counters.sent;

@@ -51,6 +51,7 @@ class GuestLink {
 
  private:
   struct Host {
+    bool awaits_card = false;  // its last request could not be sealed
     bool is_chosen = false;
     bool has_time = false;     // by its last datagram
     bool is_thronged = false;  // by its last message

@@ -122,7 +122,8 @@ bool Multicast::works(LocalNs now) const {
 
 void Multicast::note_unreadable(DeviceId from, LocalNs now) {
   unreadable_at_ = now;
-  const Contact* sender = end_.roster.find(from);
+  Contact* sender = end_.roster.find(from);
+  if (sender != nullptr) sender->unreadable_at = now;
   if (sender != nullptr && sender->group.joined &&
       now - std::max(sender->message_at, sender->group.joined_at) > kFreshNs)
     all_unreadable_at_ = now;
@@ -130,6 +131,8 @@ void Multicast::note_unreadable(DeviceId from, LocalNs now) {
 
 // No host offers a guest its messages, so a guest asks even if its own list is the later one.
 bool Multicast::lacks_message_key(bool is_list_behind, LocalNs now) const {
+  // A ledger's key comes from the peers within seconds.
+  if (end_.sealer.has_ledger()) return false;
   if (is_list_behind) return now - unreadable_at_ < kUnreadableNs;
   return end_.is_guest && end_.sealer.has_message_key() && now - all_unreadable_at_ < kUnreadableNs;
 }

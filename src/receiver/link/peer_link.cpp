@@ -6,7 +6,9 @@
 #include <unordered_set>
 
 #include "link/admission.h"
+#include "link/identity/courier.h"
 #include "link/identity/herald.h"
+#include "link/identity/introducer.h"
 #include "link/nearness.h"
 #include "link/parcels.h"
 #include "link/sections.h"
@@ -71,6 +73,8 @@ struct PeerLink::State {
   Admission admission{end, unicast, greeter, multicast, desk, guest};
   Bulk bulk{end};
   Herald herald;
+  Introducer introducer{end, bulk, desk};
+  Courier courier{end, bulk, desk};
   Parcels parcels{end, bulk, unicast.channel(), desk};
 
   std::vector<DeviceId> listed_by_hardware;
@@ -120,6 +124,7 @@ struct PeerLink::State {
 void PeerLink::State::use_keys(const Keyring& keyring) {
   end.sealer.set_keyring(keyring);
   if ((end.sealer.role_of(end.self) == Role::kGuest) != end.is_guest) end.sealer.set_keyring({});
+  courier.set_keyring(keyring);
   end.counters.certified = end.sealer.has_keys();
 }
 
@@ -156,7 +161,8 @@ double PeerLink::State::silence(LocalNs now) const {
 void PeerLink::State::call_roll(const LinkTime& now) {
   RollCall& roll = end.roll;
   const int capacity = end.budget.capacity();
-  const int beacon_bytes = end.wire_bytes(Cast::kMulticast, 0);
+  const std::size_t card_bytes = end.sealer.has_ledger() ? kCardBytes : 0;
+  const int beacon_bytes = end.wire_bytes(Cast::kMulticast, card_bytes);
   const double air_s = end.offer.air_s(beacon_bytes);
   const std::size_t all_places =
       std::min<std::size_t>((capacity - RollCall::idle_load(capacity)) / kUsualMulticastBytes, most_peers);
@@ -170,7 +176,8 @@ void PeerLink::State::call_roll(const LinkTime& now) {
              .message_air_s = end.offer.air_s(kUsualMulticastBytes),
              .lapse = end.network.call_lapse(),
              .pip_bytes = end.pip_bytes(),
-             .wants_silence = end.roster.listed().size() <= kMostListeners && air_s == 0 && !end.is_guest});
+             .wants_silence = end.roster.listed().size() <= kMostListeners && air_s == 0 && !end.is_guest,
+             .card_bytes = static_cast<int>(card_bytes)});
   if (roll.take_found_changed()) merge_neighbours();
   if (roll.take_groups_changed()) multicast.replan();
   if (end.is_guest) return;
@@ -233,7 +240,7 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int whole = end.budget.capacity() - herald.load() - parcels.load() -
+  const int whole = end.budget.capacity() - herald.load() - parcels.load() - courier.load() - introducer.load() -
                     (end.discovers() ? end.roll.load() : 0) - pips_load();
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int shared = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
@@ -315,6 +322,8 @@ void PeerLink::State::send_upkeep(const LinkTime& now) {
     herald.set_guests(desk.guests());
   }
   herald.tell(now);
+  introducer.ask(now);
+  courier.tell(peers, now);
   parcels.set_guests_surplus(desk.surplus_load());
   parcels.update(now, peers, rangings_per_second, end.budget.subscribed() + unicast.load() + desk.load());
   if (end.counters.sent != sent_before) end.network.flush();
@@ -383,7 +392,12 @@ void PeerLink::set_keyring(const Keyring& keyring) {
   if (!state_->neighbours.empty()) state_->merge_neighbours();  // the list may give roles to some of them
 }
 
-std::vector<Notice> PeerLink::take_notices() { return state_->herald.take_notices(); }
+std::vector<Notice> PeerLink::take_notices() {
+  std::vector<Notice> notices = state_->herald.take_notices();
+  for (HeldLedger& held : state_->courier.take_ledgers()) notices.push_back({.ledger = std::move(held)});
+  return notices;
+}
+
 ParcelPort& PeerLink::parcels() { return state_->parcels; }
 
 void PeerLink::set_neighbours(std::span<const DeviceId> neighbours) {
@@ -424,6 +438,8 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     state.replan();
     if (discovered) state.merge_neighbours();
   }
+  end.sealer.set_greets_with_card(end.discovers());
+  if (now.is_from_signal) end.sealer.set_true_second(stamp(now));
   std::vector<Received> messages;
   const double waited_s = static_cast<double>(now.local - state.drained_at.value_or(now.local)) * 1e-9;
   const std::uint64_t last_operation = end.sealer.public_key_operations() + kMaxPublicKeyOperationsPerPoll;
@@ -452,8 +468,11 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   while (const std::optional<Bytes> datagram = state.bulk.take()) {
     state.herald.hear_bulk(*datagram, now);
     state.parcels.hear_bulk(*datagram, now);
+    state.introducer.hear_bulk(*datagram, now);
+    state.courier.hear_bulk(*datagram, now);
     if (end.sealer.public_key_operations() >= last_operation) break;
   }
+  if (state.introducer.take_has_met()) state.replan();
   state.send_upkeep(now.after(end.spent_since(now)));
   return messages;
 }

@@ -122,8 +122,14 @@ std::size_t RollCall::listed_in(std::size_t arc) const {
 int RollCall::idle_load(int capacity) {
   return to_all_of(capacity) + static_cast<int>(kIdleShare * capacity);
 }
-int RollCall::load_of_all() const { return to_all_of(link_.capacity); }
-double RollCall::crowd_to_all() const { return std::max(load_of_all(), 1) / real(link_.beacon_bytes); }
+// Cards change what beacons cost and not how many are sent, so the census holds whoever knows of riders.
+int RollCall::bare_beacon_bytes() const { return link_.beacon_bytes - link_.card_bytes; }
+int RollCall::load_of_all() const {
+  return to_all_of(link_.capacity) * link_.beacon_bytes / bare_beacon_bytes();
+}
+double RollCall::crowd_to_all() const {
+  return std::max(to_all_of(link_.capacity), 1) / real(bare_beacon_bytes());
+}
 
 CallRecord::Rates RollCall::rates() const { return rates_among(real(found_.size()), crowd_to_all()); }
 
@@ -212,7 +218,7 @@ int RollCall::load() const {
   // Ten that do not hear one another each send every beacon to all, and range with this device alone. The
   // first of them may just have come, and the margin of a thin link cannot pay for them.
   const bool may_meet_ten =
-      load_of_all() < kToAllBytesS && !found_.empty() && found_.size() <= kCrowd && is_finding(call_.to);
+      to_all_of(link_.capacity) < kToAllBytesS && !found_.empty() && found_.size() <= kCrowd && is_finding(call_.to);
   const int of_ten =
       std::min(static_cast<int>(kCrowd * (link_.beacon_bytes + hal::kRangingBytes)), link_.capacity / 2);
   const int to_all = std::max(load_of_all(), may_meet_ten ? of_ten : 0);
@@ -561,7 +567,7 @@ RollCall::Count RollCall::count_among(double neighbours, std::uint32_t draw,
   CallRecord::Call open = call_;
   open.strangers = pips_.strangers();
   const CallRecord::Rates fewest = rates_among(
-      neighbours, std::min(crowd_to_all(), to_all_of(kWitnessCapacity) / real(link_.beacon_bytes)));
+      neighbours, std::min(crowd_to_all(), to_all_of(kWitnessCapacity) / real(bare_beacon_bytes())));
   open.rates = {std::min(open.rates.in_all, fewest.in_all), std::min(open.rates.to_all, fewest.to_all)};
   std::vector arcs{std::min(arc_within(draw), tracked_), tracked_};
   // A draw that has widened has a poor count of its own until its new cells have been called.

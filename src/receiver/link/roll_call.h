@@ -29,6 +29,7 @@ class RollCall {
     std::optional<hal::CallLapse> lapse{};
     int pip_bytes = 0;
     bool wants_silence = false;  // calls should then listen to pips, as far as they can afford to
+    int card_bytes = 0;          // of `beacon_bytes`, where riders may be
   };
   // Call at every step.
   void tick(LocalNs now, const Link& link);
@@ -102,6 +103,7 @@ class RollCall {
   std::size_t place_of(DeviceId id) const;
   std::size_t arc_within(std::uint32_t distance) const;
   std::size_t listed_in(std::size_t arc) const;
+  int bare_beacon_bytes() const;
   int load_of_all() const;
   double crowd_to_all() const;
   CallRecord::Rates rates() const;

@@ -85,6 +85,7 @@ struct Contact {
   ReplayGuard guard;
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
   LocalNs heard_at = kLongAgo;
+  LocalNs unreadable_at = kLongAgo;       // when a multicast under its id last failed to open
   LocalNs undated_at = kLongAgo;          // when a datagram of its was last refused for its stamp
   LocalNs undated_since = kLongAgo;       // and the first of that run
   std::optional<LocalNs> unlisted_since;  // when it was first heard without being listed

@@ -28,6 +28,8 @@ enum class SectionType : std::uint32_t {
   kNoticeToAll = 17,
   kQuestion = 18,
   kParcel = 19,
+  kIntroduction = 20,
+  kLedgerNote = 21,
   // No release gives this one a meaning, so tests can stand in for a later release with it.
   kNeverAssigned = 100,
 };

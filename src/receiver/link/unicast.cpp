@@ -126,6 +126,10 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   header.echo = contact.echo;
   if (challenges) header.challenge = contact.guard.challenge(end_.unused_challenge, now.local);
   const Bytes datagram = end_.sealer.seal(contact.id, header, body);
+  if (const auto card = static_cast<int>(end_.sealer.card_bytes(Cast::kUnicast, terms, !body.empty()))) {
+    room_ -= card;
+    end_.budget.charge(now.local, card);
+  }
   hears ? end_.network.send(contact.id, datagram) : end_.network.probe(contact.id, datagram);
   ++end_.counters.sent;
   return true;

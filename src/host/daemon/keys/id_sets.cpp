@@ -47,22 +47,24 @@ Ids ids_in(const Runs& runs) {
   return ids;
 }
 
+Runs::value_type parse_run(const std::string& word) {
+  const char* const end = word.data() + word.size();
+  DeviceId first = 0;
+  std::from_chars_result result = std::from_chars(word.data(), end, first);
+  DeviceId last = first;
+  if (result.ec == std::errc() && result.ptr != end && *result.ptr == '-') {
+    result = std::from_chars(result.ptr + 1, end, last);
+  }
+  if (result.ec != std::errc() || result.ptr != end || first == 0 || last < first) {
+    throw InputError(fmt::format("'{}' is not an id from 1 to {}, or a range like 1-40000", word,
+                                 std::numeric_limits<DeviceId>::max()));
+  }
+  return {first, last};
+}
+
 Ids parse_ids(std::span<const std::string> words) {
   Runs runs;
-  for (const std::string& word : words) {
-    const char* const end = word.data() + word.size();
-    DeviceId first = 0;
-    std::from_chars_result result = std::from_chars(word.data(), end, first);
-    DeviceId last = first;
-    if (result.ec == std::errc() && result.ptr != end && *result.ptr == '-') {
-      result = std::from_chars(result.ptr + 1, end, last);
-    }
-    if (result.ec != std::errc() || result.ptr != end || first == 0 || last < first) {
-      throw InputError(fmt::format("'{}' is not an id from 1 to {}, or a range like 1-40000", word,
-                                   std::numeric_limits<DeviceId>::max()));
-    }
-    runs.emplace_back(first, last);
-  }
+  std::ranges::transform(words, std::back_inserter(runs), parse_run);
   return ids_in(runs);
 }
 

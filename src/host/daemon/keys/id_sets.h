@@ -21,6 +21,8 @@ Runs runs_of(std::span<const DeviceId> ids);
 // The runs may come in any order. Throws InputError if they hold more than a network can.
 Ids ids_in(const Runs& runs);
 
+// From a word like "7" or "1-40000". Throws InputError.
+Runs::value_type parse_run(const std::string& word);
 // From words like "7" and "1-40000". Throws InputError.
 Ids parse_ids(std::span<const std::string> words);
 // The reverse, like "7,10-40000".

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "daemon/keys/record_keeper.h"
+#include "link/identity/card.h"
 #include "os/file.h"
 #include "store/reader.h"
 
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDeviceKeyWord = "canopy-device-key-2";
 constexpr std::string_view kEarlierKeyWord = "canopy-device-key";
+constexpr std::string_view kWaitingWord = "canopy-rider-secret ";
+constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 constexpr std::string_view kCheckName = "check=";
 constexpr std::size_t kMaxKeyFileBytes = 1 << 20;
 constexpr std::string_view kListMark = " # Back this file up together with the member list, `members`.";
@@ -76,7 +79,9 @@ bool read_entry(std::istream& in, DeviceKeys& found) {
   found.authorities.push_back(
       {*issuer, term, from_hex(fields["after"]).value_or(std::vector<link::Secret>())});
   found.locker = one_from_hex(fields["locker"]);
-  return true;
+  if (!fields.contains("enrolment")) return true;
+  found.enrolment = enrolment_in(from_base64(fields["enrolment"]).value_or(Bytes()));
+  return found.enrolment.has_value();
 }
 
 DeviceKeys parse_device_keys(std::string_view text, const fs::path& file) {
@@ -107,7 +112,55 @@ bool Authority::replaces(const Authority& other) const {
 }
 
 std::string checksum_of(std::string_view text) {
-  return store::payload_hash({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+  return store::payload_hash(bytes_of(text));
+}
+
+std::string to_base64(ByteView bytes) {
+  std::string text(::sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
+  ::sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), kBase64);
+  text.pop_back();
+  return text;
+}
+
+std::optional<Bytes> from_base64(std::string_view text) {
+  Bytes bytes(text.size());
+  std::size_t size = 0;
+  if (text.empty() || ::sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), " \t\r\n", &size,
+                                          nullptr, kBase64) != 0)
+    return std::nullopt;
+  bytes.resize(size);
+  return bytes;
+}
+
+Bytes enrolment_bytes(const link::Enrolment& enrolment) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  link::put_card(out, enrolment.card);
+  for (const auto& [generation, key] : enrolment.group_keys) {
+    out.put(generation);
+    out.put_bytes(key);
+  }
+  return bytes;
+}
+
+std::optional<link::Enrolment> enrolment_in(ByteView bytes) {
+  ByteReader in(bytes);
+  link::Enrolment enrolment{link::get_card(in)};
+  while (in.remaining() > 0) {
+    const auto generation = in.get<std::uint32_t>();
+    enrolment.group_keys.emplace_back(generation, link::get_fixed<sizeof(link::Secret)>(in));
+  }
+  return in.ok() ? std::optional(enrolment) : std::nullopt;
+}
+
+void write_waiting_secret(const fs::path& file, const link::Secret& secret) {
+  write_new_file(file, fmt::format("{}{}\n", kWaitingWord, to_hex(secret)), kOwnerAlone);
+}
+
+std::optional<link::Secret> read_waiting_secret(const fs::path& file) {
+  const std::string text = read_text(file);
+  return text.starts_with(kWaitingWord) ? one_from_hex(std::string_view(text).substr(kWaitingWord.size()))
+                                        : std::nullopt;
 }
 
 std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
@@ -169,18 +222,19 @@ void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> ke
   drafts.commit();
 }
 
-void draft_device_keys(Drafts& drafts, const fs::path& file, const DeviceKeys& keys) {
+void draft_device_keys(Drafts& drafts, const fs::path& file, const DeviceKeys& keys, Sync sync) {
   std::string text;
   for (std::size_t k = 0; k < keys.keys.size(); ++k) {
     const Authority& authority = keys.authorities[k];
     std::string entry = fmt::format("{} id={} term={} operator={} secret={}", kDeviceKeyWord, keys.keys[k].id,
                                     authority.term, to_hex(authority.key), to_hex(keys.keys[k].secret));
     if (keys.locker) entry += " locker=" + to_hex(*keys.locker);
+    if (keys.enrolment) entry += " enrolment=" + to_base64(enrolment_bytes(*keys.enrolment));
     if (!authority.after.empty()) entry += " after=";
     for (const link::PublicKey& key : authority.after) entry += to_hex(key);
     text += fmt::format("{} {}{}\n", entry, kCheckName, checksum_of(entry));
   }
-  drafts.add(file, text, kOwnerAlone, Sync::kNo);
+  drafts.add(file, text, kOwnerAlone, sync);
 }
 
 KeyFile read_key_file(const fs::path& file) {
@@ -190,6 +244,8 @@ KeyFile read_key_file(const fs::path& file) {
 KeyFile parse_key_file(std::string_view content, const fs::path& file) {
   const std::string_view text = os::without_byte_order_mark(content);
   if (text.starts_with(kEarlierKeyWord)) return parse_device_keys(text, file);
+  if (text.starts_with(kWaitingWord))
+    throw InputError(file.string() + " is not enrolled yet. Give `canopy keys accept` the service's answer");
   if (const auto key = one_from_hex(without_comment(text))) return *key;
   throw InputError(file.string() +
                    " holds neither a device's key from `canopy keys certify` nor 64 hexadecimal digits");
@@ -236,7 +292,7 @@ link::MemberList read_member_list(const fs::path& file) {
 
 link::MemberList parse_member_list(std::string_view bytes, const fs::path& file) {
   try {
-    return link::MemberList({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+    return link::MemberList(bytes_of(bytes));
   } catch (const InputError& error) {
     throw InputError(file.string() + ": " + error.what());
   }

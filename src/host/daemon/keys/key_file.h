@@ -35,6 +35,7 @@ struct DeviceKeys {
   std::vector<Authority> authorities;
   // The same in every key file of this device, so that what it seals outlasts a new one.
   std::optional<link::Secret> locker{};
+  std::optional<link::Enrolment> enrolment{};  // of a rider
 };
 
 // An operator's key is 64 hexadecimal digits on one line. This never replaces a file.
@@ -50,7 +51,15 @@ bool has_signed_a_list(const std::filesystem::path& operator_file);
 
 // For a network whose operator has had just the issuers of these keys. It is not synced to the disk.
 void write_device_keys(const std::filesystem::path& file, std::span<const link::DeviceKey> keys);
-void draft_device_keys(Drafts& drafts, const std::filesystem::path& file, const DeviceKeys& keys);
+void draft_device_keys(Drafts& drafts, const std::filesystem::path& file, const DeviceKeys& keys,
+                       Drafts::Sync sync = Drafts::Sync::kNo);
+// A rider's key file holds only its secret until its first request has been answered. This never replaces a
+// file.
+void write_waiting_secret(const std::filesystem::path& file, const link::Secret& secret);
+// Nothing for any other key file.
+std::optional<link::Secret> read_waiting_secret(const std::filesystem::path& file);
+Bytes enrolment_bytes(const link::Enrolment& enrolment);
+std::optional<link::Enrolment> enrolment_in(ByteView bytes);
 // What --key may name: a device's own keys, or an operator's key that all devices share.
 using KeyFile = std::variant<DeviceKeys, link::NetworkKey>;
 KeyFile read_key_file(const std::filesystem::path& file);
@@ -85,5 +94,11 @@ std::optional<std::vector<link::Secret>> from_hex(std::string_view text);
 // Nothing unless the text is one key.
 std::optional<link::Secret> one_from_hex(std::string_view text);
 std::string checksum_of(std::string_view text);
+// URL-safe, and without padding.
+std::string to_base64(ByteView bytes);
+std::optional<Bytes> from_base64(std::string_view text);
+inline ByteView bytes_of(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
 
 }  // namespace canopy::daemon

@@ -25,14 +25,14 @@ constexpr std::uint32_t kReplacedKeptS = 86400;
 // A time that has passed by less than this means "now".
 constexpr std::uint32_t kTypingS = 60;
 
-void make_private_folder(const fs::path& folder) {
-  if (::mkdir(folder.c_str(), 0700) == 0 ? !os::sync_name(fs::canonical(folder)) : errno != EEXIST)
-    os::fail("cannot make " + folder.string());
-}
-
 link::PublicKey public_key_of(const link::NetworkKey& key) { return link::issuer_of(key).public_key(); }
 
 }  // namespace
+
+void KeyFolder::make_private_folder(const fs::path& folder) {
+  if (::mkdir(folder.c_str(), 0700) == 0 ? !os::sync_name(fs::canonical(folder)) : errno != EEXIST)
+    os::fail("cannot make " + folder.string());
+}
 
 KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
     : folder_(std::move(folder)), now_second_(now_second) {
@@ -70,6 +70,7 @@ KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
     const bool is_stated = k < stated.size() && is_credible(stated[k], kLatestDatedTerm);
     if (term_of(key) == 0) membership_.terms.push_back({key, is_stated ? stated[k] : next_term()});
   }
+  read_ledger();
 }
 
 void KeyFolder::read_list() {
@@ -250,6 +251,7 @@ void KeyFolder::draft_list(Drafts& drafts) {
   is_roll_last_ = false;
   has_migrated_ |= std::exchange(is_of_earlier_release_, false);
   for (link::Generation& generation : membership_.generations) generation.is_lost = !holds(generation.issuer);
+  draft_ledger(drafts);
   draft_member_list(drafts, member_list(), link::sign_member_list(membership_, keys_));
 }
 
@@ -264,7 +266,11 @@ void KeyFolder::save(std::span<const DeviceId> with_key_files) {
 }
 
 void KeyFolder::certify(std::span<const DeviceId> ids, std::optional<link::Role> role) {
-  if (const Ids revoked = common(ids, membership_.revoked); !revoked.empty()) {
+  for (const DeviceId id : without(ids, membership_.members)) {
+    if (is_riders(id)) throw InputError(fmt::format("an enrolment key may grant id {}. Choose another", id));
+  }
+  const Ids all_revoked = united(membership_.revoked, signed_ledger_ ? signed_ledger_->revoked() : Ids());
+  if (const Ids revoked = common(ids, all_revoked); !revoked.empty()) {
     throw InputError(fmt::format(
         "device {} is revoked, and its key would be the same again. Give it a new id", revoked.front()));
   }
@@ -294,6 +300,8 @@ void KeyFolder::admit(std::span<const DeviceId> ids) {
   if (has_new_message_keys() || is_of_earlier_release_ || members != membership_.members) {
     membership_.members = std::move(members);
     draft_list(drafts);
+  } else if (is_ledger_due_) {
+    draft_ledger(drafts);
   }
   // A new key is there before its list, and is marked as having one only after it.
   if (is_key_new_) draft_keys(drafts);
@@ -308,9 +316,22 @@ void KeyFolder::migrate() {
   admit(Ids(membership_.members));
 }
 
-void KeyFolder::revoke(std::span<const DeviceId> ids) {
-  if (const Ids unknown = without(without(ids, membership_.members), membership_.revoked); !unknown.empty())
-    throw InputError(fmt::format("device {} was never certified", unknown.front()));
+void KeyFolder::revoke(std::span<const DeviceId> all_ids, std::optional<std::uint32_t> from_second) {
+  const Ids unlisted = without(without(all_ids, membership_.members), membership_.revoked);
+  for (const DeviceId id : unlisted) {
+    // A restored list may lack an enrolment key that the ledger has.
+    const bool is_enroller =
+        signed_ledger_ && std::ranges::count(signed_ledger_->delegations(), id, &link::Delegation::enroller) > 0;
+    if (!is_riders(id) && !is_enroller) throw InputError(fmt::format("device {} was never certified", id));
+  }
+  cut_enrollers(all_ids, from_second);
+  if (ledger_) ledger_->revoke(all_ids);
+  const Ids ids = without(all_ids, unlisted);
+  if (ids.empty() && ledger_) {
+    Drafts drafts;
+    draft_ledger(drafts);
+    return drafts.commit();
+  }
   if (!common(ids, membership_.members).empty()) renew_pending_roll();
   membership_.revoked = united(membership_.revoked, ids);
   membership_.lacks_message_keys = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/keys/account.h"
+#include "daemon/keys/ledger_file.h"
 #include "daemon/keys/roles.h"
 #include "os/descriptor.h"
 
@@ -31,13 +32,17 @@ class KeyFolder {
   // `ids` are in increasing order. The key file of one that is a member already is written again, the same.
   // New ids get the role, or else are receivers. It is an error to name a role that a member does not have.
   void certify(std::span<const DeviceId> ids, std::optional<link::Role> role = std::nullopt);
-  // A roll that has not started gets keys that these devices have never had.
-  void revoke(std::span<const DeviceId> ids);
+  // A roll that has not started gets keys that these devices have never had, unless they are all riders. An
+  // enrolment key's cards are void from the day of `from_second` on, or else all of them.
+  void revoke(std::span<const DeviceId> ids, std::optional<std::uint32_t> from_second = std::nullopt);
+  // Makes an enrolment key with these ids and `valid_days`, for so many days from today, and writes its
+  // service's folder. A second call only writes that again.
+  void delegate(link::Delegation wish, std::size_t days, const std::filesystem::path& service);
   // Starts a new generation at that time, in place of any that has not started. With `new_operator_key` every
   // member needs its key file again. A new operator's key that has not started stays the same.
   // The default time is as below.
   void roll(std::optional<std::uint32_t> from_second, bool new_operator_key);
-  // Signs a list that follows both the folder's and those in the files, which are devices' lists or records.
+  // Signs a list that follows both the folder's and those in the files, which are devices' lists, records or ledgers.
   // Where that takes a roll, it is at `from_second`. The default is after kRollLeadS, or when an operator's
   // key was to end if that is sooner. Where the devices obey a key that the folder lacks, the roll replaces
   // it. No member's role changes, and no generation is taken from a key that has been replaced.
@@ -67,12 +72,25 @@ class KeyFolder {
   const Ids& revoked_for_role() const { return revoked_for_role_; }
   const link::Membership& membership() const { return membership_; }
   std::filesystem::path member_list() const { return folder_ / kMemberListName; }
+  // Null until an enrolment key has been made.
+  const link::Ledger* ledger() const { return signed_ledger_.get(); }
+  std::filesystem::path ledger_file() const { return folder_ / kLedgerName; }
   std::filesystem::path devices() const { return folder_ / "devices"; }
 
  private:
   std::filesystem::path operator_file() const { return folder_ / "operator.key"; }
   std::filesystem::path device_file(DeviceId id) const { return devices() / (std::to_string(id) + ".key"); }
+  static void make_private_folder(const std::filesystem::path& folder);
   void read_list();
+  void read_ledger();
+  bool is_riders(DeviceId id) const;
+  void draft_ledger(Drafts& drafts);
+  void cut_enrollers(std::span<const DeviceId> ids, std::optional<std::uint32_t> from_second);
+  // Reads the files that are ledgers, and the cuts in those that are records.
+  static std::vector<std::filesystem::path> without_ledgers(std::span<const std::filesystem::path> files,
+                                                            std::vector<link::HeldLedger>& ledgers,
+                                                            link::Cuts& cuts);
+  void learn_ledgers(std::span<const link::HeldLedger> ledgers, link::Cuts cuts, const link::PublicKey& newest);
   // Makes them members, and writes their key files.
   void admit(std::span<const DeviceId> ids);
   link::Generation current_generation() const;
@@ -123,6 +141,9 @@ class KeyFolder {
   Ids revoked_for_role_;
   std::vector<link::NetworkKey> keys_;
   link::Membership membership_;
+  std::shared_ptr<const link::Ledger> signed_ledger_;
+  std::optional<link::LedgerDraft> ledger_;
+  bool is_ledger_due_ = false;
 };
 
 }  // namespace canopy::daemon

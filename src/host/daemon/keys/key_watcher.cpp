@@ -1,7 +1,6 @@
 #include "daemon/keys/key_watcher.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <utility>
@@ -16,13 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t kCheckPeriodNs = 2 * kNsPerSecond;
-
-std::array<std::int64_t, 3> stamp_of(const fs::path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) != 0) return {-1, 0, 0};
-  return {static_cast<std::int64_t>(status.st_ino), status.st_size,
-          status.st_ctim.tv_sec * kNsPerSecond + status.st_ctim.tv_nsec};
-}
 
 // A shared key gives a device the keys that `canopy keys certify` would.
 DeviceKeys device_keys_of(const KeyFile& content, DeviceId id) {
@@ -114,18 +106,22 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
     : id_(id),
       key_(std::move(key)),
       members_(members.empty() ? key_.parent_path() / kMemberListName : std::move(members)),
+      ledger_file_(members_.parent_path() / kLedgerName),
       note_(std::move(note)),
       clock_(std::move(clock)),
       keeper_(id,
               {data / "members.revision",
                second_record.empty() ? fs::path(key_.string() + ".revision") : second_record},
               note_),
+      ledger_(keeper_, {data / "members.ledger", beside_record("ledger")}),
       earlier_list_file_(data / "members.earlier"),
       interim_list_file_(data / "members.interim"),
       // Not in the data folder, which is copied for audits.
       earlier_keys_file_(beside_record("locked")) {
   if (key_.empty()) return;
-  record_damage_ = keeper_.read(device_keys_of(read_own_key(), id_).authorities);
+  const DeviceKeys own = device_keys_of(read_own_key(), id_);
+  record_damage_ = keeper_.read(own.authorities);
+  if (record_damage_.empty()) record_damage_ = ledger_.read(own);
   if (record_damage_.empty() && !keeper_.record().last) recall_revocations();
   const Look found = look(std::nullopt, true);
   if (found.stamps[1][0] < 0 && !found.loaded) throw InputError(found.error);
@@ -143,6 +139,7 @@ KeyWatcher::KeyWatcher(DeviceId id, fs::path key, fs::path members, const fs::pa
              (found.loaded->needs_saying || keyring_.empty() || starts_early_ || is_list_old())) {
     note_(describe(*found.loaded));
   }
+  note_ledger_trouble();
 }
 
 // The spare list may have outlasted both copies of the record.
@@ -156,14 +153,17 @@ void KeyWatcher::recall_revocations() try {
 
 void KeyWatcher::recall_last_good() try {
   const link::MemberList list = read_member_list(earlier_list_file_);
+  const DeviceKeys own = device_keys_of(read_own_key(), id_);
   if (record_damage_.empty() && list.membership().revision == revision())
-    last_good_ = list.keyring(device_keys_of(read_own_key(), id_).keys);
+    last_good_ = list.keyring(own.keys, own.enrolment);
 } catch (const InputError&) {
   last_good_.clear();
 }
 
 link::Keyring KeyWatcher::signers() const {
-  return last_good_.empty() ? keyring_ : keeper_.record().applied_to(last_good_, id_);
+  if (last_good_.empty()) return keyring_;
+  const ListRecord& record = keeper_.record();
+  return link::with_ledger(record.applied_to(last_good_, id_), id_, ledger_.held(), record.cuts);
 }
 
 KeyFile KeyWatcher::read_own_key() const {
@@ -177,12 +177,12 @@ KeyFile KeyWatcher::read_own_key() const {
 
 // The file may be lost, damaged or old. The record says whether it still counts.
 KeyWatcher::Earlier KeyWatcher::load_kept(const fs::path& file, std::span<const link::DeviceKey> keys,
-                                          const Loaded& loaded) {
+                                          const std::optional<link::Enrolment>& enrolment, const Loaded& loaded) {
   const std::string bytes = content_or_nothing(file, link::kMaxMemberListBytes);
   if (bytes == *loaded.list) return {loaded.keyring, loaded.offer.membership.generations};
   try {
     const link::MemberList list = parse_member_list(bytes, file);
-    return {list.keyring(keys), list.membership().generations};
+    return {list.keyring(keys, enrolment), list.membership().generations};
   } catch (const InputError&) {
     return {};
   }
@@ -232,15 +232,15 @@ KeyWatcher::Loaded KeyWatcher::load(const KeyFile& content, std::vector<link::No
                     members_.string(), key_.string()));
   }
   const link::Membership& membership = list.membership();
-  Loaded loaded{list.keyring(used),
+  Loaded loaded{list.keyring(used, own.enrolment),
                 {own.authorities, membership, to_hex(list.digest()), list.lacks_notices()},
                 fmt::format("using revision {} of the member list, with {} members", membership.revision,
                             membership.members.size()),
                 shared != nullptr,
                 bytes};
   loaded.locker = own.locker;
-  if (needs_earlier) loaded.earlier = load_kept(earlier_list_file_, keys, loaded);
-  if (membership.generations.front().is_lost) loaded.interim = load_kept(interim_list_file_, keys, loaded);
+  if (needs_earlier) loaded.earlier = load_kept(earlier_list_file_, keys, own.enrolment, loaded);
+  if (membership.generations.front().is_lost) loaded.interim = load_kept(interim_list_file_, keys, own.enrolment, loaded);
   if (role_of(membership.roles, id_) == link::Role::kGuest) {
     loaded.needs_saying = true;
     loaded.description +=
@@ -250,6 +250,8 @@ KeyWatcher::Loaded KeyWatcher::load(const KeyFile& content, std::vector<link::No
     loaded.description =
         fmt::format("device {} has the role {} in {}. Only receivers and guests pool, so it has no peers",
                     id_, role_name(role_of(membership.roles, id_)), members_.string());
+  } else if (own.enrolment && (loaded.keyring.empty() || lacks_next_generation(loaded.keyring))) {
+    loaded.description += ". The keys are being rolled, and this device needs to enrol again";
   } else if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
     loaded.description = fmt::format("device {} is {} in {}, so it has no peers", id_,
@@ -263,15 +265,22 @@ KeyWatcher::Loaded KeyWatcher::load(const KeyFile& content, std::vector<link::No
 
 KeyWatcher::Look KeyWatcher::look(const std::optional<Stamps>& seen, bool needs_earlier,
                                   const std::optional<LastRead>& last) const {
-  Look found{{stamp_of(key_), stamp_of(members_)}, std::nullopt, ""};
+  Look found{{stamp_of(key_), stamp_of(members_), stamp_of(ledger_file_)}, std::nullopt, ""};
   if (found.stamps == seen) return found;
   try {
     found.own_key = read_own_key();
   } catch (const InputError& error) {
     found.error = error.what();
     // The keys in use stay, so a new list must still be able to revoke them, and those of other devices.
-    if (!last || last->list_stamp == found.stamps[1]) return found;
+    if (!last || (last->list_stamp == found.stamps[1] && last->ledger_stamp == found.stamps[2])) return found;
     found.own_key = last->own_key;
+  }
+  try {
+    found.ledger_error = "";
+    if (found.stamps[2][0] >= 0)
+      found.ledger = read_ledger(ledger_file_, device_keys_of(*found.own_key, id_).keys);
+  } catch (const InputError& error) {
+    found.ledger_error = error.what();
   }
   try {
     found.loaded = load(*found.own_key, found.ends, needs_earlier);
@@ -291,13 +300,17 @@ std::string KeyWatcher::take(const Look& found) {
   if (!record_damage_.empty()) return record_damage_;
   bool has_learnt = false;
   for (const link::Notice& end : found.ends) has_learnt |= keeper_.record().obey(end);
+  ledger_error_ = found.ledger_error.value_or(ledger_error_);
+  if (found.own_key) ledger_.set_keys(device_keys_of(*found.own_key, id_).keys);
+  if (!found.loaded) has_learnt |= ledger_.consider(found.ledger);
   if (has_learnt) follow_record();
   if (!found.loaded) return found.error;
   const Loaded& loaded = *found.loaded;
   const std::string refusal = keeper_.record().consider(loaded.offer, clock_ ? clock_() : 0);
   is_refused_ = !refusal.empty();
   if (!is_refused_) use(loaded);
-  if (found.own_key && !is_refused_) last_read_ = {*found.own_key, found.stamps[1]};
+  if (found.own_key && !is_refused_) last_read_ = {*found.own_key, found.stamps[1], found.stamps[2]};
+  ledger_.consider(found.ledger);
   follow_record();
   if (!is_refused_) return {};
   return fmt::format("{} {}", (loaded.list ? members_ : key_).string(), refusal);
@@ -389,7 +402,7 @@ std::string KeyWatcher::describe(const Loaded& taken) const {
 }
 
 std::string KeyWatcher::outdated_text() const {
-  const Ids ids = keeper_.record().unlisted_revocations();
+  const Ids ids = ledger_.lacking(keeper_.record().unlisted_revocations());
   if (std::ranges::binary_search(ids, id_))
     return "this device has learnt that it is revoked. It has no peers until the operator certifies a new id "
            "for it";
@@ -401,16 +414,55 @@ std::string KeyWatcher::outdated_text() const {
       keeper_.files()[0].string());
 }
 
+std::string KeyWatcher::ledger_trouble() const {
+  if (!ledger_error_.empty()) return ledger_error_;
+  if (listed_.empty()) return {};
+  const link::Credentials& own = listed_.back();
+  const link::Ledger* const ledger = ledger_.held().ledger.get();
+  if (ledger == nullptr) {
+    const auto is_enroller = [](const auto& entry) { return entry.second == link::Role::kEnroller; };
+    if (!own.card && !(own.roles && std::ranges::any_of(*own.roles, is_enroller))) return {};
+    return fmt::format("this device hears no rider without the operator's ledger. Copy it to {}",
+                       ledger_file_.string());
+  }
+  if (std::ranges::binary_search(ledger->revoked(), id_)) return "the ledger revokes this device, so it has no peers";
+  if (own.card && !card_end_) return "this device's card is void, so it has no peers until it enrols again";
+  if (card_end_ && clock_ && clock_() >= *card_end_)
+    return fmt::format("this device's card ended at {}, and it needs to enrol again", gnss::utc_text({*card_end_, 0}));
+  if (ledger_.is_split()) {
+    return fmt::format(
+        "this device has read two ledgers, each with something that the other lacks. Give `canopy keys "
+        "reconcile` {} and {}",
+        keeper_.files()[0].string(), ledger_.file().string());
+  }
+  if (keyring_.empty() || keyring_.back().riders->is_key_safe) return {};
+  return "the ledger lacks a revocation that this device has read, so it pools only by unicast until it has "
+         "the latest";
+}
+
+void KeyWatcher::note_ledger_trouble() {
+  const std::string trouble = ledger_trouble();
+  if (std::exchange(noted_trouble_, trouble) != trouble && !trouble.empty()) note_(trouble);
+}
+
 void KeyWatcher::follow_record() {
   const ListRecord& record = keeper_.record();
-  keyring_ = record.applied_to(listed_, id_);
-  is_outdated_ = !listed_.empty() && (record.ends_early(listed_) || !record.unlisted_revocations().empty());
+  const link::HeldLedger& held = ledger_.held();
+  keyring_ = link::with_ledger(record.applied_to(listed_, id_), id_, held, record.cuts);
+  is_outdated_ = !listed_.empty() &&
+                 (record.ends_early(listed_) || !ledger_.lacking(record.unlisted_revocations()).empty());
+  card_end_.reset();
+  if (const std::optional<link::Card> card = keyring_.empty() ? std::nullopt : keyring_.back().card) {
+    if (const link::Delegation* grantor = held.ledger->grantor_of(id_, *card, record.cuts))
+      card_end_ = grantor->end_of(card->day);
+  }
   keeper_.keep();
 }
 
 bool KeyWatcher::obey(std::span<const link::Notice> notices) {
   bool has_learnt = false;
-  for (const link::Notice& notice : notices) has_learnt |= keeper_.record().obey(notice);
+  for (const link::Notice& notice : notices)
+    has_learnt |= notice.ledger.ledger ? ledger_.consider(notice.ledger) : keeper_.record().obey(notice);
   if (!has_learnt) return false;
   const bool was_outdated = is_outdated_;
   follow_record();
@@ -435,6 +487,7 @@ bool KeyWatcher::poll(std::int64_t now_ns) {
     follow_record();
     return true;
   }
+  if (ledger_.guard_against_full_disk()) keeper_.keep();
   if (looking_.valid()) {
     if (looking_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
     const Look found = looking_.get();
@@ -445,7 +498,8 @@ bool KeyWatcher::poll(std::int64_t now_ns) {
             (found.loaded ? ". The record is " + keeper_.files()[0].string() : ""));
     }
     if (refusal.empty() && found.loaded) note_(describe(*found.loaded));
-    return found.loaded || !found.ends.empty();
+    note_ledger_trouble();
+    return found.loaded || !found.ends.empty() || found.ledger.ledger;
   }
   if (key_.empty() || (checked_ns_ && now_ns - *checked_ns_ < kCheckPeriodNs)) return false;
   if (std::exchange(is_reload_due_, false)) {

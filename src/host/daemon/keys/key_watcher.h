@@ -3,7 +3,8 @@
 
 #include <future>
 
-#include "daemon/keys/record_keeper.h"
+#include "daemon/keys/file_stamp.h"
+#include "daemon/keys/ledger_keeper.h"
 
 namespace canopy::daemon {
 
@@ -30,7 +31,8 @@ class KeyWatcher {
   // Whether the operator has to act: the files cannot be read or are refused, neighbours have shown them to
   // be old, a new key file is due, or a new operator's key has forgotten something.
   bool is_list_old() const {
-    return is_refused_ || !reported_error_.empty() || needs_key_file_ || is_outdated_ || !forgotten_.empty();
+    return is_refused_ || !reported_error_.empty() || needs_key_file_ || is_outdated_ || !forgotten_.empty() ||
+           !ledger_trouble().empty();
   }
   // Takes the notices that neighbours have passed on. True if keyring() may have changed.
   bool obey(std::span<const link::Notice> notices);
@@ -64,25 +66,28 @@ class KeyWatcher {
     Earlier earlier{};  // as it was kept, if that was asked for
     Earlier interim{};  // likewise, if this list has lost its generation in force
   };
-  // Of each file: its inode, size and time of change.
-  using Stamps = std::array<std::array<std::int64_t, 3>, 2>;
+  // Of the key file, the list and the ledger.
+  using Stamps = std::array<FileStamp, 3>;
   struct Look {
     Stamps stamps;
     std::optional<Loaded> loaded;  // if the files have changed, and can be read
     std::string error;
     std::optional<KeyFile> own_key{};  // if the key file has been read
     std::vector<link::Notice> ends{};  // of the device's keys, from a list that none of them has signed
+    link::HeldLedger ledger{};
+    std::optional<std::string> ledger_error{};  // empty if the ledger is sound or absent, and nothing if unread
   };
-  // The key file that the keys in use came from, and the stamp of the list that went with it.
+  // The key file that the keys in use came from, and the stamps of the files that went with it.
   struct LastRead {
     KeyFile own_key;
-    Stamps::value_type list_stamp;
+    FileStamp list_stamp;
+    FileStamp ledger_stamp;
   };
 
   // These run on another thread.
   KeyFile read_own_key() const;
   static Earlier load_kept(const std::filesystem::path& file, std::span<const link::DeviceKey> keys,
-                           const Loaded& loaded);
+                           const std::optional<link::Enrolment>& enrolment, const Loaded& loaded);
   Loaded load(const KeyFile& content, std::vector<link::Notice>& ends, bool needs_earlier) const;
   Look look(const std::optional<Stamps>& seen, bool needs_earlier,
             const std::optional<LastRead>& last = {}) const;
@@ -95,14 +100,19 @@ class KeyWatcher {
   void lock_keys_in_use(const link::Secret& locker);
   std::string describe(const Loaded& taken) const;
   std::string outdated_text() const;
+  // What the operator or the rider has to mend, or nothing.
+  std::string ledger_trouble() const;
+  void note_ledger_trouble();
   void follow_record();
 
   const DeviceId id_;
   const std::filesystem::path key_;
   const std::filesystem::path members_;
+  const std::filesystem::path ledger_file_;
   const Note note_;
   const Clock clock_;
   RecordKeeper keeper_;
+  LedgerKeeper ledger_;
   const std::filesystem::path earlier_list_file_;
   // The last list that did need something. The operator may lose the key of its roll too.
   const std::filesystem::path interim_list_file_;
@@ -111,6 +121,9 @@ class KeyWatcher {
   std::optional<LastRead> last_read_;
   std::string reported_error_;
   std::string record_damage_;  // empty if a copy could be read, or there was none
+  std::string ledger_error_;
+  std::string noted_trouble_;
+  std::optional<std::int64_t> card_end_;  // of a rider, as a GPS second
   bool is_reload_due_ = false;
   std::optional<std::int64_t> checked_ns_;
   Earlier earlier_;

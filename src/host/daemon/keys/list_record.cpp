@@ -213,6 +213,7 @@ void ListRecord::merge(const ListRecord& other) {
   }
   revoked = united(revoked, other.revoked);
   left_behind = united(left_behind, other.left_behind);
+  link::merge_cuts(cuts, other.cuts);
   outlived.insert(other.outlived.begin(), other.outlived.end());
   for (const auto& [issuer, end] : other.ends) learn_end(issuer, end);
 }

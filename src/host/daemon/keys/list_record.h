@@ -12,6 +12,7 @@
 
 #include "daemon/keys/key_file.h"
 #include "daemon/keys/roles.h"
+#include "link/identity/ledger.h"
 
 namespace canopy::daemon {
 
@@ -68,6 +69,7 @@ struct ListRecord {
   // The generations that had ended by the time of a fix, or before their end was put off, and when. They stay
   // ended under any later list.
   std::map<std::uint32_t, std::uint32_t> outlived{};
+  link::Cuts cuts{};  // of every ledger that the device has read
 
   // Learns the offer's revocations, unless its signer has been replaced. Returns why it is refused, to follow
   // the file's name, or nothing if it is taken. It cannot put off a roll that is over by `now_second`.

@@ -190,7 +190,9 @@ void KeyFolder::reconcile(std::span<const fs::path> files, std::optional<std::ui
   if (from_second) require_not_past(*from_second);
   const link::Membership own = membership_;
   std::vector<Account> accounts;
-  for (const fs::path& file : files)
+  std::vector<link::HeldLedger> ledgers;
+  link::Cuts cuts;
+  for (const fs::path& file : without_ledgers(files, ledgers, cuts))
     std::ranges::move(read_accounts(file, own.terms, are_trusted), std::back_inserter(accounts));
   std::ranges::stable_sort(accounts, std::greater(),
                            [](const Account& account) { return account.list.revision; });
@@ -212,6 +214,7 @@ void KeyFolder::reconcile(std::span<const fs::path> files, std::optional<std::ui
   }
 
   Succession found = succession_of(own, believed, membership_.terms, now_second_);
+  learn_ledgers(ledgers, cuts, found.issuer);
   const std::uint32_t roll_second =
       from_second.value_or(std::min(now_second_ + kRollLeadS, found.key_ends_at));
   // Without its list, the folder may not know what is in force. Nor does a key that has not followed the

@@ -34,6 +34,9 @@ class RecordKeeper {
   void keep();
   // Has another file written with the record, as soon as the disk allows.
   void keep_beside(const std::filesystem::path& file, std::shared_ptr<const std::string> content);
+  // Whether that file's first write is still to end, and whether its last has failed.
+  bool is_due(const std::filesystem::path& file) const { return extras_.contains(file) || writing_.valid(); }
+  bool has_failed(const std::filesystem::path& file) const { return written_.failed.contains(file); }
   // True if a file has added to the record since the last call.
   bool poll();
   // Returns once no write is under way.

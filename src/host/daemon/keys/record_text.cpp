@@ -102,6 +102,10 @@ ListRecord record_in(const json& object) {
   record.left_behind = ids_of(object, "left_behind");
   for (const json& ended : array_in(object, "outlived"))
     record.outlived[number_in(ended.at(0))] = number_in(ended.at(1));
+  for (const json& cut : array_in(object, "cuts")) {
+    require(number_in(cut.at(1)) <= std::numeric_limits<link::Day>::max());
+    record.cuts[number_in(cut.at(0))] = static_cast<link::Day>(number_in(cut.at(1)));
+  }
   if (object.contains("last")) {
     record.last = summary_in(object.at("last"));
     require(std::ranges::includes(record.revoked, record.last->revoked));
@@ -200,6 +204,7 @@ std::string record_text(const ListRecord& record) {
   json object{{"format", kFormat}, {"revoked", record.revoked}};
   if (!record.left_behind.empty()) object["left_behind"] = record.left_behind;
   if (!record.outlived.empty()) object["outlived"] = record.outlived;
+  if (!record.cuts.empty()) object["cuts"] = record.cuts;
   if (record.last) object["last"] = json_of(*record.last);
   if (record.outgoing) object["outgoing"] = json_of(*record.outgoing);
   for (const auto& [key, end] : record.ends)

@@ -18,7 +18,7 @@ inline std::map<link::Role, Ids> ids_by_role(const link::Roles& roles) {
 }
 
 inline bool is_signer(link::Role role) {
-  return role == link::Role::kBulletin || role == link::Role::kAllClear;
+  return role == link::Role::kBulletin || role == link::Role::kAllClear || role == link::Role::kEnroller;
 }
 
 // Cheap to copy and to compare, which a daemon does to its record every few seconds.

@@ -5,12 +5,9 @@
 #include "base/safeguard.h"
 
 namespace canopy::link {
-namespace {
 
-using Context =
-    char[crypto_kdf_CONTEXTBYTES + 1];  // NOLINT(modernize-avoid-c-arrays): a string literal's type
-
-Secret derive(const Secret& parent, const Context& purpose, std::uint64_t index) {
+Secret derive(const Secret& parent, const Purpose& purpose, std::uint64_t index) {
+  static_assert(sizeof(Purpose) == crypto_kdf_CONTEXTBYTES + 1);
   start_sodium();
   Secret child;
   crypto_kdf_derive_from_key(child.data(), child.size(), index, purpose, parent.data());
@@ -23,7 +20,12 @@ Secret keyed_hash(const Secret& key, ByteView content) {
   return hash;
 }
 
-}  // namespace
+Secret digest_of(ByteView bytes) {
+  start_sodium();
+  Secret hash;
+  crypto_generichash(hash.data(), hash.size(), bytes.data(), bytes.size(), nullptr, 0);
+  return hash;
+}
 
 void start_sodium() {
   static const bool started = sodium_init() >= 0;
@@ -90,6 +92,7 @@ Secret veil_key(const Secret& group_key) { return derive(group_key, "veil    ", 
 Secret alias_key(const Secret& group_key) { return derive(group_key, "alias   ", 0); }
 
 std::string role_name(Role role) {
+  if (role == Role::kEnroller) return "enroller";
   const auto number = static_cast<std::size_t>(role);
   return number < kRoleNames.size() ? kRoleNames[number] : "number " + std::to_string(number);
 }

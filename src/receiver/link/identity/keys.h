@@ -22,6 +22,11 @@ inline constexpr std::uint32_t kGraceS = 600;
 // Lets libsodium choose its vector code. Throws std::runtime_error if it cannot start.
 void start_sodium();
 Secret random_secret();
+// Secrets for different purposes or indices have nothing in common.
+using Purpose = char[9];  // NOLINT(modernize-avoid-c-arrays): the type of a literal of eight characters
+Secret derive(const Secret& parent, const Purpose& purpose, std::uint64_t index);
+Secret digest_of(ByteView bytes);
+Secret keyed_hash(const Secret& key, ByteView content);
 
 // An Ed25519 key pair.
 class Signer {
@@ -70,8 +75,9 @@ Secret alias_key(const Secret& group_key);
 
 // What the operator has certified a member to be. A list may hold numbers that this release does not know.
 // Only a receiver is ever a neighbour, a peer or a witness. An anchor uses no key: its role only keeps its id
-// from any device.
-enum class Role : std::uint8_t { kReceiver, kGuest, kBulletin, kAllClear, kAnchor };
+// from any device. An enroller holds an enrolment key.
+enum class Role : std::uint8_t { kReceiver, kGuest, kBulletin, kAllClear, kAnchor, kEnroller };
+// Of the roles that `certify` gives.
 inline constexpr std::array kRoleNames{"receiver", "guest", "bulletin", "all-clear", "anchor"};
 std::string role_name(Role role);
 // Of the members that are no receivers.
@@ -84,7 +90,31 @@ struct SigningKey {
   std::vector<std::pair<std::uint32_t, Signer>> identities{};  // with the number of each one's generation
 };
 
+using Day = std::uint16_t;  // of GPS time
+
+// An enrolment key's word that a rider's id has this key. card.h has the rest.
+struct Card {
+  Day day = 0;  // on which it was signed
+  PublicKey key{};
+  Signature signature{};
+};
+
+// What a rider has in place of an entry in the member list.
+struct Enrolment {
+  Card card;
+  std::vector<std::pair<std::uint32_t, Secret>> group_keys{};  // with the number of each one's generation
+};
+
+class Ledger;
 class Notices;
+struct Riders;
+
+struct HeldLedger {
+  std::shared_ptr<const Ledger> ledger{};  // null if there is none
+  std::optional<Secret> key{};             // which no member gives to an id that this ledger revokes
+
+  friend bool operator==(const HeldLedger&, const HeldLedger&) = default;
+};
 
 // What one device holds of one generation.
 struct Credentials {
@@ -107,6 +137,8 @@ struct Credentials {
   std::shared_ptr<const Roles> roles{};  // null if all are receivers
   std::optional<Secret> message_key{};
   std::shared_ptr<const std::vector<DeviceId>> revoked{};  // sorted, or null
+  std::shared_ptr<const Riders> riders{};                  // null without a ledger
+  std::optional<Card> card{};                              // of a rider
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

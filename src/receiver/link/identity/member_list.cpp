@@ -86,6 +86,13 @@ std::optional<std::size_t> index_of(const std::vector<DeviceId>& ids, DeviceId i
   return found - ids.begin();
 }
 
+std::optional<Secret> group_key_in(const Enrolment& enrolment, std::uint32_t generation) {
+  for (const auto& [number, key] : enrolment.group_keys) {
+    if (number == generation) return key;
+  }
+  return std::nullopt;
+}
+
 void put_entries(ByteWriter& out, std::span<const DeviceId> members, const NetworkKey& key,
                  std::uint32_t generation) {
   for (const DeviceId id : members)
@@ -374,19 +381,48 @@ SigningKey MemberList::signing_key(std::span<const DeviceKey> keys) const {
   return signing;
 }
 
-Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
+std::optional<Secret> MemberList::unwrap_group_key(std::size_t generation, const DeviceKey& key) const {
+  const std::optional<std::size_t> own = index_of(*ids_, key.id);
+  if (!own) return std::nullopt;
+  const WrappedKey& wrapped = entries_[generation].group_keys[*own];
+  const Secret wrapping = wrapping_key(key.secret, membership_.generations[generation].number);
+  Secret group;
+  if (crypto_secretbox_open_easy(group.data(), wrapped.data(), wrapped.size(), kWrappingNonce.data(),
+                                 wrapping.data()) != 0)
+    throw InputError("the key is not the one that was certified for device " + std::to_string(key.id));
+  return group;
+}
+
+std::vector<std::pair<std::uint32_t, Secret>> MemberList::group_keys(std::span<const DeviceKey> keys) const {
+  std::vector<std::pair<std::uint32_t, Secret>> found;
+  for (std::size_t k = 0; k < entries_.size(); ++k) {
+    const Generation& generation = membership_.generations[k];
+    const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
+    if (key == keys.end() || generation.is_lost) continue;
+    if (const std::optional<Secret> group = unwrap_group_key(k, *key))
+      found.emplace_back(generation.number, *group);
+  }
+  return found;
+}
+
+Keyring MemberList::keyring(std::span<const DeviceKey> keys,
+                            const std::optional<Enrolment>& enrolment) const {
   Keyring keyring;
   const auto roles = membership_.roles.empty() ? nullptr : std::make_shared<const Roles>(membership_.roles);
   for (std::size_t k = 0; k < entries_.size(); ++k) {
     const Generation& generation = membership_.generations[k];
     const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
-    const std::optional<std::size_t> own = key == keys.end() ? std::nullopt : index_of(*ids_, key->id);
-    if (!own || generation.is_lost) continue;
+    if (key == keys.end() || generation.is_lost) continue;
     // Only receivers and guests take part in the link.
     const auto role = membership_.roles.find(key->id);
     if (role != membership_.roles.end() && role->second != Role::kGuest) continue;
+    const std::optional<Secret> group =
+        enrolment ? group_key_in(*enrolment, generation.number) : unwrap_group_key(k, *key);
+    if (!group) continue;
+    // A rider's card names one identity for all generations.
     Credentials credentials{.from_second = generation.from_second,
-                            .identity = identity_of(key->secret, generation.number),
+                            .identity = identity_of(key->secret, enrolment ? 0 : generation.number),
+                            .group_key = *group,
                             .public_key_of = directory(k)};
     credentials.issuer = generation.issuer;
     credentials.number = generation.number;
@@ -395,13 +431,9 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
     credentials.notices = notices_;
     credentials.roles = roles;
     if (k + 1 < entries_.size()) credentials.until_second = membership_.generations[k + 1].from_second;
-    const WrappedKey& wrapped = entries_[k].group_keys[*own];
-    if (crypto_secretbox_open_easy(credentials.group_key.data(), wrapped.data(), wrapped.size(),
-                                   kWrappingNonce.data(),
-                                   wrapping_key(key->secret, generation.number).data()) != 0) {
-      throw InputError("the key is not the one that was certified for device " + std::to_string(key->id));
-    }
-    if (!entries_[k].message_keys.empty()) {
+    if (enrolment) {
+      credentials.card = enrolment->card;
+    } else if (const auto own = index_of(*ids_, key->id); own && !entries_[k].message_keys.empty()) {
       credentials.message_key = veil_message_key(entries_[k].message_keys[*own], key->secret,
                                                  generation.number, revoked_digest(membership_));
     }

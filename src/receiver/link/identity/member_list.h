@@ -91,7 +91,10 @@ class MemberList {
   std::optional<Notice> end_of(const PublicKey& issuer) const;
   // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member, or
   // no receiver. It does not refer to this object. Throws InputError if a key does not match its entry.
-  Keyring keyring(std::span<const DeviceKey> keys) const;
+  // A rider's has those generations whose group keys its enrolment has, and needs with_ledger().
+  Keyring keyring(std::span<const DeviceKey> keys, const std::optional<Enrolment>& enrolment = {}) const;
+  // Of the generations that a member of any role can read.
+  std::vector<std::pair<std::uint32_t, Secret>> group_keys(std::span<const DeviceKey> keys) const;
   // For the same generations, whatever the member's role. Throws InputError if there are none.
   SigningKey signing_key(std::span<const DeviceKey> keys) const;
   // It has no secret, and so can only check members' signatures.
@@ -106,6 +109,8 @@ class MemberList {
   };
 
   std::function<std::optional<PublicKey>(DeviceId)> directory(std::size_t generation) const;
+  // Nothing if the key's id is no member. Throws InputError if the key does not match its entry.
+  std::optional<Secret> unwrap_group_key(std::size_t generation, const DeviceKey& key) const;
   void read_sections(ByteView sections);
   void read_earlier_ending(ByteView ending);
 

@@ -34,6 +34,8 @@ struct Notice {
   std::vector<DeviceId> revoked{};      // in increasing order
   // That other key, if it has signed the revocations too. A device may hear of them before it has that key.
   std::optional<PublicKey> successor{};
+  // In place of all the above: a genuine ledger that a neighbour has passed on, or its key.
+  HeldLedger ledger{};
 
   friend bool operator==(const Notice&, const Notice&) = default;
 };

@@ -49,6 +49,8 @@ Bytes signed_content(const Secret& veil, ByteView head, ByteView secret) {
 // A parcel shares its pair's key with their messages. Its nonce is random, and this stands where a message
 // has its head, so neither can pass for the other.
 constexpr std::array<std::uint8_t, 6> kParcelContext = {'p', 'a', 'r', 'c', 'e', 'l'};
+constexpr std::array<std::uint8_t, 6> kLedgerContext = {'l', 'e', 'd', 'g', 'e', 'r'};
+ByteView context_of(ParcelKind kind) { return kind == ParcelKind::kLedger ? kLedgerContext : kParcelContext; }
 constexpr std::size_t kParcelNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
 
 // Hides a parcel's sender from outsiders. Applied again, it shows it.
@@ -56,6 +58,36 @@ DeviceId veil_sender(DeviceId id, ByteView nonce, const Secret& veil) {
   std::array<std::uint8_t, crypto_generichash_BYTES_MIN> mask;
   crypto_generichash(mask.data(), mask.size(), nonce.data(), nonce.size(), veil.data(), veil.size());
   return id ^ ByteReader(mask).get<DeviceId>();
+}
+
+// Hides a card from outsiders, who could follow it. Applied again, it shows it. The card needs no proof beside
+// its own signature.
+void veil_card(std::span<std::uint8_t> card, ByteView nonce, const Secret& veil) {
+  crypto_stream_chacha20_ietf_xor(card.data(), card.data(), card.size(), nonce.data(),
+                                  derive(veil, "card    ", 0).data());
+}
+
+// Puts it after the head of a datagram that has its proof, which serves as the nonce.
+void insert_card(Bytes& datagram, std::size_t head_bytes, const Card& card, const Secret& veil) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  put_card(out, card);
+  veil_card(bytes, ByteView(datagram).last(kTagBytes), veil);
+  datagram.insert(datagram.begin() + static_cast<std::ptrdiff_t>(head_bytes), bytes.begin(), bytes.end());
+}
+
+Card card_in(const Sealed& sealed, const Secret& veil) {
+  std::array<std::uint8_t, kCardBytes> bytes{};
+  std::ranges::copy(sealed.card, bytes.begin());
+  veil_card(bytes, sealed.proof.last(kTagBytes), veil);
+  ByteReader in(bytes);
+  return get_card(in);
+}
+
+// A device seals no message under a key that one whom it knows to be revoked may have.
+bool may_multicast(const Credentials& keys, DatagramType type) {
+  if (keys.is_group_key_exposed) return false;
+  return type == DatagramType::kBeacon || !keys.riders || (keys.message_key && keys.riders->is_key_safe);
 }
 
 // One that all members of a generation have.
@@ -66,13 +98,16 @@ Signer group_identity(const Credentials& credentials) {
 }  // namespace
 
 void Sealer::set_keyring(const Keyring& keyring) {
+  cards_.set_keyring(keyring);
   std::vector<Keys> next;
   for (const Credentials& credentials : keyring) {
     Keys& keys = next.emplace_back(Keys{credentials, credentials.identity.exchange_secret(), {}, {}});
     keys.veil = veil_key(credentials.group_key);
     keys.alias = link::alias_key(credentials.group_key);
     crypto_scalarmult_base(keys.exchange_key.data(), keys.exchange_secret.data());
-    const auto same = std::ranges::find(generations_, keys.exchange_key, &Keys::exchange_key);
+    const auto same = std::ranges::find_if(generations_, [&](const Keys& held) {
+      return held.exchange_key == keys.exchange_key && (!credentials.card || held.veil == keys.veil);
+    });
     keys.message_keys = {credentials.message_key};
     if (credentials.message_key) keys.message_keys.emplace_back();
     if (same == generations_.end()) continue;
@@ -81,13 +116,74 @@ void Sealer::set_keyring(const Keyring& keyring) {
         keys.message_keys.push_back(earlier);
     }
     keys.peers = std::move(same->peers);
-    std::erase_if(keys.peers, [&](const auto& entry) {
-      return credentials.public_key_of(entry.first) != entry.second.public_key;
-    });
     keys.lacking = std::move(same->lacking);
-    std::erase_if(keys.lacking, [&](DeviceId id) { return !credentials.public_key_of(id); });
+    forget_former_members(keys);
   }
   generations_ = std::move(next);
+}
+
+std::optional<PublicKey> Sealer::public_key_of(const Credentials& credentials, DeviceId id) {
+  const std::optional<PublicKey> listed = credentials.public_key_of(id);
+  return listed ? listed : cards_.key_of(id);
+}
+
+void Sealer::forget_former_members(Keys& keys) {
+  std::erase_if(keys.peers, [&](const auto& entry) {
+    return public_key_of(keys.credentials, entry.first) != entry.second.public_key;
+  });
+  std::erase_if(keys.lacking, [&](DeviceId id) { return !public_key_of(keys.credentials, id); });
+}
+
+void Sealer::set_true_second(std::uint32_t second) {
+  if (!cards_.set_true_second(second)) return;
+  for (Keys& keys : generations_) forget_former_members(keys);
+}
+
+void Sealer::learn_card(DeviceId id, const Card& card) {
+  if (id == self_ || !cards_.learn(id, card, public_key_operations_)) return;
+  for (Keys& keys : generations_) {
+    const auto peer = keys.peers.find(id);
+    if (peer != keys.peers.end() && peer->second.public_key != card.key) keys.peers.erase(peer);
+  }
+}
+
+// Every beacon has the card, since the census takes a beacon that it cannot check for no device's. A guest
+// sends none, so each of its requests has it.
+std::size_t Sealer::card_bytes(Cast cast, const Terms& terms, bool has_body) const {
+  if (!has_keys() || !generations_.back().credentials.card) return 0;
+  if (cast == Cast::kMulticast) return !has_body && terms.demand == 0 ? kCardBytes : 0;
+  const bool is_first_greeting = greets_with_card_ && !has_body && !(terms.hearing && terms.grant > 0);
+  return is_first_greeting || role_of(self_) == Role::kGuest ? kCardBytes : 0;
+}
+
+Bytes Sealer::seal_introduction(bool asks, std::uint32_t second) {
+  // Until a roll's grace has ended, only the old keys are sure to be shared.
+  const Keys* keys = keys_at(std::max(second, kGraceS) - kGraceS);
+  if (keys == nullptr) return {};
+  Bytes content(kParcelNonceBytes);
+  randombytes_buf(content.data(), content.size());
+  ByteWriter out(content);
+  out.put(static_cast<std::uint32_t>(asks));
+  out.put(self_);
+  if (keys->credentials.card) put_card(out, *keys->credentials.card);
+  veil_card(std::span(content).subspan(kParcelNonceBytes), content, keys->veil);
+  return content;
+}
+
+std::optional<Introduction> Sealer::open_introduction(ByteView content) {
+  if (content.size() <= kParcelNonceBytes) return std::nullopt;
+  for (const Keys& keys : generations_) {
+    Bytes plain(content.begin() + kParcelNonceBytes, content.end());
+    veil_card(plain, content, keys.veil);
+    ByteReader in(plain);
+    const auto asks = in.get<std::uint32_t>();
+    const auto from = in.get<DeviceId>();
+    if (asks > 1 || !in.ok()) continue;
+    const bool was_known = is_member_of_any(from);
+    if (in.remaining() >= kCardBytes) learn_card(from, get_card(in));
+    if (is_member_of_any(from)) return Introduction{from, asks == 1, !was_known};
+  }
+  return std::nullopt;
 }
 
 Sealer::Keys* Sealer::keys_at(std::uint32_t second) {
@@ -113,8 +209,11 @@ std::pair<Sealer::Keys&, Sealer::Keys&> Sealer::roll_at(std::uint32_t second) {
 
 Sealer::Peer* Sealer::find_peer(Keys& keys, DeviceId id) {
   if (const auto known = keys.peers.find(id); known != keys.peers.end()) return &known->second;
-  const std::optional<PublicKey> public_key = keys.credentials.public_key_of(id);
-  if (!public_key) return nullptr;
+  const std::optional<PublicKey> public_key = public_key_of(keys.credentials, id);
+  if (!public_key) {
+    cards_.note_missed(id);
+    return nullptr;
+  }
   if (keys.peers.size() >= kMaxRememberedPeers) {
     keys.peers.clear();
     keys.lacking.clear();
@@ -135,7 +234,7 @@ Role Sealer::role_of(DeviceId id) const {
   for (const Keys& keys : generations_) {
     if (const auto& roles = keys.credentials.roles; roles && roles->contains(id)) return roles->at(id);
   }
-  return Role::kReceiver;
+  return has_keys() ? link::role_of(generations_.back().credentials, id) : Role::kReceiver;
 }
 
 // Until a roll's grace has ended, only the old keys are sure to be shared. The key changes on a whole minute,
@@ -202,11 +301,15 @@ std::vector<TagKey> Sealer::tag_keys(Keys& keys, std::span<const DeviceId> liste
 Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body, std::span<const DeviceId> listeners) {
   sealed_second_ = header.second;
   Keys* keys = sealing_keys(to, header);
-  if (keys == nullptr || (header.cast == Cast::kMulticast && keys->credentials.is_group_key_exposed))
-    return {};
+  if (keys == nullptr) return {};
+  const std::optional<Card>& card = keys->credentials.card;
+  const bool has_card = card_bytes(header.cast, header.terms, !body.empty()) > 0;
   Bytes datagram;
   datagram.reserve(datagram_bytes(header.cast, header.from, body.size() + 2 * kChallengeBytes));
-  put_head(datagram, header, !body.empty());
+  put_head(datagram, header, !body.empty(), has_card);
+  if (header.cast == Cast::kMulticast &&
+      !may_multicast(keys->credentials, type_of(datagram).value_or(DatagramType::kMulticast)))
+    return {};
   const std::size_t head_bytes = datagram.size();
   put_secret_part(datagram, header, body);
   put_tags(datagram, head_bytes, keys->credentials.message_key.value_or(keys->veil),
@@ -221,6 +324,7 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body, std::span<c
                     secret);
     ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(signed_content(
         message_key.value_or(keys->veil), {datagram.data(), head_bytes}, {secret, secret_bytes})));
+    if (has_card && card) insert_card(datagram, head_bytes, *card, keys->veil);
     veil_preamble(datagram, keys->veil);
     return datagram;
   }
@@ -231,6 +335,7 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body, std::span<c
   crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, secret_bytes, datagram.data(),
                                             head_bytes, nullptr, pair_nonce(header).data(),
                                             pair->send.data());
+  if (has_card && card) insert_card(datagram, head_bytes, *card, keys->veil);
   veil_preamble(datagram, keys->veil);
   return datagram;
 }
@@ -251,7 +356,7 @@ std::optional<Sealed> Sealer::unveil(ByteView datagram) {
   if (type_of(datagram).value_or(DatagramType::kBulk) >= DatagramType::kBulk) return std::nullopt;
   std::optional<Sealed> found;
   for (Keys& keys : generations_) {
-    std::optional<Sealed> sealed = unveil_preamble(datagram, keys.veil);
+    std::optional<Sealed> sealed = unveil_preamble(datagram, keys.veil, has_ledger());
     if (sealed) sealed->generation = &keys - generations_.data();
     // If a wrong key has passed by chance, only the proof tells which is right.
     if (sealed && (!found || open_with(keys, *sealed))) found = std::move(sealed);
@@ -303,6 +408,7 @@ std::optional<Opened> Sealer::open_by_tag(Keys& keys, const Sealed& sealed,
 std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
   const Header& header = sealed.header;
   opened_until_ = keys.credentials.until_second;
+  if (!sealed.card.empty()) learn_card(header.from, card_in(sealed, keys.veil));
   if (header.cast == Cast::kUnicast) return decrypt(keys, header.from, sealed);
   Peer* peer = find_peer(keys, header.from);
   if (peer == nullptr) return std::nullopt;
@@ -419,7 +525,8 @@ std::vector<DeviceId> Sealer::open_question(const Question& question) {
     return crypto_box_seal_open(reinterpret_cast<std::uint8_t*>(ids.data()), question.box.data(),
                                 question.box.size(), own.data(), secret.data()) == 0;
   };
-  if (opens(identity_of(keys->credentials.device_secret, question.generation))) return ids;
+  const Credentials& own = keys->credentials;
+  if (opens(own.card ? own.identity : identity_of(own.device_secret, question.generation))) return ids;
   for (const Keys& shared : generations_) {
     if (shared.credentials.number == question.generation && opens(group_identity(shared.credentials)))
       return ids;
@@ -427,7 +534,7 @@ std::vector<DeviceId> Sealer::open_question(const Question& question) {
   return {};
 }
 
-Bytes Sealer::seal_parcel(DeviceId to, ByteView body, std::uint32_t second) {
+Bytes Sealer::seal_parcel(DeviceId to, ByteView body, std::uint32_t second, ParcelKind kind) {
   Header header;
   header.second = second;
   Keys* keys = sealing_keys(to, header);
@@ -439,12 +546,12 @@ Bytes Sealer::seal_parcel(DeviceId to, ByteView body, std::uint32_t second) {
   const std::size_t head_bytes = content.size();
   content.resize(head_bytes + body.size() + kTagBytes);
   crypto_aead_chacha20poly1305_ietf_encrypt(&content[head_bytes], nullptr, body.data(), body.size(),
-                                            kParcelContext.data(), kParcelContext.size(), nullptr,
+                                            context_of(kind).data(), context_of(kind).size(), nullptr,
                                             content.data(), pair->send.data());
   return content;
 }
 
-std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to) {
+std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to, ParcelKind kind) {
   ByteReader in(content);
   const ByteView nonce = in.get_bytes(kParcelNonceBytes);
   const auto veiled = in.get<DeviceId>();
@@ -456,8 +563,8 @@ std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second
     const PairKeys* pair = pair_keys(keys, sent_to != 0 ? sent_to : parcel.from);
     if (pair != nullptr &&
         crypto_aead_chacha20poly1305_ietf_decrypt(
-            parcel.body.data(), nullptr, nullptr, box.data(), box.size(), kParcelContext.data(),
-            kParcelContext.size(), nonce.data(), (sent_to != 0 ? pair->send : pair->receive).data()) == 0)
+            parcel.body.data(), nullptr, nullptr, box.data(), box.size(), context_of(kind).data(),
+            context_of(kind).size(), nonce.data(), (sent_to != 0 ? pair->send : pair->receive).data()) == 0)
       return parcel;
   }
   return std::nullopt;

@@ -6,12 +6,22 @@
 #include <unordered_set>
 
 #include "link/envelope.h"
+#include "link/identity/card_book.h"
 #include "link/identity/notice.h"
 #include "link/identity/tags.h"
 #include "link/identity/verifier.h"
 #include "link/parcel_port.h"
 
 namespace canopy::link {
+
+struct Introduction {
+  DeviceId from = 0;
+  bool asks = false;     // for one in return
+  bool is_news = false;  // its card
+};
+
+// No parcel can pass for one of another kind.
+enum class ParcelKind { kBulletins, kLedger };
 
 class Sealer {
  public:
@@ -21,6 +31,19 @@ class Sealer {
   void set_keyring(const Keyring& keyring);
   bool has_keys() const { return !generations_.empty(); }
   bool has_message_key() const { return has_keys() && generations_.back().credentials.message_key; }
+  bool has_ledger() const { return has_keys() && generations_.back().credentials.riders; }
+  // Cards expire by this time, which must be the signal's.
+  void set_true_second(std::uint32_t second);
+  // Where beacons find the neighbours, nobody can ask a stranger for its card. So greetings bring it along.
+  void set_greets_with_card(bool does) { greets_with_card_ = does; }
+  // What this device's card adds to such a datagram.
+  std::size_t card_bytes(Cast cast, const Terms& terms, bool has_body) const;
+  // The riders whose cards have been missed since the last call.
+  std::vector<DeviceId> take_strangers() { return cards_.take_missed(); }
+  // The content of a section with this device's id and any card. Empty if it has no keys.
+  Bytes seal_introduction(bool asks, std::uint32_t second);
+  // Learns the card in one. Nothing unless the id is then a member's, though anyone may have sent it.
+  std::optional<Introduction> open_introduction(ByteView content);
   bool is_member(DeviceId id, std::uint32_t second);
   bool is_member_of_any(DeviceId id);  // of its generations
   // The operator has certified it as a guest, or in a role that this release does not know.
@@ -52,10 +75,11 @@ class Sealer {
   // None unless they were sealed for this device.
   std::vector<DeviceId> open_question(const Question& question);
   // The content of a parcel's section. Empty if either end is no member.
-  Bytes seal_parcel(DeviceId to, ByteView body, std::uint32_t second);
+  Bytes seal_parcel(DeviceId to, ByteView body, std::uint32_t second, ParcelKind kind = {});
   // Nothing unless another member made it for this device, under keys that have not ended by `second`. For
   // auditors, it also opens one that this device has `sent_to` another.
-  std::optional<Parcel> open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to = 0);
+  std::optional<Parcel> open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to = 0,
+                                    ParcelKind kind = {});
   // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
   bool is_retired(std::uint32_t second, std::uint32_t now_second) const;
   // Whether its sender lacks the keys in force at `now_second`, and has started on later ones before their
@@ -67,6 +91,7 @@ class Sealer {
 
   // Key agreements and verifications so far. Each takes as long as opening a hundred unicasts.
   std::uint64_t public_key_operations() const { return public_key_operations_; }
+  void count_verifications(std::size_t count) { public_key_operations_ += count; }
 
  private:
   struct PairKeys {
@@ -102,7 +127,10 @@ class Sealer {
   std::pair<Keys&, Keys&> roll_at(std::uint32_t second);
   bool has_unreadable_neighbour(std::uint32_t second) const;
   Keys* sealing_keys(DeviceId to, const Header& header);
-  static Peer* find_peer(Keys& keys, DeviceId id);
+  std::optional<PublicKey> public_key_of(const Credentials& credentials, DeviceId id);
+  void forget_former_members(Keys& keys);
+  void learn_card(DeviceId id, const Card& card);
+  Peer* find_peer(Keys& keys, DeviceId id);
   const PairKeys* pair_keys(Keys& keys, DeviceId id);
   std::optional<Opened> decrypt(Keys& keys, DeviceId peer, const Sealed& sealed,
                                 const std::optional<Secret>& message_key = {});
@@ -113,6 +141,8 @@ class Sealer {
 
   DeviceId self_;
   std::vector<Keys> generations_;
+  CardBook cards_;
+  bool greets_with_card_ = false;
   std::uint32_t opened_until_ = 0;                  // the end of the keys that were tried last
   std::uint32_t sealed_second_ = 0;                 // of its latest datagram
   std::optional<std::uint32_t> unreadable_second_;  // the same, when a datagram last had an unknown veil
