@@ -25,7 +25,8 @@ std::string answer_to(const std::string& line, daemon::Enroller& enroller) try {
   std::string role;
   std::string request;
   std::string more;
-  if (line.size() > kMaxLineBytes) throw InputError(fmt::format("a line has at most {} bytes", kMaxLineBytes));
+  if (line.size() > kMaxLineBytes)
+    throw InputError(fmt::format("a line has at most {} bytes", kMaxLineBytes));
   if (!(in >> account >> role >> request) || in >> more || (role != "receiver" && role != "guest"))
     throw InputError("a line must have three words: an account, `receiver` or `guest`, and a request");
   const daemon::Enroller::Granted granted =

@@ -226,7 +226,9 @@ void delegate(const Arguments& arguments) {
              arguments.service.string());
 }
 
-void enrol(const Arguments& arguments) { serve_enrolments(arguments.path, arguments.per_account, now_second); }
+void enrol(const Arguments& arguments) {
+  serve_enrolments(arguments.path, arguments.per_account, now_second);
+}
 
 void request(const Arguments& arguments) { fmt::print("{}\n", daemon::enrolment_request(arguments.path)); }
 
@@ -308,18 +310,20 @@ void add_keys_commands(CLI::App& app) {
   add("migrate", "Write the list and the key files of an earlier release anew", migrate);
   add("show", "Describe a member list or a ledger, or those in a folder", show_file);
 
-  CLI::App* delegating = add("delegate", "Make an enrolment key, with which a service enrols riders", delegate);
+  CLI::App* delegating =
+      add("delegate", "Make an enrolment key, with which a service enrols riders", delegate);
   delegating->add_option("ID", arguments->enroller, "A new id, for the key itself")
       ->required()
       ->check(CLI::Range(DeviceId{1}, std::numeric_limits<DeviceId>::max()).description(""));
   delegating->add_option("SERVICE", arguments->service, "The service's folder")->required();
-  delegating->add_option("--receivers", arguments->receivers, "The ids that it may grant, like 100000-1099999");
+  delegating->add_option("--receivers", arguments->receivers,
+                         "The ids that it may grant, like 100000-1099999");
   delegating->add_option("--guests", arguments->guests, "The same, for guests");
   delegating->add_option("--days", arguments->days, "For which it enrols")->capture_default_str();
   delegating->add_option("--valid-days", arguments->valid_days, "For which each enrolment lasts")
       ->capture_default_str();
-  CLI::App* enrolling =
-      keys->add_subcommand("enrol", "Answer lines of ACCOUNT ROLE REQUEST from standard input, one line each");
+  CLI::App* enrolling = keys->add_subcommand(
+      "enrol", "Answer lines of ACCOUNT ROLE REQUEST from standard input, one line each");
   enrolling->add_option("SERVICE", arguments->path, "The service's folder")->required();
   enrolling->add_option("--per-account", arguments->per_account, "The most ids that one account may hold")
       ->capture_default_str()
@@ -331,7 +335,8 @@ void add_keys_commands(CLI::App& app) {
     on_call(command, action);
   };
   add_for_rider("request", "Print a rider's request, and make its secret if it has none", request);
-  add_for_rider("accept", "Take the service's answer from standard input, and print the id, role and end", accept);
+  add_for_rider("accept", "Take the service's answer from standard input, and print the id, role and end",
+                accept);
 
   CLI::App* making = app.add_subcommand("keygen", "Make one key for a few devices that trust each other");
   making->add_option("FILE", arguments->path, "A new file, which only its owner may read")->required();

@@ -68,11 +68,13 @@ void measure(bool has_riders, const std::string& link, int crowd, int count, std
     network.run(gap_s);
   }
   network.run(kLongestWaitS);
-  std::printf("%s %s %d: %d peers, %.1f kbit/s, %.2f ms a second, wait %.2f s for %d peers and %.2f s for 80%%",
-              has_riders ? "riders" : "listed", link.c_str(), crowd, usual, bytes_s / 125, cpu_ms,
-              mean_wait_s(cluster, newcomers, kFirstPeers), kFirstPeers,
-              mean_wait_s(cluster, newcomers, usual * 4 / 5));
-  std::printf(", peak load %.3f at the start and %.3f later", cluster.peak_load(), cluster.peak_load(kSettlingS));
+  std::printf(
+      "%s %s %d: %d peers, %.1f kbit/s, %.2f ms a second, wait %.2f s for %d peers and %.2f s for 80%%",
+      has_riders ? "riders" : "listed", link.c_str(), crowd, usual, bytes_s / 125, cpu_ms,
+      mean_wait_s(cluster, newcomers, kFirstPeers), kFirstPeers,
+      mean_wait_s(cluster, newcomers, usual * 4 / 5));
+  std::printf(", peak load %.3f at the start and %.3f later", cluster.peak_load(),
+              cluster.peak_load(kSettlingS));
   if (has_riders) {
     const std::int64_t from_second = cluster.second();
     network.give(newcomers.back().id, network.revoke({400'000}));

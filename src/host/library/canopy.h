@@ -63,8 +63,8 @@ const char* canopy_error(void);
  * at a time, and it must make no call of this library. NULL removes it. */
 void canopy_set_message_handler(void (*handler)(void* context, const char* text), void* context);
 
-/* These two enrol a rider, and renew its enrolment. `key_file` is for --key, and is made if it is absent. Send
- * the request to the operator's service. It lives until this thread's next such call. */
+/* These two enrol a rider, and renew its enrolment. `key_file` is for --key, and is made if it is absent.
+ * Send the request to the operator's service. It lives until this thread's next such call. */
 int canopy_enrol_request(const char* key_file, const char** request);
 /* Takes the service's answer. It gives the id for --id, and the Unix second by which to ask again. */
 int canopy_enrol_accept(const char* key_file, const char* answer, uint32_t* id, int64_t* until_unix_s);

@@ -52,7 +52,8 @@ void Decoys::send_due(const LinkTime& now, const std::function<bool()>& may_send
   for (auto& [sender, turn] : turns_) {
     if (!turn.due_at || now.local < turn.due_at || !may_send()) continue;
     turn.due_at.reset();
-    if (send(2 * kChallengeBytes + end_.sealer.card_bytes(Cast::kUnicast, {}, false), now)) turn.free_at = now.local + kRoundTripNs;
+    if (send(2 * kChallengeBytes + end_.sealer.card_bytes(Cast::kUnicast, {}, false), now))
+      turn.free_at = now.local + kRoundTripNs;
   }
   std::erase_if(turns_,
                 [&](const auto& entry) { return !entry.second.due_at && now.local >= entry.second.free_at; });

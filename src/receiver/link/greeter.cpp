@@ -217,7 +217,9 @@ void Greeter::reply(const LinkTime& now) {
     const bool is_due = contact->owed_echo || now.local >= contact->challenge_at;
     if (!is_due || now.local - contact->sent_at < kRoundTripNs) return false;
     const bool is_old = end_.answers_anyone() && contact->undated_at > contact->heard_at;
-    if (is_old && !may_answer_old(end_, 2 * kChallengeBytes + end_.sealer.card_bytes(Cast::kUnicast, {}, false), now.local)) {
+    if (is_old &&
+        !may_answer_old(end_, 2 * kChallengeBytes + end_.sealer.card_bytes(Cast::kUnicast, {}, false),
+                        now.local)) {
       contact->challenge_at.reset();
       contact->owed_echo = false;
       return true;

@@ -240,8 +240,8 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int whole = end.budget.capacity() - herald.load() - parcels.load() - courier.load() - introducer.load() -
-                    (end.discovers() ? end.roll.load() : 0) - pips_load();
+  const int whole = end.budget.capacity() - herald.load() - parcels.load() - courier.load() -
+                    introducer.load() - (end.discovers() ? end.roll.load() : 0) - pips_load();
   // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
   const int shared = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting =
@@ -439,7 +439,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     if (discovered) state.merge_neighbours();
   }
   end.sealer.set_greets_with_card(end.discovers());
-  if (now.is_from_signal) end.sealer.set_true_second(stamp(now));
+  end.sealer.set_time(stamp(now), now.is_from_signal);
   std::vector<Received> messages;
   const double waited_s = static_cast<double>(now.local - state.drained_at.value_or(now.local)) * 1e-9;
   const std::uint64_t last_operation = end.sealer.public_key_operations() + kMaxPublicKeyOperationsPerPoll;

@@ -217,8 +217,8 @@ int RollCall::load() const {
   const auto own = static_cast<int>((1 - rates().to_all) * link_.beacon_bytes);
   // Ten that do not hear one another each send every beacon to all, and range with this device alone. The
   // first of them may just have come, and the margin of a thin link cannot pay for them.
-  const bool may_meet_ten =
-      to_all_of(link_.capacity) < kToAllBytesS && !found_.empty() && found_.size() <= kCrowd && is_finding(call_.to);
+  const bool may_meet_ten = to_all_of(link_.capacity) < kToAllBytesS && !found_.empty() &&
+                            found_.size() <= kCrowd && is_finding(call_.to);
   const int of_ten =
       std::min(static_cast<int>(kCrowd * (link_.beacon_bytes + hal::kRangingBytes)), link_.capacity / 2);
   const int to_all = std::max(load_of_all(), may_meet_ten ? of_ten : 0);

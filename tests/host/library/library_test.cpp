@@ -85,6 +85,36 @@ TEST_F(Interface, BadInputGivesItsCause) {
   EXPECT_THAT(canopy_error(), HasSubstr("faster than real time"));
 }
 
+TEST_F(Interface, AnAppEnrolsItselfAndStartsWithItsOwnKey) {
+  const std::string service = dir_ / "service";
+  const std::string key = dir_ / "phone/key";
+  testing::run_canopy({"keys", "delegate", dir_ / "metro", "9000", service, "--receivers", "1"});
+  const char* request = nullptr;
+  ASSERT_EQ(canopy_enrol_request(key.c_str(), &request), CANOPY_OK) << canopy_error();
+  const std::string line =
+      testing::run_program(
+          {"sh", "-c", R"(echo ann receiver "$2" | "$0" keys enrol "$1")", kCanopy, service, request})
+          .out;
+  std::uint32_t id = 0;
+  std::int64_t until_s = 0;
+  EXPECT_EQ(canopy_enrol_accept(key.c_str(), request, &id, &until_s), CANOPY_BAD_INPUT);
+  EXPECT_EQ(canopy_enrol_accept(key.c_str(), nullptr, &id, &until_s), CANOPY_BAD_INPUT);
+  ASSERT_EQ(canopy_enrol_accept(key.c_str(), line.substr(line.rfind(' ') + 1).c_str(), &id, &until_s),
+            CANOPY_OK)
+      << canopy_error();
+  EXPECT_EQ(id, 1U);
+  EXPECT_NEAR(static_cast<double>(until_s) - standalone::wall_clock_unix_s(), 30.5 * 86400, 0.51 * 86400);
+  Words options =
+      lone() + Words{"--key", key, "--udp", own_address(4701), "--peers", "2=" + own_address(4702)};
+  std::erase(options, "--solo");
+  const Handle device = open(options);
+  ASSERT_TRUE(device) << canopy_error();
+  const char* status = nullptr;
+  ASSERT_EQ(canopy_status(device.get(), &status), CANOPY_OK);
+  EXPECT_EQ(json::parse(status)["members_revision"], 1);
+  EXPECT_THAT(status, ::testing::Not(::testing::AnyOf(HasSubstr("not_certified"), HasSubstr("members_old"))));
+}
+
 TEST_F(Interface, HandlesNoSignalAndHoldsNothingWhilePaused) {
   const auto handlers = [] {
     std::vector<void (*)(int)> all;

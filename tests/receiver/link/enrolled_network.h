@@ -56,8 +56,7 @@ class EnrolledNetwork {
         for (const Notice& notice : node->link->take_notices()) {
           if (!notice.ledger.ledger) continue;
           const HeldLedger& own = held.at(node->id);
-          if (!own.ledger || notice.ledger.ledger->includes(*own.ledger))
-            give(node->id, notice.ledger);
+          if (!own.ledger || notice.ledger.ledger->includes(*own.ledger)) give(node->id, notice.ledger);
         }
       }
     }

@@ -174,7 +174,8 @@ TEST_F(Cards, AnEnrolmentKeyGrantsOnlyItsOwnIdsOnItsOwnDays) {
   const Keyring sound = network_.keyring_of(10);
   const auto with_card = [&](DeviceId id, Day day, Day signers_day) {
     Keyring keyring = sound;
-    keyring[0].card = sign_card(EnrolledNetwork::signer_of(signers_day), id, day, sound[0].identity.public_key());
+    keyring[0].card =
+        sign_card(EnrolledNetwork::signer_of(signers_day), id, day, sound[0].identity.public_key());
     return keyring;
   };
   constexpr Day kToday = EnrolledNetwork::kToday;
@@ -209,7 +210,9 @@ TEST_F(Cards, NoMessageIsSealedUnderAKeyThatTheRevokedMayHave) {
   Header header = header_of(10);
   header.terms.demand = 300;
   const Bytes body = encode_message({}, kStartSecond);
-  const auto seals = [&](const Keyring& keyring) { return !Sealer(10, keyring).seal(0, header, body).empty(); };
+  const auto seals = [&](const Keyring& keyring) {
+    return !Sealer(10, keyring).seal(0, header, body).empty();
+  };
   Keyring keyring = network_.keyring_of(10);
   EXPECT_TRUE(seals(keyring));
   EXPECT_FALSE(seals(with_ledger(keyring, 10, {network_.latest.ledger})));

@@ -36,8 +36,9 @@ void require_limits(const link::Delegation& wish, std::size_t days) {
 void require_same_roles(const link::Delegation& wish, const link::Delegation& earlier) {
   if (wish.receivers.overlaps(earlier.guests) || wish.guests.overlaps(earlier.receivers) ||
       earlier.covers(wish.enroller)) {
-    throw InputError(fmt::format("enrolment key {} grants some of these ids another role, and a role never changes",
-                                 earlier.enroller));
+    throw InputError(
+        fmt::format("enrolment key {} grants some of these ids another role, and a role never changes",
+                    earlier.enroller));
   }
 }
 
@@ -49,9 +50,10 @@ void KeyFolder::read_ledger() {
   if (signed_ledger_->has_unknown_entries())
     throw InputError(ledger_file().string() + " is from a later release. Upgrade this one to add to it");
   if (!holds(signed_ledger_->seal().signers.back())) {
-    throw InputError(ledger_file().string() +
-                     " was signed with an operator's key that the folder lacks. Move it elsewhere, and name it "
-                     "to `canopy keys reconcile`");
+    throw InputError(
+        ledger_file().string() +
+        " was signed with an operator's key that the folder lacks. Move it elsewhere, and name it "
+        "to `canopy keys reconcile`");
   }
   ledger_.emplace(*signed_ledger_);
 }
@@ -78,10 +80,11 @@ void KeyFolder::draft_ledger(Drafts& drafts) {
   for (const link::Delegation& delegation : held.ledger->delegations()) {
     const DeviceId id = delegation.enroller;
     if (std::ranges::binary_search(held.ledger->revoked(), id) && !held.ledger->cuts().contains(id)) {
-      throw InputError(fmt::format(
-          "enrolment key {0} is revoked, but no file says from when. Name a device's record too, or first run "
-          "`canopy keys revoke FOLDER {0} --from TIME`",
-          id));
+      throw InputError(
+          fmt::format("enrolment key {0} is revoked, but no file says from when. Name a device's record too, "
+                      "or first run "
+                      "`canopy keys revoke FOLDER {0} --from TIME`",
+                      id));
     }
   }
   std::vector<link::DeviceKey> readers;
@@ -138,7 +141,8 @@ void KeyFolder::learn_ledgers(std::span<const link::HeldLedger> ledgers, link::C
     }
     if (ledger.has_unknown_entries()) throw InputError("a ledger is from a later release. Upgrade this one");
     link::LedgerDraft& own = ledger_ ? *ledger_ : ledger_.emplace();
-    if (std::ranges::any_of(signers, [&](const link::PublicKey& key) { return term_of(key) >= term_of(newest); }))
+    if (std::ranges::any_of(signers,
+                            [&](const link::PublicKey& key) { return term_of(key) >= term_of(newest); }))
       own.merge(ledger);
     own.revoke(ledger.revoked());
     link::merge_cuts(cuts, ledger.cuts());
@@ -153,7 +157,8 @@ void KeyFolder::delegate(link::Delegation wish, std::size_t days, const fs::path
   require_limits(wish, days);
   const DeviceId id = wish.enroller;
   for (const Ids* ids : {&membership_.members, &membership_.revoked}) {
-    const auto listed = std::ranges::find_if(*ids, [&](DeviceId one) { return wish.covers(one) && !is_riders(one); });
+    const auto listed =
+        std::ranges::find_if(*ids, [&](DeviceId one) { return wish.covers(one) && !is_riders(one); });
     if (listed != ids->end())
       throw InputError(fmt::format("id {} is in the member list, so no enrolment key may grant it", *listed));
   }
@@ -178,7 +183,8 @@ void KeyFolder::delegate(link::Delegation wish, std::size_t days, const fs::path
   for (; wish.day_keys.size() < days; secret = link::later_day_secret(secret, 1))
     wish.day_keys.push_back(link::day_signer(secret).public_key());
   if (key == keys_.end() || (made && made != wish))
-    throw InputError(fmt::format("enrolment key {} was made with other limits or a lost key. Use a new id", id));
+    throw InputError(
+        fmt::format("enrolment key {} was made with other limits or a lost key. Use a new id", id));
 
   make_private_folder(service);
   if (fs::equivalent(service, folder_)) throw InputError("the service needs a folder of its own");
@@ -186,9 +192,11 @@ void KeyFolder::delegate(link::Delegation wish, std::size_t days, const fs::path
   if (ledger_) ledger_->delegate(wish);
   is_ledger_due_ = true;
   certify({&id, 1}, link::Role::kEnroller);
-  const std::size_t passed = std::clamp<int>(link::day_of(now_second_) - wish.first_day, 0, static_cast<int>(days) - 1);
-  furnish_service(service, folder_,
-                  {id, static_cast<link::Day>(wish.first_day + passed), link::later_day_secret(first_secret, passed)});
+  const std::size_t passed =
+      std::clamp<int>(link::day_of(now_second_) - wish.first_day, 0, static_cast<int>(days) - 1);
+  furnish_service(
+      service, folder_,
+      {id, static_cast<link::Day>(wish.first_day + passed), link::later_day_secret(first_secret, passed)});
 }
 
 }  // namespace canopy::daemon

@@ -60,7 +60,8 @@ Grants::Grants(std::filesystem::path file) : file_(std::move(file)) {
     damaged_bytes_ += grant ? 0 : kGrantBytes;
   }
   // A kill may have torn the last grant, which then was never answered. Renewals pile up too.
-  if (in.remaining() > 0 || damaged_bytes_ > 0 || text.size() > kMagic.size() + 2 * by_id_.size() * kGrantBytes) {
+  if (in.remaining() > 0 || damaged_bytes_ > 0 ||
+      text.size() > kMagic.size() + 2 * by_id_.size() * kGrantBytes) {
     Bytes bytes(kMagic.begin(), kMagic.end());
     for (const auto& [id, grant] : by_id_) put_grant(bytes, grant);
     Drafts drafts;

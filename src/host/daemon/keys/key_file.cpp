@@ -111,9 +111,7 @@ bool Authority::replaces(const Authority& other) const {
   return std::ranges::count(after, other.key) > 0 || (shares_network_with(other) && term > other.term);
 }
 
-std::string checksum_of(std::string_view text) {
-  return store::payload_hash(bytes_of(text));
-}
+std::string checksum_of(std::string_view text) { return store::payload_hash(bytes_of(text)); }
 
 std::string to_base64(ByteView bytes) {
   std::string text(::sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
@@ -125,8 +123,8 @@ std::string to_base64(ByteView bytes) {
 std::optional<Bytes> from_base64(std::string_view text) {
   Bytes bytes(text.size());
   std::size_t size = 0;
-  if (text.empty() || ::sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), " \t\r\n", &size,
-                                          nullptr, kBase64) != 0)
+  if (text.empty() || ::sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), " \t\r\n",
+                                          &size, nullptr, kBase64) != 0)
     return std::nullopt;
   bytes.resize(size);
   return bytes;

@@ -320,8 +320,8 @@ void KeyFolder::revoke(std::span<const DeviceId> all_ids, std::optional<std::uin
   const Ids unlisted = without(without(all_ids, membership_.members), membership_.revoked);
   for (const DeviceId id : unlisted) {
     // A restored list may lack an enrolment key that the ledger has.
-    const bool is_enroller =
-        signed_ledger_ && std::ranges::count(signed_ledger_->delegations(), id, &link::Delegation::enroller) > 0;
+    const bool is_enroller = signed_ledger_ && std::ranges::count(signed_ledger_->delegations(), id,
+                                                                  &link::Delegation::enroller) > 0;
     if (!is_riders(id) && !is_enroller) throw InputError(fmt::format("device {} was never certified", id));
   }
   cut_enrollers(all_ids, from_second);

@@ -42,10 +42,10 @@ class KeyFolder {
   // member needs its key file again. A new operator's key that has not started stays the same.
   // The default time is as below.
   void roll(std::optional<std::uint32_t> from_second, bool new_operator_key);
-  // Signs a list that follows both the folder's and those in the files, which are devices' lists, records or ledgers.
-  // Where that takes a roll, it is at `from_second`. The default is after kRollLeadS, or when an operator's
-  // key was to end if that is sooner. Where the devices obey a key that the folder lacks, the roll replaces
-  // it. No member's role changes, and no generation is taken from a key that has been replaced.
+  // Signs a list that follows both the folder's and those in the files, which are devices' lists, records or
+  // ledgers. Where that takes a roll, it is at `from_second`. The default is after kRollLeadS, or when an
+  // operator's key was to end if that is sooner. Where the devices obey a key that the folder lacks, the roll
+  // replaces it. No member's role changes, and no generation is taken from a key that has been replaced.
   void reconcile(std::span<const std::filesystem::path> files, std::optional<std::uint32_t> from_second,
                  bool are_trusted = false);
   // Writes the list of an earlier release, and every member's key file, in today's formats.
@@ -90,7 +90,8 @@ class KeyFolder {
   static std::vector<std::filesystem::path> without_ledgers(std::span<const std::filesystem::path> files,
                                                             std::vector<link::HeldLedger>& ledgers,
                                                             link::Cuts& cuts);
-  void learn_ledgers(std::span<const link::HeldLedger> ledgers, link::Cuts cuts, const link::PublicKey& newest);
+  void learn_ledgers(std::span<const link::HeldLedger> ledgers, link::Cuts cuts,
+                     const link::PublicKey& newest);
   // Makes them members, and writes their key files.
   void admit(std::span<const DeviceId> ids);
   link::Generation current_generation() const;

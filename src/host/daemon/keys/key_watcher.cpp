@@ -177,7 +177,8 @@ KeyFile KeyWatcher::read_own_key() const {
 
 // The file may be lost, damaged or old. The record says whether it still counts.
 KeyWatcher::Earlier KeyWatcher::load_kept(const fs::path& file, std::span<const link::DeviceKey> keys,
-                                          const std::optional<link::Enrolment>& enrolment, const Loaded& loaded) {
+                                          const std::optional<link::Enrolment>& enrolment,
+                                          const Loaded& loaded) {
   const std::string bytes = content_or_nothing(file, link::kMaxMemberListBytes);
   if (bytes == *loaded.list) return {loaded.keyring, loaded.offer.membership.generations};
   try {
@@ -240,7 +241,8 @@ KeyWatcher::Loaded KeyWatcher::load(const KeyFile& content, std::vector<link::No
                 bytes};
   loaded.locker = own.locker;
   if (needs_earlier) loaded.earlier = load_kept(earlier_list_file_, keys, own.enrolment, loaded);
-  if (membership.generations.front().is_lost) loaded.interim = load_kept(interim_list_file_, keys, own.enrolment, loaded);
+  if (membership.generations.front().is_lost)
+    loaded.interim = load_kept(interim_list_file_, keys, own.enrolment, loaded);
   if (role_of(membership.roles, id_) == link::Role::kGuest) {
     loaded.needs_saying = true;
     loaded.description +=
@@ -425,10 +427,12 @@ std::string KeyWatcher::ledger_trouble() const {
     return fmt::format("this device hears no rider without the operator's ledger. Copy it to {}",
                        ledger_file_.string());
   }
-  if (std::ranges::binary_search(ledger->revoked(), id_)) return "the ledger revokes this device, so it has no peers";
+  if (std::ranges::binary_search(ledger->revoked(), id_))
+    return "the ledger revokes this device, so it has no peers";
   if (own.card && !card_end_) return "this device's card is void, so it has no peers until it enrols again";
   if (card_end_ && clock_ && clock_() >= *card_end_)
-    return fmt::format("this device's card ended at {}, and it needs to enrol again", gnss::utc_text({*card_end_, 0}));
+    return fmt::format("this device's card ended at {}, and it needs to enrol again",
+                       gnss::utc_text({*card_end_, 0}));
   if (ledger_.is_split()) {
     return fmt::format(
         "this device has read two ledgers, each with something that the other lacks. Give `canopy keys "

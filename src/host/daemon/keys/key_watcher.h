@@ -31,8 +31,8 @@ class KeyWatcher {
   // Whether the operator has to act: the files cannot be read or are refused, neighbours have shown them to
   // be old, a new key file is due, or a new operator's key has forgotten something.
   bool is_list_old() const {
-    return is_refused_ || !reported_error_.empty() || needs_key_file_ || is_outdated_ || !forgotten_.empty() ||
-           !ledger_trouble().empty();
+    return is_refused_ || !reported_error_.empty() || needs_key_file_ || is_outdated_ ||
+           !forgotten_.empty() || !ledger_trouble().empty();
   }
   // Takes the notices that neighbours have passed on. True if keyring() may have changed.
   bool obey(std::span<const link::Notice> notices);
@@ -75,7 +75,8 @@ class KeyWatcher {
     std::optional<KeyFile> own_key{};  // if the key file has been read
     std::vector<link::Notice> ends{};  // of the device's keys, from a list that none of them has signed
     link::HeldLedger ledger{};
-    std::optional<std::string> ledger_error{};  // empty if the ledger is sound or absent, and nothing if unread
+    std::optional<std::string>
+        ledger_error{};  // empty if the ledger is sound or absent, and nothing if unread
   };
   // The key file that the keys in use came from, and the stamps of the files that went with it.
   struct LastRead {

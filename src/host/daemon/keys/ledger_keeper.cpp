@@ -24,10 +24,12 @@ std::string LedgerKeeper::read(const DeviceKeys& own) {
       const link::HeldLedger copy = os::has_content(file) ? read_ledger(file, keys_) : link::HeldLedger{};
       if (!copy.ledger || !is_of_network(copy.ledger->seal(), authorities)) continue;
       // Both copies may be of keys that have been replaced since. The later key then decides.
-      const link::Ledger& later =
-          held_.ledger && held_.ledger->seal().mark() > copy.ledger->seal().mark() ? *held_.ledger : *copy.ledger;
+      const link::Ledger& later = held_.ledger && held_.ledger->seal().mark() > copy.ledger->seal().mark()
+                                      ? *held_.ledger
+                                      : *copy.ledger;
       const link::PublicKey& obeyed = authorities.back().key;
-      const bool is_obeyed = copy.ledger->seal().names(obeyed) || (held_.ledger && held_.ledger->seal().names(obeyed));
+      const bool is_obeyed =
+          copy.ledger->seal().names(obeyed) || (held_.ledger && held_.ledger->seal().names(obeyed));
       const link::PublicKey signer = is_obeyed ? obeyed : later.seal().signers.back();
       if (!consider(copy, signer)) learn(*copy.ledger, held_.ledger.get());
     } catch (const InputError& error) {
@@ -83,7 +85,9 @@ bool LedgerKeeper::guard_against_full_disk() {
   return keeper_.has_failed(files_[0]) && keeper_.has_failed(files_[1]) && learn(*stored_, before.get());
 }
 
-Ids LedgerKeeper::lacking(Ids ids) const { return held_.ledger ? without(ids, held_.ledger->revoked()) : ids; }
+Ids LedgerKeeper::lacking(Ids ids) const {
+  return held_.ledger ? without(ids, held_.ledger->revoked()) : ids;
+}
 
 bool LedgerKeeper::is_split() const { return refused_ && !held_.ledger->includes(*refused_); }
 

@@ -63,7 +63,8 @@ DeviceKeys keys_from(const Answer& answer, const Rider& rider) {
   if (held.replaces(answer.authorities.back()))
     throw InputError("the service has an operator's key that has been replaced, and needs its new files");
   auto groups = rider.keys->enrolment->group_keys;
-  std::erase_if(groups, [&](const auto& one) { return std::ranges::count(answer.enrolment.group_keys, one) > 0; });
+  std::erase_if(groups,
+                [&](const auto& one) { return std::ranges::count(answer.enrolment.group_keys, one) > 0; });
   groups.insert(groups.end(), answer.enrolment.group_keys.begin(), answer.enrolment.group_keys.end());
   if (groups.size() > kMostGroupKeys) groups.erase(groups.begin(), groups.end() - kMostGroupKeys);
   keys.enrolment = {answer.enrolment.card, std::move(groups)};
@@ -114,7 +115,8 @@ Enrolled accept_enrolment(const fs::path& key, std::string_view word) {
     throw InputError("the answer is damaged, or the member list has changed since the request. Ask again");
 
   Drafts drafts;
-  drafts.add(rider.ledger_file, ledger_text(held, std::span(keys.keys).first(1)), kEveryone, Drafts::Sync::kYes);
+  drafts.add(rider.ledger_file, ledger_text(held, std::span(keys.keys).first(1)), kEveryone,
+             Drafts::Sync::kYes);
   if (!answer.list.empty() && !(rider.list && is_later(rider.list->membership(), list->membership())))
     draft_member_list(drafts, rider.list_file, answer.list);
   // The key file holds the only copy of the secret.

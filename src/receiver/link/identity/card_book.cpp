@@ -17,8 +17,11 @@ void CardBook::set_keyring(const Keyring& keyring) {
   drop_lapsed();
 }
 
-bool CardBook::set_true_second(std::uint32_t second) {
-  if (std::exchange(true_day_, day_of(second)) == day_of(second) || !keys_) return false;
+bool CardBook::set_time(std::uint32_t second, bool is_from_signal) {
+  if (!keys_) return false;
+  const Day own_day = keys_->card ? keys_->card->day : 0;
+  const Day today = is_from_signal ? day_of(second) : std::min(day_of(second), own_day);
+  if (std::exchange(today_, today) >= today) return false;
   drop_lapsed();
   return true;
 }
@@ -35,8 +38,7 @@ bool CardBook::may_be_rider(DeviceId id) const {
 
 bool CardBook::counts(DeviceId id, const Entry& entry) const {
   if (!keys_ || !may_be_rider(id)) return false;
-  const Day today = true_day_.value_or(keys_->card ? keys_->card->day : 0);
-  return std::int64_t{today} * kDayS < entry.end_second &&
+  return std::int64_t{today_} * kDayS < entry.end_second &&
          !is_void(keys_->riders->cuts, entry.enroller, entry.day);
 }
 

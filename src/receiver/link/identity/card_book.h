@@ -11,9 +11,9 @@ class CardBook {
  public:
   // Drops the cards that no longer count.
   void set_keyring(const Keyring& keyring);
-  // True if cards may have expired. Until a device has the time from the signal, it goes by the day of its own
-  // card, so that a wrong clock keeps no one out.
-  bool set_true_second(std::uint32_t second);
+  // True if cards may have expired. A time that is not the signal's counts only up to the day of the device's
+  // own card, so that no single wrong clock keeps anyone out.
+  bool set_time(std::uint32_t second, bool is_from_signal);
   // True if the card counts, and is later than any that was known. Counts its verifications.
   bool learn(DeviceId id, const Card& card, std::uint64_t& verifications);
   std::optional<PublicKey> key_of(DeviceId id);
@@ -35,7 +35,7 @@ class CardBook {
   void drop_lapsed();
 
   std::optional<Credentials> keys_;  // nothing without a ledger
-  std::optional<Day> true_day_;
+  Day today_ = 0;
   std::unordered_map<DeviceId, Entry> entries_;
   std::uint64_t uses_ = 0;
   std::vector<DeviceId> missed_;

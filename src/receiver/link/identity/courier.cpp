@@ -16,7 +16,8 @@ constexpr int kExchangeBytes = 1200;
 // Many guests ask each host.
 constexpr double kGuestsPatience = 4;
 constexpr int kToldOfNews = 4;
-// A request or its answer is taken for lost after the first time, and the neighbour given up after the second.
+// A request or its answer is taken for lost after the first time, and the neighbour given up after the
+// second.
 constexpr LocalNs kRetryNs = 700 * kNsPerMs;
 constexpr LocalNs kStalledNs = 3 * kNsPerSecond;
 constexpr std::size_t kMostRemembered = 64;
@@ -65,7 +66,8 @@ void Courier::hear_bulk(ByteView datagram, const LinkTime& now) {
       end_.sealer.open_parcel(section.content, stamp(now), 0, ParcelKind::kLedger);
   if (!note) return;
   const Contact* sender = end_.roster.find(note->from);
-  if (!desk_.has_heard(note->from) && (sender == nullptr || (!sender->listed && sender->heard_at == kLongAgo)))
+  if (!desk_.has_heard(note->from) &&
+      (sender == nullptr || (!sender->listed && sender->heard_at == kLongAgo)))
     return;
   ByteReader in(note->body);
   const auto type = in.get<std::uint8_t>();
@@ -195,8 +197,9 @@ std::vector<DeviceId> Courier::partners(std::span<const DeviceId> hosts, LocalNs
 
 void Courier::tell(std::span<const DeviceId> hosts, const LinkTime& now) {
   if (is_drafting(now.local) && now.local - asked_at_ >= kRetryNs) request(draft_.from, draft_.entries, now);
-  const double period_s = std::max(2 * kReportBytes / std::max(kReportsShare * end_.budget.capacity(), 1.0), 1.0) *
-                          (end_.is_guest ? kGuestsPatience : 1);
+  const double period_s =
+      std::max(2 * kReportBytes / std::max(kReportsShare * end_.budget.capacity(), 1.0), 1.0) *
+      (end_.is_guest ? kGuestsPatience : 1);
   if (end_.is_guest) news_turns_ = 0;
   if (!own_.ledger || (news_turns_ == 0 && now.local - told_at_ < to_ns(period_s))) return;
   const std::vector<DeviceId> ids = partners(hosts, now.local);

@@ -1,5 +1,5 @@
-// Keeps a device's ledger level with its neighbours', and passes on its key. That goes only to a member, under
-// the pair's key, and only from a device that has the whole ledger and so knows who is revoked.
+// Keeps a device's ledger level with its neighbours', and passes on its key. That goes only to a member,
+// under the pair's key, and only from a device that has the whole ledger and so knows who is revoked.
 //
 // A device tells one neighbour a second how far its ledger goes, and several at once when it has news. Each
 // note is a parcel that starts with its type (1 byte):

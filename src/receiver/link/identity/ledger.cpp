@@ -6,7 +6,8 @@ namespace {
 // An entry is a revoked id, or else a zero in its place, a type, a length and the content.
 constexpr std::uint8_t kDelegationEntry = 1;
 constexpr std::uint8_t kCutEntry = 2;
-// The seal's new signers, and this entry's offset. A ledger that others sign is therefore longer, and has another key.
+// The seal's new signers, and this entry's offset. A ledger that others sign is therefore longer, and has
+// another key.
 constexpr std::uint8_t kSignersEntry = 3;
 
 constexpr std::array<std::uint8_t, 4> kSealMagic = {'L', 'D', 'G', '1'};
@@ -56,7 +57,10 @@ bool is_void(const Cuts& cuts, DeviceId enroller, Day day) {
 }
 
 LedgerDraft::LedgerDraft(const Ledger& ledger)
-    : entries_(ledger.entries_), revoked_(ledger.revoked_), others_(ledger.others_), signers_(ledger.seal_.signers) {}
+    : entries_(ledger.entries_),
+      revoked_(ledger.revoked_),
+      others_(ledger.others_),
+      signers_(ledger.seal_.signers) {}
 
 void LedgerDraft::add(const std::string& entry) {
   if (others_.insert(entry).second) std::ranges::copy(entry, std::back_inserter(entries_));
@@ -102,7 +106,8 @@ void LedgerDraft::merge(const Ledger& other) {
 HeldLedger LedgerDraft::sign(std::span<const NetworkKey> keys) {
   std::vector<PublicKey> issuers;
   Bytes signers;
-  for (const NetworkKey& key : keys) ByteWriter(signers).put_bytes(issuers.emplace_back(issuer_of(key).public_key()));
+  for (const NetworkKey& key : keys)
+    ByteWriter(signers).put_bytes(issuers.emplace_back(issuer_of(key).public_key()));
   if (std::exchange(signers_, issuers) != issuers) {
     Bytes content = signers;
     ByteWriter(content).put(static_cast<std::uint32_t>(entries_.size()));

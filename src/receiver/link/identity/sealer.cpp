@@ -60,8 +60,8 @@ DeviceId veil_sender(DeviceId id, ByteView nonce, const Secret& veil) {
   return id ^ ByteReader(mask).get<DeviceId>();
 }
 
-// Hides a card from outsiders, who could follow it. Applied again, it shows it. The card needs no proof beside
-// its own signature.
+// Hides a card from outsiders, who could follow it. Applied again, it shows it. The card needs no proof
+// beside its own signature.
 void veil_card(std::span<std::uint8_t> card, ByteView nonce, const Secret& veil) {
   crypto_stream_chacha20_ietf_xor(card.data(), card.data(), card.size(), nonce.data(),
                                   derive(veil, "card    ", 0).data());
@@ -134,8 +134,8 @@ void Sealer::forget_former_members(Keys& keys) {
   std::erase_if(keys.lacking, [&](DeviceId id) { return !public_key_of(keys.credentials, id); });
 }
 
-void Sealer::set_true_second(std::uint32_t second) {
-  if (!cards_.set_true_second(second)) return;
+void Sealer::set_time(std::uint32_t second, bool is_from_signal) {
+  if (!cards_.set_time(second, is_from_signal)) return;
   for (Keys& keys : generations_) forget_former_members(keys);
 }
 
@@ -551,7 +551,8 @@ Bytes Sealer::seal_parcel(DeviceId to, ByteView body, std::uint32_t second, Parc
   return content;
 }
 
-std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to, ParcelKind kind) {
+std::optional<Parcel> Sealer::open_parcel(ByteView content, std::uint32_t second, DeviceId sent_to,
+                                          ParcelKind kind) {
   ByteReader in(content);
   const ByteView nonce = in.get_bytes(kParcelNonceBytes);
   const auto veiled = in.get<DeviceId>();

@@ -32,8 +32,8 @@ class Sealer {
   bool has_keys() const { return !generations_.empty(); }
   bool has_message_key() const { return has_keys() && generations_.back().credentials.message_key; }
   bool has_ledger() const { return has_keys() && generations_.back().credentials.riders; }
-  // Cards expire by this time, which must be the signal's.
-  void set_true_second(std::uint32_t second);
+  // By which cards expire.
+  void set_time(std::uint32_t second, bool is_from_signal);
   // Where beacons find the neighbours, nobody can ask a stranger for its card. So greetings bring it along.
   void set_greets_with_card(bool does) { greets_with_card_ = does; }
   // What this device's card adds to such a datagram.
