@@ -7,15 +7,18 @@
 
 namespace canopy::daemon {
 
-// Whether a device with the second keyring takes a beacon, or else a message, from one with the first.
+// Whether a device with the second keyring takes a beacon from one with the first, and else a message after
+// that beacon.
 inline bool is_heard(DeviceId id, const link::Keyring& sender, const link::Keyring& reader,
                      std::uint32_t second, bool is_beacon = true) {
-  const link::Header header{id, 1, 1, second, {.demand = is_beacon ? 0 : 300}, link::Cast::kMulticast};
-  const Bytes body = is_beacon ? Bytes() : link::encode_message({}, second);
-  const Bytes datagram = link::Sealer(id, sender).seal(0, header, body);
   link::Sealer sealer(0, reader);
-  const std::optional<link::Sealed> sealed = sealer.unveil(datagram);
-  return sealed && sealer.open(*sealed);
+  const auto takes = [&](int demand, ByteView body) {
+    const link::Header header{id, 1, 1, second, {.demand = demand}, link::Cast::kMulticast};
+    const Bytes datagram = link::Sealer(id, sender).seal(0, header, body);
+    const std::optional<link::Sealed> sealed = sealer.unveil(datagram);
+    return sealed && sealer.open(*sealed);
+  };
+  return takes(0, {}) && (is_beacon || takes(300, link::encode_message({}, second)));
 }
 
 struct Phone {
