@@ -150,6 +150,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The layout of the source](system/layout.md)
 - [Building for ARM](system/arm-build.md)
 - [Key lists in one order](system/key-lists-in-one-order.md)
+- [Riders enrol themselves](system/enrolment.md)
 - [A live sensor line names its run](system/live-line-names-its-run.md)
 - [One keeper of time](system/one-keeper-of-time.md)
 - [A range echoes its request](system/range-echoes-its-request.md)

@@ -24,8 +24,9 @@ void unless_refused(Use use) {
 // So that the fuzzer gets past the signature.
 link::Seal seal_of(ByteView entries) {
   static const link::Signer issuer = link::issuer_of(kKey);
-  Bytes seal = {'L', 'D', 'G', '1'};
+  Bytes seal;
   ByteWriter out(seal);
+  out.put_bytes(bytes_of("LDG1"));
   out.put(static_cast<std::uint32_t>(entries.size()));
   out.put_bytes(link::digest_of(entries));
   out.put_bytes(decltype(link::Seal::key_check){});

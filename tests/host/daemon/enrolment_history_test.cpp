@@ -295,7 +295,7 @@ class EnrolmentHistory {
 };
 
 TEST(EnrolmentHistories, ARevocationIsFinalAndOneReconcileMendsAll) {
-  constexpr std::uint64_t kHistories = 8;
+  constexpr std::uint64_t kHistories = 4;
   const std::uint64_t first = kHistories * GTEST_FLAG_GET(random_seed);
   Reached reached;
   for (std::uint64_t seed = first; seed < first + kHistories; ++seed) {

@@ -24,10 +24,8 @@ auto check_of(const Secret& key) {
 }
 
 std::string entry_of(std::uint8_t type, ByteView content) {
-  Bytes entry;
+  Bytes entry = {0, 0, 0, 0, type};
   ByteWriter out(entry);
-  out.put(DeviceId{0});
-  out.put(type);
   out.put(static_cast<std::uint16_t>(content.size()));
   out.put_bytes(content);
   return {entry.begin(), entry.end()};

@@ -1,0 +1,59 @@
+# Riders enrol themselves
+
+## The problem
+
+Only the offline operator's key could make a device's secret, and every device held every member's public key. With a million members that list has 116 MB, and each revocation changes a quarter of it or more.
+A rider was unknown until everyone had a new list. [The first design](device-keys.md) had said that many millions would need certificates.
+
+## The design
+
+The member list stays, for the operator's own equipment, and with it all that orders lists, rolls keys and replaces an operator's key. Three things are added, and each has one rule.
+
+| Thing | Is | Its rule |
+|---|---|---|
+| Enrolment key | A listed member with the role `enroller`, and a secret for each day | It forgets each day's secret when the day ends |
+| Card | A rider's day and public key, signed with that day's secret: 98 bytes | It counts if the ledger delegates its id and day, and revokes neither |
+| Ledger | Delegations and revocations, end to end, under one seal | A device takes one that its operator's key has signed, and that has all that its own had |
+
+The key of the messages follows from the ledger's hash. A device hands it to a member under their pair's key, and only together with the whole ledger. So whoever can give the key knows who must not have it.
+A device seals no message under a key whose ledger lacks a revocation that it has read. That one check covers a restored operator, a list that is newer than the ledger, a notice, and a full disk.
+
+Without a ledger no byte on the link changes.
+
+## Options
+
+**Replace the list wholly.** Signers, anchors, terms, rolls and `reconcile` all rest on it, and have had most of the bugs. As a member, an enrolment key gets rolls, new operator's keys and its group key from that code unchanged.
+The price is that nothing large could be deleted, and that a network which has listed 40,000 devices keeps their list until it revokes them.
+
+**"Revoke what was granted after id N", or after a time.** This was the first plan, and is wrong. A thief signs any date, and signs an early id again for a key of its own. A point means something only if the thief cannot sign before it.
+Hence a hash chain of secrets, whose public keys the ledger lists: 32 bytes a day. An operator's signature on each day's key would add 96 bytes to every card instead.
+
+**A signature on each revocation.** A set of those merges without any order, but 10,000 take 800 kB. One seal on the whole takes 40 kB, and any holder can still make the update for any older copy, which is the missing end and the seal.
+A restored operator then forks the ledger. Devices learn the revocations of both sides, and `reconcile` appends what either lacks.
+
+**Broadcast encryption for the new key.** Subset differences need about 1.25 keys for each revoked id, or 400 kB. **A key for each sender** needs a handshake with each of its 120 listeners.
+**Fetching it from the service** would leave a crowd on unicast for good, at 27 revocations a day.
+
+**Cards on request.** A newcomer would pay 280 bytes and a round trip for each of 170 neighbours. Worse, the census takes a beacon that did not come for a device that is not there, and a beacon without its card would be such a one.
+So every beacon has its card. Beacons are sent as often as before, which keeps the census's rates the same for devices with and without a ledger. Where the hardware lists the neighbours there are no beacons, and cards do come on request.
+
+**Implicit certificates** would save 64 of the 98 bytes, but libsodium has no such construction.
+
+**Ids in sequence.** An id is a place on the ring, so a rider could time its request to land beside a victim. They are drawn at random. A restored file of grants then also repeats an id only by chance.
+
+**Expiry by the device's clock.** A clock that is a month fast would refuse every peer, and so never learn the time. Until the signal gives the time, a device goes by the earlier of its clock and its own card's day.
+
+## Measured
+
+MEASURED
+
+## What went wrong on the way
+
+- A guest's first request to a rider could not be sealed, and counted as unanswered. By unicast it had 11 of 12 hosts after 20 s. It now sends the request when the card comes.
+- The histories' helper opened a message without a beacon before it, so no rider's message was ever heard, and "the revoked cannot read" held for nothing. The check that all pool in the end showed it.
+
+## What is left
+
+- A roll needs every rider to enrol again before its time, since the group key comes only from the service.
+- A device learns of a new enrolment key only from a peer that it can already check, or from a file.
+- A crowd of 2,000 has fewer peers, since the calls of the census cost twice as much for each beacon.
