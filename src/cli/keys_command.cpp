@@ -136,6 +136,9 @@ void revoke(const Arguments& arguments) {
   show_result(folder);
   if (folder.membership().revision == revision) return;  // they are all riders
   fmt::print("Their key files in {} are deleted.\n", folder.devices().string());
+  const auto is_enroller = [&](DeviceId id) { return folder.ledger()->cuts().contains(id); };
+  if (folder.ledger() != nullptr && std::ranges::any_of(ids, is_enroller))
+    fmt::print("Until a device has the ledger, it still pools with the holders of the void cards.\n");
   // No list can change the keys of an operator's key that the folder lacks or disputes.
   const link::Membership& list = folder.membership();
   const bool waits_for_roll =
@@ -224,6 +227,8 @@ void delegate(const Arguments& arguments) {
   show_result(folder);
   fmt::print("Move {} to the service's machine, by a channel that nobody else can read or change.\n",
              arguments.service.string());
+  if (!os::has_content(arguments.service / "granted"))
+    fmt::print("These ids have been delegated before, so it needs the earlier service's file `granted`.\n");
 }
 
 void enrol(const Arguments& arguments) {

@@ -109,6 +109,34 @@ TEST_F(Enrolment, AKeyGrantsEachOfItsIdsOnceInNoOrderAndOnlyInItsDays) {
   EXPECT_EQ(link::role_of(guest.keyring().at(0), guest.id), link::Role::kGuest);
 }
 
+TEST_F(Enrolment, NoServiceStartsItsGrantsAfreshOrTakesADevicesFolder) {
+  delegate();
+  const Phone& phone = rider("phone");
+  const std::string key = testing::read_text(phone.key());
+  EXPECT_THAT(
+      [&] {
+        at(kNow).delegate({9001, {5000, 5999}, {}, 30}, 90, phone.folder);
+      },
+      refuses("of its own"));
+  EXPECT_EQ(testing::read_text(phone.key()), key);
+  for (const DeviceId enroller : {kEnroller, kEnroller + 1}) {
+    fs::remove_all(service_);
+    delegate(enroller);
+    EXPECT_THAT([&] { rider("more"); }, refuses("delegate other ids"));
+  }
+}
+
+TEST_F(Enrolment, AServiceThatIsBehindLeavesARiderItsLedger) {
+  delegate();
+  Phone& phone = rider("phone");
+  const std::string old = testing::read_text(service_ / "ledger");
+  revoke(2000);
+  phone.enrol(service_, kNow);
+  dir_.write(service_ / "ledger", old);
+  phone.enrol(service_, kNow);
+  EXPECT_EQ(read_ledger(phone.folder / "ledger").ledger->revoked(), Ids{2000});
+}
+
 TEST_F(Enrolment, AStolenKeyIsRevokedFromItsDayAndItsRidersKeepTheirIds) {
   keys("certify", {"1"});
   delegate();

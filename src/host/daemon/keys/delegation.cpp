@@ -163,9 +163,11 @@ void KeyFolder::delegate(link::Delegation wish, std::size_t days, const fs::path
       throw InputError(fmt::format("id {} is in the member list, so no enrolment key may grant it", *listed));
   }
   std::optional<link::Delegation> made;
+  bool has_new_ids = true;
   if (signed_ledger_) {
     for (const link::Delegation& earlier : signed_ledger_->delegations()) {
       require_same_roles(wish, earlier);
+      has_new_ids &= !wish.receivers.overlaps(earlier.receivers) && !wish.guests.overlaps(earlier.guests);
       if (earlier.enroller == id) made = earlier;
     }
   }
@@ -188,6 +190,7 @@ void KeyFolder::delegate(link::Delegation wish, std::size_t days, const fs::path
 
   make_private_folder(service);
   if (fs::equivalent(service, folder_)) throw InputError("the service needs a folder of its own");
+  prepare_service(service, has_new_ids);
   if (!ledger_ && !ids_by_role(membership_.roles).contains(link::Role::kEnroller)) ledger_.emplace();
   if (ledger_) ledger_->delegate(wish);
   is_ledger_due_ = true;

@@ -33,14 +33,28 @@ std::string day_key_text(const DayKey& key) {
 os::Descriptor locked(const fs::path& folder) {
   os::Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0) os::fail("cannot open " + folder.string());
+  if (!fs::exists(folder / kDayName))
+    throw InputError(folder.string() + " is not a service's folder. `canopy keys delegate` makes one");
+  if (!fs::exists(folder / kGrantsName)) {
+    throw InputError(
+        fmt::format("{} is missing. Move it here from the service that has had these ids. If it is lost, "
+                    "delegate other ids",
+                    (folder / kGrantsName).string()));
+  }
   return lock;
 }
 
 }  // namespace
 
+void prepare_service(const fs::path& service, bool has_new_ids) {
+  if (fs::exists(service / kKeyName) && !fs::exists(service / kDayName) && !fs::exists(service / kGrantsName))
+    throw InputError(service.string() + " holds a device's key. The service needs a folder of its own");
+  if (has_new_ids) Grants::create(service / kGrantsName);
+}
+
 void furnish_service(const fs::path& service, const fs::path& operators_folder, const DayKey& key) {
-  Grants::create(service / kGrantsName);
   Drafts drafts;
+  drafts.add(service / kDayName, day_key_text(key), kOwnerAlone, Drafts::Sync::kYes);
   const auto copy = [&](const fs::path& from, const char* name, mode_t mode) {
     drafts.add(service / name, os::read_file(operators_folder / from, link::kMaxMemberListBytes), mode,
                Drafts::Sync::kYes);
@@ -48,7 +62,6 @@ void furnish_service(const fs::path& service, const fs::path& operators_folder, 
   copy(kLedgerName, kLedgerName, kEveryone);
   copy(kMemberListName, kMemberListName, kEveryone);
   copy(fmt::format("devices/{}.key", key.enroller), kKeyName, kOwnerAlone);
-  drafts.add(service / kDayName, day_key_text(key), kOwnerAlone, Drafts::Sync::kYes);
   drafts.commit();
 }
 

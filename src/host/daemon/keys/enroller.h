@@ -15,6 +15,9 @@ struct DayKey {
   link::Secret secret{};
 };
 
+// Call before the operator's files change. Only a service whose ids no key has had before starts its grants
+// afresh, since any other would grant an id twice.
+void prepare_service(const std::filesystem::path& service, bool has_new_ids);
 // Writes the folder from the operator's files. What it has granted before stays.
 void furnish_service(const std::filesystem::path& service, const std::filesystem::path& operators_folder,
                      const DayKey& key);

@@ -115,8 +115,12 @@ Enrolled accept_enrolment(const fs::path& key, std::string_view word) {
     throw InputError("the answer is damaged, or the member list has changed since the request. Ask again");
 
   Drafts drafts;
-  drafts.add(rider.ledger_file, ledger_text(held, std::span(keys.keys).first(1)), kEveryone,
-             Drafts::Sync::kYes);
+  const bool is_service_behind =
+      rider.ledger && rider.ledger->includes(*held.ledger) && !held.ledger->includes(*rider.ledger);
+  if (!is_service_behind) {
+    drafts.add(rider.ledger_file, ledger_text(held, std::span(keys.keys).first(1)), kEveryone,
+               Drafts::Sync::kYes);
+  }
   if (!answer.list.empty() && !(rider.list && is_later(rider.list->membership(), list->membership())))
     draft_member_list(drafts, rider.list_file, answer.list);
   // The key file holds the only copy of the secret.
