@@ -20,6 +20,8 @@ constexpr int kToldOfNews = 4;
 // second.
 constexpr LocalNs kRetryNs = 700 * kNsPerMs;
 constexpr LocalNs kStalledNs = 3 * kNsPerSecond;
+// An old piece that an outsider repeats can make a sound neighbour seem a liar.
+constexpr LocalNs kForgivingNs = 600 * kNsPerSecond;
 constexpr std::size_t kMostRemembered = 64;
 
 template <typename T>
@@ -79,7 +81,7 @@ void Courier::hear_bulk(ByteView datagram, const LinkTime& now) {
     end_.budget.charge(now.local, bytes);
   }
   // No flood may keep a revocation out.
-  if (type == kPiece) hear_piece(note->from, in, now);
+  if (type == kPiece && !end_.sealer.has_other_role(note->from)) hear_piece(note->from, in, now);
   if (type < kPiece && !is_noise) hear_mark(note->from, type == kRequest, in, now);
 }
 
@@ -119,7 +121,7 @@ void Courier::hear_piece(DeviceId from, ByteReader& in, const LinkTime& now) {
   }
   end_.sealer.count_verifications(seal->signers.size());
   if (!seal->is_genuine()) return remember(liars_, from);
-  Draft draft = is_next ? std::exchange(draft_, {}) : Draft{from, {}, offset > 0};
+  Draft draft = is_next ? std::exchange(draft_, {}) : Draft{from, {}, is_last && offset > 0};
   if (!is_next) ByteWriter(draft.entries).put_bytes(own_entries().first(offset));
   ByteWriter(draft.entries).put_bytes(bytes);
   if (is_last) return finish(std::move(draft), std::move(*seal), key, now);
@@ -130,8 +132,7 @@ void Courier::hear_piece(DeviceId from, ByteReader& in, const LinkTime& now) {
 
 void Courier::finish(Draft draft, Seal seal, const Secret& key, const LinkTime& now) {
   if (mark_of(draft.entries) != seal.mark()) {
-    // News that is told unasked may continue another ledger than this device's.
-    if (!draft.extends_own) return remember(liars_, draft.from);
+    if (!draft.may_be_unasked) return remember(liars_, draft.from);
     if (!is_drafting(now.local)) request(draft.from, {}, now);
     return;
   }
@@ -196,6 +197,10 @@ std::vector<DeviceId> Courier::partners(std::span<const DeviceId> hosts, LocalNs
 }
 
 void Courier::tell(std::span<const DeviceId> hosts, const LinkTime& now) {
+  if (now.local - forgiven_at_ >= kForgivingNs) {
+    forgiven_at_ = now.local;
+    liars_.clear();
+  }
   if (is_drafting(now.local) && now.local - asked_at_ >= kRetryNs) request(draft_.from, draft_.entries, now);
   const double period_s =
       std::max(2 * kReportBytes / std::max(kReportsShare * end_.budget.capacity(), 1.0), 1.0) *

@@ -38,7 +38,7 @@ class Courier {
   struct Draft {
     DeviceId from = 0;
     Bytes entries{};
-    bool extends_own = false;
+    bool may_be_unasked = false;  // and so may continue another ledger than this device's
     LocalNs grown_at = kLongAgo;
   };
 
@@ -66,6 +66,7 @@ class Courier {
   Draft draft_;
   int news_turns_ = 0;
   std::size_t news_offset_ = 0;
+  LocalNs forgiven_at_ = kLongAgo;
   LocalNs told_at_ = kLongAgo;
   LocalNs asked_at_ = kLongAgo;
   ByteMeter<32> used_;
