@@ -45,15 +45,38 @@ So every beacon has its card. Beacons are sent as often as before, which keeps t
 
 ## Measured
 
-MEASURED
+`bench/host/daemon/enrolment.py` drives the real commands with 1,000,000 riders of which 10,000 are revoked, beside 20 listed devices. The script and the service shared one core of a busy machine.
+
+| Figure | Measured |
+|---|---|
+| Bytes that another device fetches for an enrolment | 0 |
+| For a revocation, with the new key | 253 from a peer, with headers; 585 in a renewal |
+| A rider's files | 135 kB, of which 129 are three copies of the ledger. Its record reserves 67 kB more against a full disk |
+| First enrolments a second, each with the whole ledger (60 kB) | 1,930, at 0.47 ms of CPU. One at a time, each waiting for the disk: 550 |
+| Enrolments of riders that have the files | 4,200 |
+| The service | Starts in 1.8 s, and takes 136 MB |
+
+`riders_bench` runs real links with real cryptography on the tests' mock network, which delays by 0.1 to 0.3 s and loses 2%. Each pair is a member list, and then riders. One seed each.
+
+| Link, crowd | Peers | kbit/s | Wait for 20 peers, s | For 80% of them, s | A revocation reaches all, s |
+|---|---|---|---|---|---|
+| Beacons, 60 | 58; 58 | 199; 205 | 1.68; 2.12 | 2.92; 3.78 | 2.0 |
+| Beacons, 2,000 | 86; 79 | 281; 277 | 2.45; 2.65 | 5.80; 6.30 | 6.9 |
+| Unicast, 60 | 57; 58 | 281; 286 | 1.45; 1.95 | 2.28; 2.78 | 1.6 |
+| Unicast, 260 | 57; 57 | 280; 284 | 1.65; 1.95 | 2.35; 2.95 | 2.9 |
+| Multicast with a list of neighbours, 60 | 58; 58 | 175; 175 | 0.75; 1.75 | 0.75; 2.25 | 1.7 |
+
+No link passed its budget. The link's CPU was 3.35 and 3.07 ms a second among 60 by beacons, and 8.8 and 7.8 among 2,000, with the mock's own. The machine's load moved those by 20%. By count, a card costs one verification for each neighbour, once.
 
 ## What went wrong on the way
 
 - A guest's first request to a rider could not be sealed, and counted as unanswered. By unicast it had 11 of 12 hosts after 20 s. It now sends the request when the card comes.
 - The histories' helper opened a message without a beacon before it, so no rider's message was ever heard, and "the revoked cannot read" held for nothing. The check that all pool in the end showed it.
+- A tester, a model, found that `delegate` started a lost service's grants afresh, so that two riders got one id, and that it wrote over a device's key in the folder that it was given. Now only ids that were never delegated start an empty file.
 
 ## What is left
 
 - A roll needs every rider to enrol again before its time, since the group key comes only from the service.
 - A device learns of a new enrolment key only from a peer that it can already check, or from a file.
-- A crowd of 2,000 has fewer peers, since the calls of the census cost twice as much for each beacon.
+- A crowd of 2,000 has 8% fewer peers, since each beacon costs nearly twice as much.
+- Where multicast has no beacons, a newcomer waits a second longer, for the cards that it asks for.
