@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Times `canopy keys enrol`, and weighs what a rider fetches and stores, in a network of a given size.
 
-Usage: enrolment.py BUILD [MEMBERS [REVOKED]]. Pin it with taskset. journal/system/enrolment.md has the results.
+Usage: enrolment.py BUILD [MEMBERS [REVOKED]]. Pin it with taskset.
+journal/system/enrolment.md has the results.
 """
 import os
 import random
@@ -52,14 +53,15 @@ class Service:
         began, cpu_s = time.monotonic(), self.cpu_s()
         for first in range(0, len(lines), batch):
             answer = self.ask(lines[first:first + batch])[1]
-        print(f"{name}: {len(lines) / (time.monotonic() - began):.0f} a second, "
-              f"{1e3 * (self.cpu_s() - cpu_s) / len(lines):.2f} ms of CPU and {len(answer)} bytes each")
+        rate, cpu_ms = len(lines) / (time.monotonic() - began), 1e3 * (self.cpu_s() - cpu_s) / len(lines)
+        print(f"{name}: {rate:.0f} a second, {cpu_ms:.2f} ms of CPU and {len(answer)} bytes each")
 
 
 def measure(build: Path, folder: Path, members: int, revoked: int) -> None:
     metro, key = folder / "metro", folder / "phone/key"
     keys(build, "certify", metro, "1-20")
-    keys(build, "delegate", metro, 9000, folder / "service", "--receivers", f"100000-{100000 + members + 3 * TIMED}")
+    riders = f"100000-{100000 + members + 3 * TIMED}"
+    keys(build, "delegate", metro, 9000, folder / "service", "--receivers", riders)
     service = Service(build, folder / "service")
     first_request = keys(build, "request", key)
 
@@ -88,18 +90,18 @@ def measure(build: Path, folder: Path, members: int, revoked: int) -> None:
 
     request = keys(build, "request", key)
     service.timed("first enrolments", [f"new{k} receiver {first_request}" for k in range(TIMED)], TIMED)
-    service.timed("the same, one at a time", [f"one{k} receiver {first_request}" for k in range(TIMED // 5)], 1)
+    service.timed("one at a time", [f"one{k} receiver {first_request}" for k in range(TIMED // 5)], 1)
     service.timed("with the files in hand", [f"held{k} receiver {request}" for k in range(TIMED)], TIMED)
     peak = next(line for line in open(f"/proc/{service.process.pid}/status") if line.startswith("VmHWM"))
     service.process.communicate()
     began = time.monotonic()
     keys(build, "enrol", folder / "service")
-    print(f"the service starts in {time.monotonic() - began:.1f} s, and takes {int(peak.split()[1]) >> 10} MB")
+    print(f"the service starts in {time.monotonic() - began:.1f} s, with {int(peak.split()[1]) >> 10} MB")
 
     # A daemon writes its copies before it finds that it has no radio.
     subprocess.run([str(build / "bin/canopyd"), "--id", str(own_id), "--key", str(key), "--data",
-                    str(key.parent / "data"), "--frontend", str(folder / "none"), "--listen", str(folder / "out")],
-                   stderr=subprocess.DEVNULL)
+                    str(key.parent / "data"), "--frontend", str(folder / "none"), "--listen",
+                    str(folder / "out")], stderr=subprocess.DEVNULL)
     sizes = {file: file.stat().st_size for file in key.parent.rglob("*")
              if file.is_file() and file.name.startswith(("key", "members", "ledger"))}
     spare = sum(size for file, size in sizes.items() if file.suffix == ".spare")
