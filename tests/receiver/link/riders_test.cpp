@@ -203,7 +203,7 @@ TEST_F(Cards, ACardIsVerifiedOnceAndShowsAnOutsiderNothing) {
   const Bytes second = rider.seal(0, header, {});
   ASSERT_EQ(first.size(), datagram_bytes(Cast::kMulticast, 10, kCardBytes));
   for (std::size_t at = 1; at + 6 <= first.size(); ++at)
-    EXPECT_TRUE(std::ranges::search(second, ByteView(first).subspan(at, 6)).empty()) << at;
+    EXPECT_EQ(::memmem(second.data(), second.size(), &first[at], 6), nullptr) << at;
 }
 
 TEST_F(Cards, NoMessageIsSealedUnderAKeyThatTheRevokedMayHave) {

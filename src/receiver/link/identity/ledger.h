@@ -45,7 +45,7 @@ struct LedgerMark {
   std::uint32_t length = 0;
   std::uint64_t tag = 0;
 
-  friend auto operator<=>(const LedgerMark&, const LedgerMark&) = default;
+  friend auto operator<=>(const LedgerMark&, const LedgerMark&) = default;  // NOLINT(modernize-use-nullptr)
 };
 LedgerMark mark_of(ByteView entries);
 void put_mark(ByteWriter& out, const LedgerMark& mark);
