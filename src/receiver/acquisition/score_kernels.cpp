@@ -154,10 +154,14 @@ class BestSumSearch {
  public:
   HWY_INLINE BestSumSearch(std::span<const ByteScores* const> scores, std::span<const std::uint16_t> offsets,
                            int clocks, int least)
-      : scores_(scores), offsets_(offsets), clocks_(clocks), least_(std::max(least, 0)) {
+      : offsets_(offsets), clocks_(clocks), least_(std::max(least, 0)) {
     constexpr int kRowSize = std::tuple_size_v<decltype(ByteScores::groups)::value_type>;
-    for (const ByteScores* const each : scores)
-      rows_.push_back(reinterpret_cast<const std::uint8_t*>(&each->groups));
+    cell_rows_.reserve(scores.size());
+    group_rows_.reserve(scores.size());
+    for (const ByteScores* const each : scores) {
+      cell_rows_.push_back(each->cells.data());
+      group_rows_.push_back(reinterpret_cast<const std::uint8_t*>(&each->groups));
+    }
     group_offsets_.resize(offsets.size());
     for (std::size_t k = 0; k < offsets.size(); ++k)
       group_offsets_[k] =
@@ -171,20 +175,12 @@ class BestSumSearch {
     constexpr int kLanes = hn::MaxLanes(Tag());
     const int groups = whole_vectors(clocks_) / kCellsPerGroup;
     for (; group + Vectors * kLanes <= groups; group += Vectors * kLanes) {
-      for (std::size_t first = 0; first < offsets_.size(); first += rows_.size()) {
+      for (std::size_t first = 0; first < offsets_.size(); first += group_rows_.size()) {
         hn::Vec<Tag> sums[Vectors];
-        sum_rows(d, rows_, &group_offsets_[first], group, sums);
-        auto highest = sums[0];
+        sum_rows(d, group_rows_, &group_offsets_[first], group, sums);
+        if (HWY_LIKELY(!may_win(d, sums, group))) continue;
 #pragma GCC unroll 8
-        for (int v = 1; v < Vectors; ++v) highest = hn::Max(highest, sums[v]);
-        if (HWY_LIKELY(hn::AllFalse(d, reaches_least(d, highest)))) continue;
-#pragma GCC unroll 8
-        for (int v = 0; v < Vectors; ++v) {
-          std::uint64_t bits = 0;
-          hn::StoreMaskBits(d, reaches_least(d, sums[v]), reinterpret_cast<std::uint8_t*>(&bits));
-          for (; bits != 0; bits &= bits - 1)
-            add_up_cells(first, group + v * kLanes + std::countr_zero(bits));
-        }
+        for (int v = 0; v < Vectors; ++v) open_groups(d, sums[v], first, group + v * kLanes);
       }
     }
     return group;
@@ -193,35 +189,58 @@ class BestSumSearch {
   const BestSum& best() const { return best_; }
 
  private:
+  // From the best's own clock on, an equal sum cannot win. All sums are equal when samples were lost.
   template <typename Tag>
-  HWY_INLINE hn::Mask<Tag> reaches_least(Tag d, hn::Vec<Tag> sums) const {
-    return hn::Eq(hn::Max(sums, hn::Set(d, static_cast<std::uint8_t>(least_))), sums);
+  HWY_INLINE hn::Mask<Tag> winners(Tag d, hn::Vec<Tag> sums, int first_group) const {
+    const bool must_exceed = best_.sum >= 0 && kCellsPerGroup * first_group >= best_.clock;
+    const auto least = static_cast<std::uint8_t>(std::min(least_ + (must_exceed ? 1 : 0), UINT8_MAX));
+    return hn::Eq(hn::Max(sums, hn::Set(d, least)), sums);
+  }
+
+  template <typename Tag, int Vectors>
+  HWY_INLINE bool may_win(Tag d, const hn::Vec<Tag> (&sums)[Vectors], int first_group) const {
+    auto highest = sums[0];
+#pragma GCC unroll 8
+    for (int v = 1; v < Vectors; ++v) highest = hn::Max(highest, sums[v]);
+    return !hn::AllFalse(d, winners(d, highest, first_group));
+  }
+
+  // Scores that swing from cell to cell leave most groups open. Their cells are then tried in vectors first.
+  template <typename Tag>
+  HWY_INLINE void open_groups(Tag d, hn::Vec<Tag> sums, std::size_t first_offset, int first_group) {
+    std::uint64_t bits = 0;
+    hn::StoreMaskBits(d, winners(d, sums, first_group), reinterpret_cast<std::uint8_t*>(&bits));
+    if (std::popcount(bits) > 2) {
+      hn::Vec<Tag> cells[kCellsPerGroup];
+      sum_rows(d, cell_rows_, &offsets_[first_offset], std::size_t{kCellsPerGroup} * first_group, cells);
+      if (!may_win(d, cells, first_group)) return;
+    }
+    for (; bits != 0; bits &= bits - 1) add_up_cells(first_offset, first_group + std::countr_zero(bits));
   }
 
   // No sum exceeds a byte, so a word adds a whole group.
   HWY_NOINLINE void add_up_cells(std::size_t first_offset, int group) {
     std::uint32_t word = 0;
-    for (std::size_t s = 0; s < scores_.size(); ++s) {
+    for (std::size_t s = 0; s < cell_rows_.size(); ++s) {
       std::uint32_t cells = 0;
-      std::memcpy(&cells, &scores_[s]->cells[offsets_[first_offset + s] + kCellsPerGroup * group],
-                  sizeof cells);
+      std::memcpy(&cells, &cell_rows_[s][offsets_[first_offset + s] + kCellsPerGroup * group], sizeof cells);
       word += cells;
     }
     int clock = kCellsPerGroup * group;
     for (const int sum : std::bit_cast<std::array<std::uint8_t, kCellsPerGroup>>(word)) {
       if (clock < clocks_ && sum >= least_ && (sum > best_.sum || clock < best_.clock)) {
-        best_ = {sum, clock, static_cast<int>(first_offset / scores_.size())};
+        best_ = {sum, clock, static_cast<int>(first_offset / cell_rows_.size())};
         least_ = sum;
       }
       ++clock;
     }
   }
 
-  std::span<const ByteScores* const> scores_;
   std::span<const std::uint16_t> offsets_;
   int clocks_;
   int least_;
-  std::vector<const std::uint8_t*> rows_;
+  std::vector<const std::uint8_t*> cell_rows_;
+  std::vector<const std::uint8_t*> group_rows_;
   std::vector<std::uint16_t> group_offsets_;
   BestSum best_;
 };
