@@ -166,6 +166,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [The cost of signatures](system/cost-of-signatures.md)
 - [A radio that the daemon opens itself, and ephemerides that it fetches](system/radio.md)
 - [A fleet's health in one place](system/fleet-health.md)
+- [A rolling upgrade from 2a8cfd6a](system/rolling-upgrade.md)
 - [Motion and acceleration from raw sensors](system/dead-reckoning.md)
 - [How long a turn to search lasts](system/longer-turns-to-search.md)
 - [Placing venues by their cost, and staggering their seconds](system/runner-placement.md)

@@ -28,6 +28,16 @@ The same rule makes a repeated request harmless, so a report whose answer was lo
 | The status is sampled once a second | A searching device has no outputs to count, and its wait matters most. |
 | protozero, and libsnappy loaded at the first push | protozero is only headers, where libprotobuf needs generated code. A device that does not push needs no new library. |
 
+## Measured
+
+| Trial | Result |
+|---|---|
+| `push_load`, 100,000 reports over 30 venues, to Debian's Prometheus 2.42 | 11 samples and 298 bytes each. None refused, and 0.016% lost, where the formula gives 0.017%. Prometheus took 0.25 ms a report and 125 MB, and summed them in 0.7 s. |
+| The same for a million, by proportion and not run | About one core, without the empty requests and the proxy's TLS. |
+| 24 real daemons of `equipment/bulletins` with `--push-venue auto` | Prometheus counted 588 good seconds, and their outputs held 591. The machine's disk happened to be stalled, and `log_failing` led the causes at once. |
+
+The tests put each of the dashboard's queries to Prometheus. Grafana was not at hand, so the file has never been opened in it.
+
 ## What is left
 
 Reports are not signed, since Prometheus could not check them. A hostile client of the proxy can spoil the figures, and only a collector of our own could stop that.
