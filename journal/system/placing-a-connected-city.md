@@ -42,6 +42,19 @@ The smallest city has fewer partners only because more of its districts lie on t
 
 ## What it costs
 
+One share ran for 20 s on two cores, with its partners absent and no used devices. Its bytes are therefore only beacons and greetings.
+
+| City, machines | Its devices | Partners | kB for each device-second | The runner's peak, MB | Seconds to be ready | `run.json`, kB |
+|---|---|---|---|---|---|---|
+| 40,000, 1,000 | 41 | 90 | 5.2 | 39 | 0.13, and 0.22 before | 82, and 842 before |
+| 40,000, 400 | 102 | 125 | 4.1 | 54 | | |
+| 100,000, 1,000 | 102 | 98 | 4.6 | 68 | 0.37, and 0.48 before | 114, and 2,104 before |
+
+Every machine still draws the whole roster, which takes about 0.24 kB and 4 µs for each device of the city. That is the one cost that grows. It is small beside the 6 and 13 s that the earlier day of 41 and 102 devices takes, and beside the 340 MB of a runner with 41 on samples.
+
+Whole small cities also ran on loopback, with two devices in each venue and four in each share. With 51 and 90 shares, the median share had 16 and 20 partners, sent 1.1 kB for each device-second in both, and took 23 MB in both. No promise broke, but 90% of the epochs were missed on five cores, so those bytes are low.
+A first try with 179 shares on one disk stalled it, because each share syncs its whole file system every 5 s.
+
 The worlds of existing scenarios are the same: virtual runs of `lines.toml`, `metro.toml` and `life/commute.toml` gave the same outputs, truth and logs. The checker excuses a claim near a clock's step, and "near" is now narrower where there are rides.
 
 A connected city is one group, so `--stagger` does nothing for it.
