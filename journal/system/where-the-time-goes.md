@@ -290,6 +290,10 @@ On one machine of 32 cores, the two builds again took turns at 10 devices a core
 
 The medians' ratio is 0.59, and the worst run against the best is 0.67. **So this benchmark shows no gain from the redesigns** over the first cures' 73.2% and 0.65, whose host was quiet.
 
+## After the queue of answers
+
+The queue was measured on one large machine, whose kernel and tunnels are not those of the target. **Does it hold the lines' good fixes at 21 devices a core on machines of two cores, and what is the CPU now?** The same team of 32 answers that, before 1,000 are borrowed.
+
 ## 8092210d at 4.8 devices a core
 
 Devices: 310, for 180 s.

@@ -9,6 +9,9 @@ The smallest cluster that answers it has 40 machines of two cores: two districts
 The first run was past the knee, so its faults hardly showed. **At 10 devices a core, how far do the faults lower the rates, how soon do they return, and what do accelerometers add?**
 The run on 1,000 machines can be had only once, so its whole sequence was then repeated on newer code.
 
+Forty machines cannot hold the interchange of 2,000, nor give a machine its hundred partners, nor show the slowest of a thousand.
+So: **at 40,000 and 100,000 devices, does any promise break, do a machine's cost and rates stay those of the small run, and what do the faults cost?** Only 1,000 machines answer that.
+
 ## Method
 
 All ran in real time on samples with `--audit`, on 40 virtual AMD EPYC machines of two cores with an MTU of 1500. Each column is one seed under one sky. There were three sets of machines (A; B and C; D), whose speeds differ by up to a factor of 2.
