@@ -230,8 +230,7 @@ class BestSumSearch {
     for (const int sum : std::bit_cast<std::array<std::uint8_t, kCellsPerGroup>>(word)) {
       if (clock < clocks_ && sum >= least_ && (sum > best_.sum || clock < best_.clock)) {
         best_ = {sum, clock, static_cast<int>(first_offset / cell_rows_.size())};
-        // No tie beats the first clock. Scans that have lost their samples tie at every cell.
-        least_ = clock == 0 ? std::min<int>(sum + 1, UINT8_MAX) : sum;
+        least_ = sum;
       }
       ++clock;
     }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include <memory>
 #include <random>
 
 namespace canopy::device {
@@ -83,6 +84,17 @@ TEST(BestSum, IsTheFirstGreatestOfThePlainSums) {
       expect_plain_best(40, clocks, levels);
     }
   }
+}
+
+TEST(BestSum, FindsALoneCellThatIsOneAboveAllOthers) {
+  const auto scores = std::make_unique<ByteScores>();
+  scores->cells.fill(7);
+  scores->cells[3001] = 8;
+  complete_cells(*scores);
+  const BestSum best = best_sum(std::array<const ByteScores*, 1>{scores.get()},
+                                std::array<std::uint16_t, 1>{}, kClockCells, 0);
+  EXPECT_EQ(best.sum, 8);
+  EXPECT_EQ(best.clock, 3001);
 }
 
 }  // namespace
