@@ -54,6 +54,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Scans in 16 bits that share a spectrum](signal/scans-that-share-a-spectrum.md)
 - [The time in a find's first window](signal/the-time-in-the-first-window.md)
 - [A newcomer's first round](signal/a-newcomers-first-round.md)
+- [Signal work that need not be done](signal/what-need-not-be-done.md)
 
 ## Geometry, fusion and the bounds
 
