@@ -165,6 +165,8 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Cheaper answers: what paid and what did not](system/cheaper-answers.md)
 - [The answer's cost: kernels, shared fits and bounds that stop early](system/the-answers-cost.md)
 - [The cost of signatures](system/cost-of-signatures.md)
+- [A tag for each listener](system/tags.md)
+- [The CPU outside the signal path](system/outside-the-signal-path.md)
 - [A radio that the daemon opens itself, and ephemerides that it fetches](system/radio.md)
 - [A fleet's health in one place](system/fleet-health.md)
 - [A rolling upgrade from 2a8cfd6a](system/rolling-upgrade.md)

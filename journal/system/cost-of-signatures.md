@@ -1,6 +1,6 @@
 # The cost of signatures
 
-A device checks one Ed25519 signature for each multicast message. With 57 peers that is 5 ms a second, a quarter of all its work outside the signal path. **Nothing here lowered it,** except that [a crowded core keeps 64 peers](waiting-for-a-core.md#the-pools-size) of 100.
+A device checks one Ed25519 signature for each multicast message. With 57 peers that is 5 ms a second, a quarter of all its work outside the signal path. **The first two passes did not lower it.** The third took [Crypto++](#crypto) and [tags](tags.md).
 
 ## Fewer checks
 
@@ -45,3 +45,15 @@ The times in this table are estimates.
 
 Debian 12 has no library with batch verification. A message that is [sent twice](crowds-beyond-the-link.md#lossy-links-a-second-copy) is checked once, and a [pip](../position/silence.md) not at all.
 **A message still costs one check, so the 3.3 ms of the metro's lines stand.**
+
+## Crypto++
+
+One check of 260 bytes under 64 keys in turn, on a Zen 5 core, by Debian 12's packages. Each is the median of 31 alternating rounds.
+
+| libsodium | Crypto++ | wolfSSL | Schnorr, by libsecp256k1 | ECDSA P-256, by OpenSSL | RSA-2048 with exponent 3, by OpenSSL |
+|---|---|---|---|---|---|
+| 51 µs | 41 | 57 | 41 | 57 | 6 |
+
+Only the first three keep the wire. With 16 real daemons of each kind in one hall of 48, **Crypto++ took all cryptography from 3.06 to 2.61 ms a second.** A start takes 2.5 ms longer, to load it.
+
+It is laxer than libsodium in two ways that matter, and each has a test. It takes a key of small order, so libsodium checks a key's signatures until one has passed. And it takes a scalar that is not reduced, which libsodium's own reduction now shows.

@@ -17,7 +17,7 @@ The tags have an account of their own beside the message's stated rate, so that 
 
 | Option | Result |
 |---|---|
-| Tags of 4 or 5 bytes | They would cover about 65% of the lines' checks for 50%, by an estimate. A guess would be right once in 2^25 or 2^33 times, which is not as strong |
+| Tags of 4 or 5 bytes | They would spare about a fifth more of the lines' checks, by an estimate. A guess would be right once in 2^25 or 2^33 times, which is not as strong |
 | Keys disclosed later, with the signature as a fallback | With delays of 50 to 300 ms, both the message and its key are in time for 16% of the pairs at best |
 | RSA-2048 with the message inside the signature | OpenSSL checks one in 6 µs and signs in 270, so it would save three quarters in any crowd, with no more bytes. Older releases could not read it, each new listener needs a key of 256 bytes first, and it has 112 bits of strength. Not built. It is the next step for large halls |
 | Several copies of a message, each with the tags of a few listeners | Receivers would pay a fifth more. Senders, and the runner's network, would pay five times. Not built |
@@ -25,26 +25,25 @@ The tags have an account of their own beside the message's stated rate, so that 
 ## How much room
 
 The room is not idle: the [roll call](roll-call.md) uses it to find a crowd that has just come. We first measured only the lines, saw no loss, and would have missed that.
-In `life/trainload`, 60 arrive beside 40. These are the good fixes of the platform's four worst seconds, of 160, on two seeds in virtual time:
+In `life/trainload`, cut to 25 s, 60 arrive beside 40. These are the good fixes of the four seconds that follow, when the platform alone could have 160, on two seeds in virtual time:
 
 | Share of the room that tags fill | Good fixes | Checks saved in the run |
 |---|---|---|
-| None | 151, 157 | |
-| 0.6 | 143, 158 | 2% |
-| 0.7 | 132, 151 | 10% |
+| None | 154, 160 | |
+| 0.7 | 130, 152 | 10% |
 | 0.9 | 53, 58 | 27% |
 | 0.9, with the places counted as if there were no tags | 71, 69 | 26% |
-| 0.8, and a pause after three newcomers in a second | 140, 143 | 15% |
+| 0.8, and a pause after three newcomers in a second | 141, 147 | 15% |
 | **0.9, and that pause** | 129, 115 | 21% |
 
 Without the pause, tags shrank only as the list grew, and the list grew slowly for lack of room. **With it a trainload still costs each device on the platform up to one good fix.** On a third seed the platform had 65 without tags, and 47 with them.
-We took that for the CPU, which on a crowded machine costs far more good fixes.
+We accepted that for the CPU. What the CPU buys in good fixes on a crowded machine was not measured by itself.
 
 ## Result
 
 Real daemons on four Zen 5 cores of a busy machine, in one hall of 48 with the lines' settings, by `perf` over 25 s. All cryptography, in ms for each device-second:
 
-| libsodium alone | With [Crypto++](cost-of-signatures.md#cryptopp) | With tags too | The same among half 2a8cfd6a |
+| libsodium alone | With [Crypto++](cost-of-signatures.md#crypto) | With tags too | The same among half 2a8cfd6a |
 |---|---|---|---|
 | 3.06 | 2.61 | 1.35 | 1.98 |
 
@@ -59,5 +58,7 @@ In virtual time, one seed each, before the pause was added:
 | `hard/ferry-terminal` | 0.64 | 65.9, 64.2 |
 | `equipment/guests` | 1.00 | 98.8, 99.4 |
 | `lines`, 310 devices for 110 s | Not counted | 62.0, 62.2 |
+
+27 variations of crowds whose partition heals, whose links thin, whose devices restart, or which meet 150 at once, broke no promise and no budget.
 
 A phone pays for the extra bytes too. At 6 Mbit/s and 0.3 W, 300 of them take about the energy of one check, so tags save its CPU and probably not its battery.
