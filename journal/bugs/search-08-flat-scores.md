@@ -11,3 +11,6 @@
 Both developers mended it at once, and the two mends together raised the least sum twice. That could miss a cell that was one above the first, so the second was taken out.
 
 **Test:** `BestSum.FindsALoneCellThatIsOneAboveAllOthers` fails with both mends. No test times the search.
+
+**On a crowded machine** it fed itself. A step that has run out of time skips its scans, which leaves flat scores, and their judgement cut the neighbours' scans short too.
+With 120 real daemons on three cores, single steps lasted 15 to 28 s, and 92% of the seconds had no line. Virtual time counts a search's work by its size, so it shows none of that. Run an overloaded cold start on real processes after any change to the searches.

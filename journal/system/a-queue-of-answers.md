@@ -64,9 +64,16 @@ A yield needs no privilege, and gives only the device's own time away. A thread 
 
 | Real daemons from a cold start, with a train, side by side | Good at eae28779 | Now | Missed at eae28779 | Now |
 |---|---|---|---|---|
-| 31 a core | 28% | 58% | 17% | 13% |
+| None: virtual time, 70 s | 86% | | 1% | |
+| 20 a core, 70 s | 69% | Not run | 2% | |
+| 31 a core, 60 s | 28% | 58% | 17% | 13% |
+| 40 a core, 90 s, at 28d0ad5d | 6% | 39% | 38% | 34% |
 
-The new build also has signatures that take a fifth less.
+Not all of that gain is this design's. At 31 the new build also has signatures that take a fifth less. At 40 it has pairwise tags, cheaper searches and narrower bounds too.
+At 40, 18 of the 34 points say `resting`. The rest are silent, as a device is until it has the time, and the cold start lasted about 40 s. No bound was violated, but these runs were not audited.
+One hall of 60 at 20 a core went from 69% to 77% with an earlier form of the design.
+
+`CrowdedMachine` demands two full pools in 10 s of each device. Of six nearby settings of the slots, three gave one device only one. So the turns are fair on average, and not over ten seconds.
 
 ## Failures and wrong guesses
 
