@@ -111,7 +111,9 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
   mirrored.include(mirror.apart_m, mirror.loss);
   assessment.mirror = Term::of(mirrored);
   const Term frame{0, linear_of(assessment, swings).frame_variance_m2};
-  assessment.minima = Term::of(other_minima(longest, frame.level_m()));
+  Ambiguity others = other_minima(longest, frame.level_m());
+  others.include(sky_.own_doubt());
+  assessment.minima = Term::of(others);
   assessment.proves_hand = mirror.loss > kLastingProofLoss && assessment.minima.level_m() < kSmallLevelM;
   return assessment;
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/statistics.h"
+#include "relative_nav/bound/sky_lever.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr double kMostSkyMisfit = 4;
 // A lead this large comes from many devices, whichever of them a fit follows.
 constexpr double kBeyondRefitLoss = 5 * kDecisiveLoss;
+// Noise takes one sky position in 90 this far from its place.
+constexpr double kDoubtfulSigmas = 3;
 
 // This epoch's sky positions, whose misfit also holds the error of each place.
 MatchGroup fresh_matches(const Problem& problem) {
@@ -111,9 +114,13 @@ SkyCheck::SkyCheck(const Problem& problem)
   for (const Match& match : matches_of(problem.tracker.sky(), problem.layout())) {
     SkyPlace place = problem.tracker.sky()[match.slot].value_or(SkyPlace{});
     place.position_m = fit.matrix.transpose() * (match.target_m - fit.shifts_m[0]);
+    const double usual_m2 = place.variance_m2 + problem.tracker.quality(match.slot).variance_m2 / 2;
     place.variance_m2 *= std::clamp(fit.misfit, kSkyOverbound, kMostSkyMisfit);
     const double apart_m = (place.position_m - match.source_m).norm();
     const bool in_question = match.slot == kSelf && problem.faults.own_signal;
+    if (match.slot == kSelf && !in_question && problem.faults.pool_is_sound && is_sharp(place) &&
+        square(apart_m / kDoubtfulSigmas) > usual_m2)
+      own_doubt_.variance_m2 = square(apart_m / kSigmas);
     if (square(apart_m / kSigmas) < place.variance_m2 + problem.tracker.quality(match.slot).variance_m2) {
       if (!in_question) places_[match.slot] = place;
       continue;

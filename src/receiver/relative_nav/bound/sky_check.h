@@ -49,6 +49,9 @@ class SkyCheck {
   double lead() const { return hands_.lead(); }
   // If more contradict it than can be wrong, the layout is. This is how far they would then move the lever.
   double contradiction_m(const Problem& problem) const;
+  // Several devices can lie mirrored together, in a minimum that no search finds. So where the sound premise
+  // vouches for the own sky position, and that is far from its place, the place may be the wrong one.
+  const Ambiguity& own_doubt() const { return own_doubt_; }
 
  private:
   Handedness hands_;
@@ -56,6 +59,7 @@ class SkyCheck {
   SkyPlaces places_;
   BySlot<double> apart_m_{};  // of each sky position that contradicts its place
   int contradicting_ = 0;
+  Ambiguity own_doubt_;
 };
 
 // Its signal may be a repeater's, or its place may have moved with its ranges.
