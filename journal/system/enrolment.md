@@ -41,7 +41,7 @@ So every beacon has its card. Beacons are sent as often as before, which keeps t
 
 **Ids in sequence.** An id is a place on the ring, so a rider could time its request to land beside a victim. They are drawn at random. A restored file of grants then also repeats an id only by chance.
 
-**Expiry by the device's clock.** A clock that is a month fast would refuse every peer, and so never learn the time. Until the signal gives the time, a device goes by the earlier of its clock and its own card's day.
+**Expiry by the device's clock.** A clock that is a month fast would refuse every peer, and so never learn the time. Until the signal gives the time, a device goes by the earlier of its clock and the latest day on any card that it has seen.
 
 ## Measured
 
@@ -73,9 +73,13 @@ No link passed its budget. The link's CPU was 3.35 and 3.07 ms a second among 60
 - A guest's first request to a rider could not be sealed, and counted as unanswered. By unicast it had 11 of 12 hosts after 20 s. It now sends the request when the card comes.
 - The histories' helper opened a message without a beacon before it, so no rider's message was ever heard, and "the revoked cannot read" held for nothing. The check that all pool in the end showed it.
 - A tester, a model, found that `delegate` started a lost service's grants afresh, so that two riders got one id, and that it wrote over a device's key in the folder that it was given. Now only ids that were never delegated start an empty file.
+- On real daemons, the same tester revoked a whole enrolment key. Honest riders heard the list's notice of it, but their own cards were void, so nobody gave them the ledger, and they went on pooling with the thief's. A device now exchanges no message with the riders of a revoked key until a ledger says which are sound.
+- It also found that a listed device took an expired card for 13 s, since only a rider had a day to go by, and that a rider judged its own card by the wall clock alone.
 
 ## What is left
 
+- A revoked rider is not told so by its peers.
+- Each revocation makes a few multicasts unreadable, which [tags](../../docs/link.md#tags) take for forgeries. Signatures are then checked again for a minute or so.
 - A roll needs every rider to enrol again before its time, since the group key comes only from the service.
 - A device learns of a new enrolment key only from a peer that it can already check, or from a file.
 - A crowd of 2,000 has 8% fewer peers, since each beacon costs nearly twice as much.

@@ -137,6 +137,17 @@ TEST_F(Enrolment, AServiceThatIsBehindLeavesARiderItsLedger) {
   EXPECT_EQ(read_ledger(phone.folder / "ledger").ledger->revoked(), Ids{2000});
 }
 
+TEST_F(Enrolment, AFixShowsARiderThatItsCardHasEnded) {
+  delegate();
+  Phone& phone = rider("phone");
+  phone.watcher->note_fix(kNow + 30 * link::kDayS);
+  EXPECT_FALSE(phone.watcher->is_list_old());
+  phone.watcher->note_fix(kNow + 31 * link::kDayS);
+  phone.reread();
+  EXPECT_TRUE(phone.watcher->is_list_old());
+  EXPECT_THAT(phone.noted, HasSubstr("needs to enrol again"));
+}
+
 TEST_F(Enrolment, AStolenKeyIsRevokedFromItsDayAndItsRidersKeepTheirIds) {
   keys("certify", {"1"});
   delegate();

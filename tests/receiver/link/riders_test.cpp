@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "enrolled_network.h"
+#include "support/expected_failure.h"
 
 namespace canopy::link::testing {
 namespace {
@@ -63,7 +64,6 @@ TEST_P(Riders, ARevocationSpreadsFromOneRiderAndTheRevokedReadsNothingNew) {
   network.give(9, network.revoke({2, 7}));
   network.run(10);
   EXPECT_EQ(network.up_to_date(), 28U);
-  // They are told all that is public, and go on as if it were not.
   network.run(4);
   for (const DeviceId id : {2, 7}) {
     EXPECT_NE(network.held.at(id).key, network.latest.key);
@@ -73,6 +73,16 @@ TEST_P(Riders, ARevocationSpreadsFromOneRiderAndTheRevokedReadsNothingNew) {
   EXPECT_EQ(heard_by(cluster_, 1).size(), 27U);
   EXPECT_EQ(heard_by(cluster_, 30).size(), 27U);
   EXPECT_LE(cluster_.peak_load(), 1);
+}
+
+TEST_P(Riders, OpenARevokedRiderLearnsWhyItHasNoPeers) {
+  EnrolledNetwork network(cluster_);
+  cluster_.add(2);
+  network.run(5);
+  network.give(1, network.revoke({2}));
+  network.run(15);
+  canopy::testing::expect_failure("certified",
+                                  [&] { EXPECT_FALSE(cluster_.node(2).link->counters().certified); });
 }
 
 TEST_P(Riders, ThoseThatAreFarBehindOrHaveNoLedgerCatchUp) {
@@ -125,6 +135,34 @@ TEST_P(Riders, ACardCountsUntilItExpiresOrItsDayIsCut) {
   network.run(12);
   EXPECT_EQ(heard_by(cluster_, 5), (std::set<DeviceId>{2, 4}));
   for (const DeviceId id : {1, 3, 6}) EXPECT_NE(network.held.at(id).key, network.latest.key) << id;
+}
+
+TEST_P(Riders, ANoticeOfAStolenKeyStopsAllItsRidersUntilTheLedgerSaysWhichAreSound) {
+  using Network = EnrolledNetwork;
+  Network network(cluster_, 1);
+  for (const DeviceId id : {2, 3, 4}) network.card_days[id] = Network::kToday - 1;
+  cluster_.add(5);
+  network.run(10);
+  Keyring told = network.keyring_of(2);
+  told[0].revoked = std::make_shared<const std::vector<DeviceId>>(1, Network::kEnroller);
+  cluster_.node(2).link->set_keyring(with_ledger(told, 2, network.latest));
+  network.run(25);
+  EXPECT_EQ(heard_by(cluster_, 2), std::set<DeviceId>{1});
+  EXPECT_FALSE(heard_by(cluster_, 5).contains(2));
+  cluster_.node(1).link.reset();
+  network.draft.cut(Network::kEnroller, Network::kToday);
+  network.give(3, network.revoke({Network::kEnroller}));
+  network.run(12);
+  EXPECT_EQ(heard_by(cluster_, 2), (std::set<DeviceId>{3, 4}));
+}
+
+TEST_P(Riders, AFreshCardShowsADeviceWithoutTheTimeThatAnOldOneHasExpired) {
+  EnrolledNetwork network(cluster_, 1);
+  cluster_.has_signal_time = false;
+  network.card_days[2] = EnrolledNetwork::kFirstDay;
+  cluster_.add(3);
+  network.run(15);
+  EXPECT_EQ(heard_by(cluster_, 1), std::set<DeviceId>{3});
 }
 
 TEST_P(Riders, AWrongClockKeepsNoOneOut) {

@@ -408,6 +408,12 @@ std::string KeyWatcher::outdated_text() const {
   if (std::ranges::binary_search(ids, id_))
     return "this device has learnt that it is revoked. It has no peers until the operator certifies a new id "
            "for it";
+  if (!ids.empty() && !listed_.empty() && listed_.back().card) {
+    return fmt::format(
+        "this device has learnt of the revocation of {}, and obeys that. Unless a peer brings the ledger, it "
+        "needs to enrol again",
+        first_few(ids));
+  }
   return fmt::format(
       "this device has learnt {}, and obeys that. It needs the latest member list, and its key file if that "
       "has "
@@ -430,7 +436,7 @@ std::string KeyWatcher::ledger_trouble() const {
   if (std::ranges::binary_search(ledger->revoked(), id_))
     return "the ledger revokes this device, so it has no peers";
   if (own.card && !card_end_) return "this device's card is void, so it has no peers until it enrols again";
-  if (card_end_ && clock_ && clock_() >= *card_end_)
+  if (card_end_ && (fix_epoch_ == 0 && clock_ ? clock_() : fix_epoch_) >= *card_end_)
     return fmt::format("this device's card ended at {}, and it needs to enrol again",
                        gnss::utc_text({*card_end_, 0}));
   if (ledger_.is_split()) {
@@ -475,6 +481,7 @@ bool KeyWatcher::obey(std::span<const link::Notice> notices) {
 }
 
 bool KeyWatcher::note_fix(Epoch epoch) {
+  fix_epoch_ = epoch;
   if (!keeper_.record().outlive(listed_, epoch)) return false;
   follow_record();
   return true;

@@ -125,6 +125,7 @@ class KeyWatcher {
   std::string ledger_error_;
   std::string noted_trouble_;
   std::optional<std::int64_t> card_end_;  // of a rider, as a GPS second
+  Epoch fix_epoch_ = 0;                   // the latest
   bool is_reload_due_ = false;
   std::optional<std::int64_t> checked_ns_;
   Earlier earlier_;

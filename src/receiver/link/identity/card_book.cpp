@@ -15,12 +15,14 @@ void CardBook::set_keyring(const Keyring& keyring) {
   // A new operator's key leaves out the enrolment keys that a thief of the old one has made.
   if (!keys_ || (before && !keys_->riders->held.ledger->includes(*before))) entries_.clear();
   drop_lapsed();
+  latest_card_day_ = 0;
+  for (const auto& [id, entry] : entries_) latest_card_day_ = std::max(latest_card_day_, entry.day);
 }
 
 bool CardBook::set_time(std::uint32_t second, bool is_from_signal) {
   if (!keys_) return false;
-  const Day own_day = keys_->card ? keys_->card->day : 0;
-  const Day today = is_from_signal ? day_of(second) : std::min(day_of(second), own_day);
+  const Day proven_day = std::max<Day>(keys_->card ? keys_->card->day : 0, latest_card_day_);
+  const Day today = is_from_signal ? day_of(second) : std::min(day_of(second), proven_day);
   if (std::exchange(today_, today) >= today) return false;
   drop_lapsed();
   return true;
@@ -48,6 +50,7 @@ bool CardBook::learn(DeviceId id, const Card& card, std::uint64_t& verifications
   const Riders& riders = *keys_->riders;
   const Delegation* grantor = riders.held.ledger->grantor_of(id, card, riders.cuts, &verifications);
   if (grantor == nullptr) return false;
+  latest_card_day_ = std::max(latest_card_day_, card.day);
   const Entry entry{card.day, card.key, grantor->enroller, grantor->end_of(card.day), ++uses_};
   if (!counts(id, entry)) return false;
   // A card that is dropped comes again with its rider's next beacon.
@@ -62,6 +65,13 @@ std::optional<PublicKey> CardBook::key_of(DeviceId id) {
   if (found == entries_.end()) return std::nullopt;
   found->second.used = ++uses_;
   return found->second.key;
+}
+
+bool CardBook::is_in_doubt(DeviceId id) const {
+  if (!keys_ || keys_->riders->is_key_safe) return false;
+  const auto found = entries_.find(id);
+  return found != entries_.end() && std::ranges::binary_search(*keys_->revoked, found->second.enroller) &&
+         !keys_->riders->cuts.contains(found->second.enroller);
 }
 
 void CardBook::note_missed(DeviceId id) {

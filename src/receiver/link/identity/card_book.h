@@ -11,12 +11,14 @@ class CardBook {
  public:
   // Drops the cards that no longer count.
   void set_keyring(const Keyring& keyring);
-  // True if cards may have expired. A time that is not the signal's counts only up to the day of the device's
-  // own card, so that no single wrong clock keeps anyone out.
+  // True if cards may have expired. A time that is not the signal's counts only up to the day of the latest
+  // card that the device has seen, so that no single wrong clock keeps anyone out.
   bool set_time(std::uint32_t second, bool is_from_signal);
   // True if the card counts, and is later than any that was known. Counts its verifications.
   bool learn(DeviceId id, const Card& card, std::uint64_t& verifications);
   std::optional<PublicKey> key_of(DeviceId id);
+  // A notice has revoked its enrolment key, and only the next ledger will say whether its card is void.
+  bool is_in_doubt(DeviceId id) const;
 
   void note_missed(DeviceId id);
   std::vector<DeviceId> take_missed() { return std::exchange(missed_, {}); }
@@ -36,6 +38,7 @@ class CardBook {
 
   std::optional<Credentials> keys_;  // nothing without a ledger
   Day today_ = 0;
+  Day latest_card_day_ = 0;
   std::unordered_map<DeviceId, Entry> entries_;
   std::uint64_t uses_ = 0;
   std::vector<DeviceId> missed_;

@@ -302,6 +302,8 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body, std::span<c
   sealed_second_ = header.second;
   Keys* keys = sealing_keys(to, header);
   if (keys == nullptr) return {};
+  // Greetings go on, since such a peer may bring the ledger.
+  if (header.cast == Cast::kUnicast && cards_.is_in_doubt(to)) body = {};
   const std::optional<Card>& card = keys->credentials.card;
   const bool has_card = card_bytes(header.cast, header.terms, !body.empty()) > 0;
   Bytes datagram;
@@ -446,6 +448,7 @@ std::optional<Opened> Sealer::open(const Sealed& sealed) {
   if (sealed.generation >= generations_.size() || from == self_) return std::nullopt;
   Keys& used = generations_[sealed.generation];
   std::optional<Opened> opened = open_with(used, sealed);
+  if (opened && cards_.is_in_doubt(from)) opened = Opened{opened->header, std::nullopt};
   if (!opened || generations_.size() == 1) return opened;
 
   Keys& next = roll_at(sealed.header.second).second;
