@@ -68,6 +68,9 @@ So every beacon has its card. Beacons are sent as often as before, which keeps t
 
 No link passed its budget. The link's CPU was 3.35 and 3.07 ms a second among 60 by beacons, and 8.8 and 7.8 among 2,000, with the mock's own. The machine's load moved those by 20%. By count, a card costs one verification for each neighbour, once.
 
+`EnrolmentHistories` has an operator, a service, a thief and four devices, and kills half of all commands at a random write. It held in 148 histories of 50 steps. It gives only the service wrong clocks, and steals only the enrolment key. `Revocation` does both to the operator, without a ledger.
+Three virtual runs without a ledger, by unicast, by beacons and with guests, wrote the same files as before, byte for byte.
+
 ## What went wrong on the way
 
 - A guest's first request to a rider could not be sealed, and counted as unanswered. By unicast it had 11 of 12 hosts after 20 s. It now sends the request when the card comes.
