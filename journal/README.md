@@ -185,6 +185,9 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Calm accelerometers limit a ride's speed](position/calm.md)
 - [Whom and when to range, for the ties that a bound lacks](position/ranging-for-ties.md)
 - [What the ties of a ride lack](position/what-the-ties-lack.md)
+- [The ledger of the metro's lines](position/ledger-of-the-lines.md)
+- [The errors beside a ride](position/beside-a-ride.md)
+- [Which group a layout takes to be at rest](position/the-layouts-rest.md)
 - [Less work between the last grid and the answer](system/less-work-after-the-grids.md)
 - [Timing each command on a small and a large input](system/timing-the-commands.md)
 - [Large crowds, and multicast on a full channel](system/large-crowds-and-a-full-channel.md)
