@@ -39,7 +39,7 @@ struct Observed {
   bool is_late =
       false;  // those places are of an earlier window, so they can show a repeater but clear nobody
   bool is_strong = false;
-  // The sky has no GPS, and side peaks may have kept the place where the grid was aimed.
+  // Noise, or side peaks in a sky without GPS, may have kept the place where the grid was aimed.
   bool may_echo_aim = false;
   bool is_fresh_find = false;  // its sender has yet to confirm the lock
   bool is_short = false;       // its grid holds under half of a window, as behind a slow disk

@@ -6,6 +6,7 @@
 #include "fusion/position.h"
 #include "fusion/sky_position.h"
 #include "integrity/older_ride.h"
+#include "positioning/monitor.h"
 #include "relative_nav/layout/ambiguity.h"
 
 namespace canopy::device {
@@ -261,6 +262,10 @@ void add_signals(std::span<integrity::Observed> devices, std::span<const NamedGr
     // A faint grid can never tell its main peaks.
     device->may_echo_aim =
         gps.empty() && (!std::isfinite(device->signal->level_m) || (device->is_strong && !device->by_gps));
+    // Noise alone can give a place that seems sharp. Vaguer ones are cleared only if they pass a test
+    // together.
+    device->may_echo_aim |= device->signal->sigma_m < integrity::kEnvelope.repeater_baseline_m / 2 &&
+                            !std::isfinite(device->signal->level_m) && !Monitor::is_witness(named->grid);
     if (!has_both_kinds || !device->by_gps ||
         !integrity::may_be_on_side_peaks(*device->signal, *device->by_gps))
       continue;
