@@ -118,6 +118,16 @@ std::optional<std::size_t> most_near_an_antenna(const Group& all, const Group& s
   return most;
 }
 
+// One sound device that stands far from an antenna makes all the vague places seem to follow the layout. So
+// strong signals that agree on one place are not cleared with them, if they are more than `fifth`.
+Group without_knots(const Group& vague, std::size_t fifth) {
+  const Group strong = those_of(vague, [](const Observed& device) { return device.is_strong; });
+  return those_of(vague, [&](const Observed& device) {
+    return !device.is_strong ||
+           agreeing_with(strong, *device.signal).size() <= std::max(fifth, kLeastCompared);
+  });
+}
+
 }  // namespace
 
 std::string_view name_of(const RepeaterVerdict& verdict) {
@@ -165,7 +175,7 @@ RepeaterVerdict test_for_repeater(std::span<const Observed> devices, std::size_t
   const Group vague = without(compared, sharp);
   const bool are_few = vague.size() <= fifth_of(compared.size()) && !antenna && off_layout.empty();
   const bool has_vague = (are_few && near == 0U) || follow_together(*fit, vague);
-  if (has_vague) cleared = joined(cleared, clear(vague));
+  if (has_vague) cleared = joined(cleared, clear(without_knots(vague, fifth_of(compared.size()))));
   verdict.reason = Reason::kOnLayout;
   verdict.near_antenna = near.value_or(0);
   // A slow disk makes a sound peer's place vague for as long as it lasts, and must not cost the pool that
