@@ -70,8 +70,26 @@ I found no way to remove that slope.
 
 ## Other scenarios
 
-ROWS
+These scenarios played no part in the changes. Their skies are from 7101.
+
+| | Skies | eae28779 | With the changes | Target |
+|---|---|---|---|---|
+| `hard/pilot`, from 30 s | 4 | 75.6% | 81.3% | 65% |
+| `hard/slow-evening`, from 16 s | 2 | 31.2% | 34.9% | 50% |
+| `life/mall`, from 40 s | 2 | 62.9% | Not measured | 82% |
+
+`commute`, `turnstiles`, `arcade`, accelerometers and real daemons were not run.
 
 ## Checks
 
-CHECKS
+All runs were audited. None had a violation or a false claim.
+
+| | Scenarios | Fixes | Worst error over bound |
+|---|---|---|---|
+| `canopy hunt --threats narrow_ride` from seed 9100000, before the mend of the stamps | 133 | 83,800 | 0.83 |
+| `--threats train` from seed 9200000 | 16 | 42,900 | 0.42 |
+| Two devices under a repeater hop at 100 m/s just after the round, in the tropics, with slopes of up to 1 m a degree and mostly two reflections | 24 | 17,100 | 0.85, where eae28779 has 0.78 |
+| The same with 1 to 1.6 m a degree, and always two reflections | 36 | 18,500 | 0.93, where eae28779 has 0.91 on that scenario |
+
+The largest rise in one scenario was from 0.69 to 0.85, beside two reflections of 70 m. That is far from the two million fixes that were asked for.
+The new times of the rounds redrew two tests. One showed [an older gap in the test for a repeater](../bugs/one-far-device-cleared-a-repeaters-knot.md), and the other had compared one second by chance.
