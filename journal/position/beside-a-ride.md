@@ -21,7 +21,7 @@ That is 2.8 deviations for 3.3. The tropical ellipse is long, and had only 2.95.
 **The ionosphere.** The level is now about a second solution, which estimates the level and both slopes with their calm deviations. Its distance from the fix counts in full, as in every other hypothesis.
 On paper I had expected 2 m, since I took the ranges to show the slope to 8 m. They show it to about 4 m, and the two solutions lie 1.5 m apart.
 
-The simulator's calm sky has no slope beyond its model's. Where the slope is as large as the bound assumes, the two solutions lie about 4 m apart, and the gain is smaller by that.
+The simulator's calm sky has no slope beyond its model's. Where the slope is as large as the bound assumes, the two solutions lie about 5 m apart on paper, and the gain is smaller by that.
 Moving the fix itself would keep the whole gain there, and was not tried. The vertical level is as it was.
 
 ## Not taken

@@ -16,7 +16,7 @@ Half of the hall's requests also went to the train, which was in no pool.
 |---|---|---|
 | The majority rests | 69.9% | 74% |
 | This device's group rests, if it is eight or more and a quarter of the layout | 77.2% | 88% |
-| That, and a peer that drifts and has no sky position gets only a probe's turns | 79.9% | About 92% |
+| That, and a peer that drifts and has no sky position gets only a probe's turns | 79.9% | Not recorded |
 
 The choice of rest changes no distance and no relative velocity, and steering already followed a layout whose rest rides. A quarter is more than can be wrong, and is what the fit needs to hold its frame.
 A narrower rule, for groups that stand on the ground, was written and never run. It would have left a small train its loose ties.
