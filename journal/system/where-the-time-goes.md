@@ -294,6 +294,21 @@ The medians' ratio is 0.59, and the worst run against the best is 0.67. **So thi
 
 The queue was measured on one large machine, whose kernel and tunnels are not those of the target. **Does it hold the lines' good fixes at 21 devices a core on machines of two cores, and what is the CPU now?** The same team of 32 answers that, before 1,000 are borrowed.
 
+These machines had AVX-512, and all five runs shared them. Their hosts took 3 to 6% of the median machine's time, and up to half of the worst one's. Each row is one run, and no promise broke.
+
+| Build | Devices a core | Good from 30 s | Sound from 30 s | Missed | CPU, and times the limit | Idle |
+|---|---|---|---|---|---|---|
+| 2a8cfd6a | 4.8 | 31.0% | 90.3% | 2.0% | 47.7 ms, 10.5 | 64% |
+| 96add249 | 4.8 | 79.2% | 95.6% | 1.1% | 28.4 ms, 6.2 | 74% |
+| | 10 | 72.6% | 93.4% | 3.2% | 27.5 ms, 6.0 | 60% |
+| | 21 | 48.6% | 81.8% | 13.4% | 25.4 ms, 5.6 | 31% |
+| eae28779, before the queue | 21 | 38.7% | 84.7% | 6.8% | 25.4 ms, 5.6 | 33% |
+
+- **Most of the rise from 3.5% at 21 a core is the faster machines.** The changes themselves add 10 points of good fixes there. They cost 3 points of sound fixes and double the missed answers, since a device beyond the core's capacity now rests and says so.
+- **CPU is 0.59 of 2a8cfd6a's, as it was.** At 21 a core the cheaper searches, signatures and relay gave nothing in total. We infer that the larger pools spent it.
+- **What stands in the way** is no longer the total. A third of the CPU is idle, while a missed answer waited 326 ms for its core. All of a machine's answers fall in one fifth of the second.
+- **A wrong guess:** the first look at 48.6% took it for a gain of 45 points. Only the older build on the same machines showed otherwise.
+
 ## 8092210d at 4.8 devices a core
 
 Devices: 310, for 180 s.
@@ -588,3 +603,121 @@ Answers, in ms. One that waits for every grid takes at least 180. For the rest o
 | all | 135791 | 118 | 246 | 24.44 | 272.60 | 13 | 14% |
 | the slowest 1% | 1358 | 248 | 249 | 26.57 | 379.54 | 21 | 20% |
 | missed while tracking | 30594 | 249 | 263 | 24.86 | 499.86 | 0 | 11% |
+
+## 96add249 at 4.8 devices a core
+
+Machines: 32. Devices: 310, for 180 s.
+From 30 s on, 79.2% of the seconds with signal had a good fix, and 1.1% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 4% | 79% | 16% | 1% |  |  |  |
+| Scans and steering | 33.76 | 0.59 | 3.36 | 23.93 | 2.60 | 0.60 | 4.3 |
+| Filters, correlators, time | 9.68 | 5.76 | 1.91 | 7.37 | 5.32 | 1.80 | 3.0 |
+| Signatures | 3.05 | 1.88 | 2.07 | 2.64 | 1.97 | 0.16 | 12.3 |
+| Geometry | 1.71 | 2.91 | 2.66 | 2.67 | 2.81 | 0.20 | 14.1 |
+| Integrity | 0.20 | 1.00 | 0.19 | 0.15 | 0.83 | 0.17 | 4.9 |
+| Fusion | 0.21 | 1.08 | 0.19 | 0.20 | 0.89 | 0.12 | 7.4 |
+| Link | 0.84 | 0.88 | 0.87 | 0.92 | 0.88 | 0.06 | 14.7 |
+| Allocation | 1.30 | 0.72 | 0.46 | 0.82 | 0.70 | 0.00 |  |
+| Kernel and log | 10.07 | 3.39 | 2.85 | 5.24 | 3.60 | 0.40 | 9.0 |
+| libm, libc, main loop, output | 7.16 | 2.33 | 1.93 | 3.24 | 2.47 | 0.10 | 24.7 |
+| **canopyd** | 67.99 | 20.54 | 16.51 | 47.17 | 22.08 | 3.61 | 6.1 |
+| Generator and recorder |  |  |  |  | 3.73 | 0.60 | 6.2 |
+| Relay |  |  |  |  | 2.55 | 0.35 | 7.3 |
+| **together** |  |  |  |  | 28.36 | 4.56 | 6.2 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 8.9 | 10.5 | 11.6 | 12.8 |
+| sending | 1.1 | 1.5 | 1.8 | 2 |
+| disk | 0 | 0 | 0 | 0.1 |
+| other kernel | 1 | 1.6 | 3.3 | 5.5 |
+| other programs | 3.2 | 4.8 | 6.3 | 7.6 |
+| idle, with a disk busy | 0.1 | 0.1 | 0.3 | 0.5 |
+| idle | 25.6 | 73.7 | 81.8 | 83.1 |
+| stolen | 0.8 | 6.1 | 24.8 | 51 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 359 | 3 | 7, 11, never | 7, 7, 9 | green-deep 24%, red-hall 21% | missed 99%, finding_time 1% |
+| cold start, to a good fix | 359 | 3 | 10, 20, never | 9, 11, 13 | green-deep 47%, blue-quiet 25% | wide 78%, missed 21% |
+| return, to a fix | 176 | 2 | 3, 4, 25 | 3, 3, 4 | red-train 55%, green-train 26% | finding_time 37%, searching 32% |
+| return, to a good fix | 176 | 2 | 5, 10, never | 5, 6, 9 | red-train 83%, green-train 11% | wide 72%, missed 10% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 97 | 192 | 249 | 35.72 | 36.13 | 0 | 9% |
+| tracking | 43829 | 173 | 223 | 19.40 | 28.56 | 37 | 13% |
+| tunnel | 8871 | 180 | 217 | 15.71 | 20.96 | 1 | 10% |
+| return | 321 | 182 | 233 | 59.69 | 33.08 | 0 | 10% |
+| all | 53118 | 174 | 222 | 19.06 | 27.33 | 31 | 12% |
+| the slowest 1% | 554 | 230 | 248 | 34.14 | 113.94 | 34 | 44% |
+| missed while tracking | 244 | 250 | 295 | 33.94 | 170.44 | 0 | 59% |
+
+## 96add249 at 21 devices a core
+
+Machines: 32. Devices: 1344, for 180 s.
+From 30 s on, 48.6% of the seconds with signal had a good fix, and 13.4% were missed.
+
+CPU, in ms for each device-second:
+
+| Stage | cold start | tracking | tunnel | return | all | roofline | times |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Share of seconds | 9% | 77% | 13% | 1% |  |  |  |
+| Scans and steering | 15.88 | 0.55 | 4.29 | 22.63 | 2.57 | 0.60 | 4.3 |
+| Filters, correlators, time | 5.57 | 4.39 | 2.05 | 7.98 | 4.21 | 1.80 | 2.3 |
+| Signatures | 2.93 | 2.51 | 2.24 | 3.21 | 2.51 | 0.16 | 15.7 |
+| Geometry | 1.86 | 3.65 | 2.78 | 4.08 | 3.38 | 0.20 | 16.9 |
+| Integrity | 0.28 | 0.99 | 0.19 | 0.40 | 0.82 | 0.17 | 4.8 |
+| Fusion | 0.27 | 1.13 | 0.19 | 0.46 | 0.92 | 0.12 | 7.7 |
+| Link | 0.69 | 0.81 | 0.84 | 1.02 | 0.80 | 0.06 | 13.4 |
+| Allocation | 0.93 | 0.73 | 0.50 | 1.03 | 0.72 | 0.00 |  |
+| Kernel and log | 7.80 | 2.54 | 2.55 | 5.47 | 3.02 | 0.40 | 7.6 |
+| libm, libc, main loop, output | 4.31 | 2.11 | 1.95 | 3.20 | 2.29 | 0.10 | 22.9 |
+| **canopyd** | 40.53 | 19.40 | 17.57 | 49.49 | 21.25 | 3.61 | 5.9 |
+| Generator and recorder |  |  |  |  | 2.39 | 0.60 | 4.0 |
+| Relay |  |  |  |  | 1.72 | 0.35 | 4.9 |
+| **together** |  |  |  |  | 25.36 | 4.56 | 5.6 |
+
+The machines' cores, in percent of the run:
+
+|  | least | median | 90% | most |
+| --- | --- | --- | --- | --- |
+| computing | 39.8 | 43.6 | 45.8 | 48.5 |
+| sending | 4 | 4.5 | 5.1 | 5.3 |
+| disk | 0.1 | 0.1 | 0.2 | 0.2 |
+| other kernel | 5.4 | 6.6 | 8.7 | 12.2 |
+| other programs | 7.2 | 8.8 | 10.3 | 12.6 |
+| idle, with a disk busy | 0.1 | 0.1 | 0.1 | 0.2 |
+| idle | 2.8 | 31.4 | 36.8 | 41.3 |
+| stolen | 0.5 | 3.6 | 10 | 24.8 |
+
+Waits, in seconds. A machine has finished when half of its devices have:
+
+| Phase | waits | limit | devices: half, 90%, last | machines: half, 90%, last | the last tenth were in | and were |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold start, to a fix | 1612 | 3 | 12, 24, never | 12, 15, 21 | green-deep 28%, red-hall 25% | missed 100%, finding_time 0% |
+| cold start, to a good fix | 1612 | 3 | 21, 126, never | 21, 23, 41 | red-train 55%, red-hall 12% | wide 54%, missed 45% |
+| return, to a fix | 673 | 2 | 3, 6, never | 3, 4, 9 | red-train 62%, green-train 33% | missed 72%, finding_time 13% |
+| return, to a good fix | 673 | 2 | 9, never, never | 9, 11, 14 | red-train 93%, blue-train 6% | wide 73%, missed 18% |
+
+Answers, in ms. One that waits for every grid takes at least 180. For the rest of its second a daemon sleeps, until samples or grids come:
+
+|  | count | latency | at 99% | on a core | waiting for one | peers | on the worst tenth of machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 254 | 170 | 248 | 31.85 | 214.48 | 0 | 12% |
+| tracking | 161031 | 139 | 243 | 17.98 | 104.97 | 39 | 12% |
+| tunnel | 29055 | 176 | 247 | 15.80 | 113.69 | 1 | 12% |
+| return | 1104 | 196 | 248 | 58.22 | 239.02 | 0 | 13% |
+| all | 191444 | 148 | 245 | 17.90 | 107.21 | 33 | 12% |
+| the slowest 1% | 1951 | 247 | 249 | 25.28 | 246.93 | 29 | 18% |
+| missed while tracking | 25180 | 242 | 316 | 20.98 | 325.78 | 0 | 16% |
