@@ -267,5 +267,6 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A rider's day and large crowds, with all redesigns together](testing/riders-day-results.md)
 - [Trying to break the optional equipment](testing/breaking-the-equipment.md)
 - [A hunt of five million fixes](testing/hunt-of-five-million-fixes.md)
+- [A trial of enrolment from its manual](testing/enrolment-trial.md)
 - [The metro at rush hour](testing/metro.md)
 - [The connected city on many machines](testing/city.md)
