@@ -42,6 +42,21 @@ A crowd that multicasts and needs ranges without timestamps now ignores requests
 
 It costs about one peer of 29, and at 380 to 420 ms 1.6 points of the sound rate. Long requests are still granted, since those askers would lose nearly every grid.
 
+## After
+
+The new release is 0.4.0, with that mend, pairwise tags and enrolment. The seed is 4 and the runs have 62 s. The whole test suite ran on the same cores meanwhile, so single runs differ by several points. All 20 kept every promise.
+
+| Crowd | Link | Old half | New half |
+|---|---|---|---|
+| 12 within 25 m | Lists | 87.2, 77.8 | 72.8, 71.7 |
+| | Multicast | 3.9, 0.6 | **6.1, 67.8**, and 0 without the old half |
+| 32 within 60 m | Lists | 97.9, 97.7 | 98.1, 99.0 |
+| | Multicast | 96.0, 97.7 | 94.0, 92.9 |
+| 32 handsets | Lists | 71.9, 62.9 | 92.7, 90.2 |
+| | Multicast | 47.3, 16.9 | **85.8, 91.5**, and 68.8 without the old half |
+
+On quiet cores, seed 2 of the handsets by multicast gave 69.6 and 95.2 with the mend as it landed, where the crowds of one release had 50.3 and 95.2 before.
+
 ## The tight group
 
 This is not mended. Such a group owes its narrow bound to the [silence of pips](../position/silence.md), and one old neighbour shows that others may be there who send none. The true bound wins.
