@@ -253,6 +253,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Changed tests, from 518eafaf on](testing/fourteenth-review-of-changed-tests.md)
 - [Changed tests, from 2a8cfd6a on](testing/fifteenth-review-of-changed-tests.md)
 - [Changed tests, from 8a684e8c on](testing/sixteenth-review-of-changed-tests.md)
+- [Changed tests, from eae28779 on](testing/seventeenth-review-of-changed-tests.md)
 - [The ceiling of a bug whose error is a liar's offset](testing/ceilings-of-unseen-liars.md)
 - [The last testers of the bug round](testing/last-testers-of-the-bug-round.md)
 - [The last check of every promise](testing/last-check-of-every-promise.md)
