@@ -34,7 +34,7 @@ Twice the roofline is 3.1 ms with the relay, against about 13. **No local change
 | mimalloc 2.0, jemalloc 5.3 | 0 and 0.1 in allocation, and 1.0 and 0.6 more in the kernel | No |
 | tcmalloc 2.10 | 0.25 in allocation, for 14 MB more a daemon | No |
 
-The relay now hands a beacon or a pip over up to 20 ms late, where it was 4. That is harsher. Between two shares on loopback, 2 datagrams of 1,690 then came late where none had, and the mesh sent a fifth more packets. Neither was measured on a real network.
+The relay now hands a beacon or a pip over up to 20 ms late, where it was 4. Across machines, the waits can also make the first message of a burst 22 ms late, which `datagrams_late` does not wholly count. That is harsher. Between two shares on loopback, 2 datagrams of 1,690 then came late where none had, and the mesh sent a fifth more packets. Neither was measured on a real network.
 
 ## Wrong guesses
 

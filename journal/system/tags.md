@@ -61,4 +61,7 @@ In virtual time, one seed each, before the pause was added:
 
 27 variations of crowds whose partition heals, whose links thin, whose devices restart, or which meet 150 at once, broke no promise and no budget.
 
+Tags change which beacons are heard, and so a run's noise. That showed a gap in the repeater test, since mended, and took one of `PassingTrain`'s eight seeds from 94 narrow bounds to 71, under its limit.
+A pause of 10 s in place of 4 lifted that seed to 79. It was not kept, since it only drew the noise again.
+
 A phone pays for the extra bytes too. At 6 Mbit/s and 0.3 W, 300 of them take about the energy of one check, so tags save its CPU and probably not its battery.
