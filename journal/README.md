@@ -186,6 +186,7 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [Whom and when to range, for the ties that a bound lacks](position/ranging-for-ties.md)
 - [What the ties of a ride lack](position/what-the-ties-lack.md)
 - [The ledger of the metro's lines](position/ledger-of-the-lines.md)
+- [A crowd that has left counted twice](position/a-left-crowd-counted-twice.md)
 - [The errors beside a ride](position/beside-a-ride.md)
 - [Which group a layout takes to be at rest](position/the-layouts-rest.md)
 - [Less work between the last grid and the answer](system/less-work-after-the-grids.md)

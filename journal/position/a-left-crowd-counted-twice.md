@@ -1,0 +1,26 @@
+# A crowd that has left counted twice
+
+## The problem
+
+A change to the link redrew `PassingTrain.LeavesASoundPlatformItsNarrowBounds`, and one seed fell to 71 narrow bounds of 120, where the test asks for 75. Twelve devices stay on a platform, and a train of 45 has fallen silent.
+On the two worst seeds, all but one of the 83 wide bounds counted one to three peers as wrong for standing near a possible antenna. That made three to five wrong of eleven.
+
+The silent train causes that, since it could supply a repeater's five. The same train also allows for eleven wrong peers, and [its credit](../bugs/crowd-04-a-train-ends-a-platforms-fixes.md) already stands for those, beside a count of a quarter.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Give a listed neighbour that has been silent the odds of [silence](silence.md) | The cure that rests on evidence. The platform would have to listen to pips beside a list of 56, and the link, the census and the test all change. Not built |
+| Leave out the near peers themselves, and not the worst of that number | It would narrow every such verdict. Not built |
+| Under a credit, count near peers only where they and a fifth of those heard outnumber the former crowd's fifth | Kept |
+
+Three peers under a repeater and two liars are five wrong peers, of the eleven that the credit allows for. Five liars who lie on the layout can pull as far without standing together, and they never raised the count.
+So the worst case is the same. **It is still a narrowing by argument.** That one case rested on a count at the fix's risk, and now rests on the credit, whose test is not at that risk.
+
+## Result
+
+The eight seeds went from 97, 111, 107, 86, 109, 119, 71 and 100 to 105, 118, 117, 99, 115, 119, 95 and 106.
+
+Eight audited runs put a knot of three to five under a repeater 10 to 35 m off, beside two liars on the same heading, from before or after the train left. Their 10,000 fixes had no violation and no false claim.
+The worst error was 0.44 of its bound, with the change and without. No hunt was run.
