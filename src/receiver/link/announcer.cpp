@@ -12,6 +12,8 @@ constexpr double kLongestHailWaitS = 1.7;
 constexpr double kLargestHailingCrowd = 600;
 // By this age a device knows its crowd, and so its share of the beacons to all.
 constexpr LocalNs kNewcomerNs = 3 * kNsPerSecond;
+// A long step is taken for a pause only after so long without one.
+constexpr LocalNs kSteadyNs = 3 * kNsPerSecond;
 
 }  // namespace
 
@@ -32,10 +34,12 @@ std::optional<Beacon> Announcer::tick(LocalNs now, const Setting& setting) {
     hail_wait_s_ =
         kLongestHailWaitS * std::log1p(draw() * kLargestHailingCrowd) / std::log1p(kLargestHailingCrowd);
   }
-  // Devices that are paused together would otherwise all be due when they wake. One whose steps are all
-  // long must not put its beacon off each time.
-  const bool is_long_step = now - std::exchange(ticked_at_, now) > kLongestStepNs;
-  if (!std::exchange(was_long_step_, is_long_step) && is_long_step) due_at_ = now + to_ns(draw());
+  // Devices that are paused together would otherwise all be due when they wake. But one that keeps waiting
+  // for a core, or has yet to send a beacon, must put none off: its neighbours would take it for absent.
+  if (const LocalNs step_began = std::exchange(ticked_at_, now); now - step_began > kLongestStepNs) {
+    const bool was_steady = step_began - std::exchange(woke_at_, now) > kSteadyNs;
+    if (was_steady && first_sent_at_) due_at_ = now + to_ns(draw());
+  }
   if (!setting.is_air_free) return std::nullopt;
 
   Beacon beacon;

@@ -40,12 +40,12 @@ class Announcer {
   std::optional<LocalNs> started_at_;
   std::optional<LocalNs> first_sent_at_;
   LocalNs ticked_at_ = 0;
+  LocalNs woke_at_ = kLongAgo;  // when the last long step ended
   LocalNs due_at_ = 0;
   double hail_wait_s_ = 0;
   // A beacon is sent, or sent to all, whenever its credit reaches 1.
   double credit_ = 0;
   double credit_to_all_ = 0;
-  bool was_long_step_ = false;
   bool has_spoken_to_all_ = false;
 };
 

@@ -142,6 +142,32 @@ TEST(RollCall, ADrawThatWidensIsNotCountedByTheCellsThatAreKnown) {
   }
 }
 
+// Six devices have cores of their own. The other 54 take two steps, and then wait for so long.
+Tally counts_beside_starved_neighbours(int wait_ticks) {
+  constexpr int kServed = 6;
+  BeaconCrowd crowd(1);
+  crowd.add(60);
+  Tally sum;
+  for (int tick = 0; tick < 400; ++tick) {
+    for (int i = kServed; i < std::ssize(crowd.devices); ++i)
+      crowd.devices[i].is_busy = (tick + i) % (wait_ticks + 2) >= 2;
+    crowd.run(0.1);
+    if (tick % 10 == 9) sum.add(crowd, kServed);
+  }
+  return sum;
+}
+
+TEST(RollCall, NeighboursThatOftenWaitOverASecondForACoreAreCounted) {
+  for (const int wait_ticks : {11, 15, 20})
+    EXPECT_EQ(counts_beside_starved_neighbours(wait_ticks).too_small, 0) << wait_ticks;
+}
+
+// They send what paused neighbours would send, which no count includes.
+TEST(RollCall, OpenNeighboursThatGetNoCoreForManySecondsAreCounted) {
+  const Tally sum = counts_beside_starved_neighbours(150);
+  canopy::testing::expect_failure("too_small", [&] { EXPECT_EQ(sum.too_small, 0); });
+}
+
 // The first calls cannot know how many beacons are being lost, or are still on their way.
 TEST(RollCall, OpenAVeryLargeCrowdThatStartsOnTheWorstLinkKeepsTheBudget) {
   BeaconCrowd crowd(1);

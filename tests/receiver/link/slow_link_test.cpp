@@ -40,5 +40,20 @@ TEST(SlowAnnouncer, SendsABeaconInEveryStepOfOverASecond) {
   EXPECT_GE(beacons, 10);
 }
 
+// As on a crowded core, where a device takes a few steps whenever its turn comes.
+TEST(SlowAnnouncer, SendsABeaconAfterEveryWaitBetweenShortSteps) {
+  constexpr int kTurns = 20;
+  Announcer announcer(1);
+  int turns_with_beacon = 0;
+  for (LocalNs turn = 0; turn < kTurns; ++turn) {
+    bool has_sent = false;
+    for (const LocalNs step_ms : {0, 20, 40})
+      has_sent |= announcer.tick((turn * 1500 + step_ms) * kNsPerMs, {.rates = {1, 1}, .crowd_to_all = 12})
+                      .has_value();
+    turns_with_beacon += has_sent ? 1 : 0;
+  }
+  EXPECT_GE(turns_with_beacon, kTurns - 2);
+}
+
 }  // namespace
 }  // namespace canopy::link::testing
