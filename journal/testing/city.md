@@ -59,7 +59,7 @@ They had 249 and 66 false claims, and 82 and 75 links over their budget, by up t
   Stations that overlap a train or a passage lose to the ride's bound. We first blamed B's hurried answers, which was wrong.
 - **The knee is under 10 a core.** There 6% of the answers are missed with 45% of the cores idle. A missed answer had waited 307 ms of its second for a core, and had run for 34.
 - **Faults cost the others little.** In B the unharmed machines' sound rate fell from 85% to 65% in the worst second, in which two trains were also searching, and was back at 115 s. The failed machines' devices were back at 123 s, 3 s after the last fault. We changed nothing in recovery.
-- **Starved machines make counts false.** D had a fault in its search that stalled cold starts, and was mended later. The false claims of D and of the metro's runs are `crowd` and `hidden`, but for one of `witnesses`. We infer that starved neighbours send no beacons or that they come late, while the checker takes every running neighbour to be audible. That is not traced.
+- **Starved machines make counts false.** D had a fault in its search that stalled cold starts, and was mended later. The false claims of D and of the metro's runs are `crowd` and `hidden`, but for one of `witnesses`. [Starved neighbours sent no beacons](../bugs/starved-neighbours-send-no-beacons.md). The claim of `witnesses` is not traced.
   A's one false claim was [a real fault of the count](../bugs/a-widened-arc-undercounts.md).
 - **The records fit.** A machine's summary, tally and log took at most 53 kB with xz. For 1,000 copies of them, `canopy check` takes 15 s and 1.2 GB, and the two tables under 10 s. A machine is ready 13 s after its command with 40 devices, and 24 s with 100.
 
