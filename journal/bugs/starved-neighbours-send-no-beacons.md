@@ -18,7 +18,7 @@ The first fits the city, whose printed claims are nearly all of the first 30 s. 
 **Who is wrong.** The device. By the contract a neighbour is running unless an event has killed or paused it, so the checker is unchanged.
 It could be told of each daemon that sends nothing for 1.2 s, as it is of a machine that freezes. That would have hidden the first two causes, which were the product's.
 
-**Fix.** A beacon is put off only by a long step that follows 3 s without one, and never before the first beacon. [An earlier fix](neighbours-too-slow-to-beacon.md) had covered only steps that are all long.
+**Fix.** A beacon is put off only by a long step that follows 3 s without one, and in a crowd of under 128 never before the first beacon. [An earlier fix](neighbours-too-slow-to-beacon.md) had covered only steps that are all long.
 
 | | Before | After |
 |---|---|---|
@@ -27,6 +27,7 @@ It could be told of each daemon that sends nothing for 1.2 s, as it is of a mach
 | The roll call alone, where 54 of 60 wait 1.1, 1.5 or 2 s between turns: false counts of 480 | 412, 430, 432 | 0, 0, 0 |
 
 Neither of those real runs had a false claim. The second lacked the rule for the first beacon, without which waits of 2 s leave 12 false counts.
+With that rule in any crowd, 2,000 that stall together at their start loaded a link to 1.15 of its budget.
 
 **What stays.** A neighbour that gets no core for many seconds sends what a paused one sends, so no listener can count it. The hidden then exceed their count, and the wrong fifth may be taken of too small a crowd.
 A thread that sleeps between beacons would get a core sooner, but it would need beacons that are sealed ahead, with true stamps and counters in order. We did not try it.

@@ -14,6 +14,8 @@ constexpr double kLargestHailingCrowd = 600;
 constexpr LocalNs kNewcomerNs = 3 * kNsPerSecond;
 // A long step is taken for a pause only after so long without one.
 constexpr LocalNs kSteadyNs = 3 * kNsPerSecond;
+// A link can take the first beacons of so many at once.
+constexpr double kSmallCrowd = 128;
 
 }  // namespace
 
@@ -35,10 +37,11 @@ std::optional<Beacon> Announcer::tick(LocalNs now, const Setting& setting) {
         kLongestHailWaitS * std::log1p(draw() * kLargestHailingCrowd) / std::log1p(kLargestHailingCrowd);
   }
   // Devices that are paused together would otherwise all be due when they wake. But one that keeps waiting
-  // for a core, or has yet to send a beacon, must put none off: its neighbours would take it for absent.
+  // for a core, or owes a small crowd its first beacon, puts none off. It would be taken for absent.
   if (const LocalNs step_began = std::exchange(ticked_at_, now); now - step_began > kLongestStepNs) {
     const bool was_steady = step_began - std::exchange(woke_at_, now) > kSteadyNs;
-    if (was_steady && first_sent_at_) due_at_ = now + to_ns(draw());
+    const bool must_be_found = !first_sent_at_ && setting.crowd_to_all < kSmallCrowd * setting.rates.to_all;
+    if (was_steady && !must_be_found) due_at_ = now + to_ns(draw());
   }
   if (!setting.is_air_free) return std::nullopt;
 
