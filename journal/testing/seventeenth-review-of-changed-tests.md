@@ -1,6 +1,6 @@
 # Changed tests, from eae28779 on
 
-The reviewer is a model that wrote none of the changes. It read each altered line of the tests, the checker, the world and the simulated link, up to 4b4d5f48. It built nothing and ran no test.
+The reviewer is a model that wrote none of the changes. It read each altered line of the tests, the checker, the world and the simulated link, up to 2eedb7df. It built nothing and ran no test.
 It did not review new test files, the scripts in `bench/`, the division into districts, or enrolment.
 
 ## Weaker
@@ -52,7 +52,7 @@ The sleep can be harsher than its comments say. Two relays wait up to 20 ms each
 
 ## Changes to the product
 
-No way was found to speak as another member, or to leave a threat uncovered.
+No way was found to speak as another member. One bound covers less than it did, and has the last section.
 
 | Commit | What was checked | What remains |
 |---|---|---|
@@ -62,3 +62,14 @@ No way was found to speak as another member, or to leave a threat uncovered.
 | 817af418, the own speed | The limit adds the envelope's speed to that at which the fix is carried forward. Others' rides keep the full speed until their signal | |
 | afb3ac5d, rounds in a tunnel | It changes when ranges are asked for, and no term of a bound | |
 | af3e2cbc, a peer's stamps | It drops guesses only when a stamp has come | For a second the date rests on one stamp, as it does for a new peer |
+| bf438216, c051721c, the test for a repeater | Each clears fewer peers | A grid without a signal no longer counts as a stray either |
+| d8f75a89, the own sky position | It adds a term to the sound bound | |
+
+## A bound that covers less
+
+`PassingTrain` keeps its limits, and passes by [474cc83d](../position/a-left-crowd-counted-twice.md). Under a former crowd's credit, peers near a possible antenna no longer count as wrong, unless they and a fifth of those heard outnumber that crowd's fifth.
+
+The test needed that for one to three peers, but the rule goes further. With 11 heard and a former fifth of 11, nine peers near one antenna count as two wrong.
+`count_unproven` says that such a majority may be wrong by any amount. Only the credit's test of the pool's track then guards the fix, and that is not at the fix's risk.
+
+This is from reading, and no violation is known. Its author's runs had knots of three to five, and no test was added. Passing over only a minority would keep the old cover for the rest. That was not tried.
