@@ -23,4 +23,8 @@ So the worst case is the same. **It is still a narrowing by argument.** That one
 The eight seeds went from 97, 111, 107, 86, 109, 119, 71 and 100 to 105, 118, 117, 99, 115, 119, 95 and 106.
 
 Eight audited runs put a knot of three to five under a repeater 10 to 35 m off, beside two liars on the same heading, from before or after the train left. Their 10,000 fixes had no violation and no false claim.
-The worst error was 0.44 of its bound, with the change and without. No hunt was run.
+The worst error was 0.44 of its bound, with the change and without.
+
+A second tester, a model that had not written the change, drew 95 audited runs. Each had a knot of three to five under a repeater 25 to 130 m off, and one to three liars on its heading. These began before the train left, began after it, or crept there in steps.
+Their 119,000 fixes had no violation and no false claim, and the worst error was 0.68 of its bound. Six of the worst runs were repeated on a build from before the change. Each had the same worst error there, and 3 of them had any other bound.
+Only 8 of the 95 had a good fix, so few of the bounds were narrow. An audited `canopy hunt` got through one seed, with 8 scenarios and 6,400 fixes, and broke nothing. That is too small to count for much.
