@@ -28,3 +28,8 @@ The worst error was 0.44 of its bound, with the change and without.
 A second tester, a model that had not written the change, drew 95 audited runs. Each had a knot of three to five under a repeater 25 to 130 m off, and one to three liars on its heading. These began before the train left, began after it, or crept there in steps.
 Their 119,000 fixes had no violation and no false claim, and the worst error was 0.68 of its bound. Six of the worst runs were repeated on a build from before the change. Each had the same worst error there, and 3 of them had any other bound.
 Only 8 of the 95 had a good fix, so few of the bounds were narrow. An audited `canopy hunt` got through one seed, with 8 scenarios and 6,400 fixes, and broke nothing. That is too small to count for much.
+
+## After the review
+
+[The review](../testing/seventeenth-review-of-changed-tests.md) found that this rule also passed over a majority: nine of eleven near one antenna counted as two wrong. So they now count again once they and a fifth are half of those heard.
+What is left is one to three peers of eleven, where the bound is narrower than 2a8cfd6a's by argument alone. No test of its own holds that limit. The first option above would replace the rule.

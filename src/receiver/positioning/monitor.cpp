@@ -250,9 +250,10 @@ integrity::VouchedPool::Sighting Monitor::sighting_of(const Setting& setting, co
 void Monitor::rest_on_former_crowd(Setting& setting, const Solution& pool) const {
   const auto heard = static_cast<std::size_t>(std::lround(witnesses_.heard()));
   // The credit was earned beside the former crowd's whole fifth, whatever made those wrong. Peers near an
-  // antenna count on top only where they would be more.
+  // antenna count on top where they would be more, or where the sound ones might no longer be a majority.
   const std::size_t with_near = integrity::fifth_of(heard) + repeater_.near_antenna;
-  const std::size_t wrong = std::max(heard / 4, with_near > witnesses_.listed_fifth ? with_near : 0);
+  const bool is_within_credit = with_near <= witnesses_.listed_fifth && 2 * with_near < heard;
+  const std::size_t wrong = std::max(heard / 4, is_within_credit ? 0 : with_near);
   const bool has_crowd_gone = witnesses_.has_room && 3 * witnesses_.listed_fifth > heard;
   if (!has_crowd_gone || heard < integrity::kEnvelope.sound_neighbours || repeater_.is_shown ||
       setting.wrong_peers.most() <= wrong)
