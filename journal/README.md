@@ -272,3 +272,4 @@ A file tells how its bug stood when it was last worked on, whatever its name. [K
 - [A trial of enrolment from its manual](testing/enrolment-trial.md)
 - [The metro at rush hour](testing/metro.md)
 - [The connected city on many machines](testing/city.md)
+- [The city and the metro on 500 machines](testing/five-hundred-machines.md)
