@@ -21,7 +21,7 @@ Rates are of eligible seconds with signal from 30 s on.
 | Worst error over its bound | | 0.17 | 0.23 | 0.03 |
 | False claims | 0 | **1** | 0 | 0 |
 | Links over their budget, and the highest kbit/s | 0 | 0, 274 | **2**, 354 | **88**, 1,256 |
-| Named grids that could not be traced to a log | | 16% | 39% | 0 |
+| Named grids that were not traced to a log, as a full summary keeps only a sample of senders | | 16% | 39% | 0 |
 | Good and sound, outside the faults | 87%, 97% | 8.1%, 43% | 28%, 60% | 0%, 0.2% |
 | The same in the interchange | 90% good | 0%, 18% | 0%, 20% | 0%, 0% |
 | The same among fewer than ten | | 0%, 17% | 0%, 28% | 0%, 0% |
