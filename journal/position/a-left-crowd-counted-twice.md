@@ -33,3 +33,4 @@ Only 8 of the 95 had a good fix, so few of the bounds were narrow. An audited `c
 
 [The review](../testing/seventeenth-review-of-changed-tests.md) found that this rule also passed over a majority: nine of eleven near one antenna counted as two wrong. So they now count again once they and a fifth are half of those heard.
 What is left is one to three peers of eleven, where the bound is narrower than 2a8cfd6a's by argument alone. No test of its own holds that limit. The first option above would replace the rule.
+Before that limit was added, 46 audited runs put six to nine of twelve under a repeater after the train had left. Their 75,700 fixes had no violation or false claim, and the worst error was 0.29 of its bound.
