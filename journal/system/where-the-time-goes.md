@@ -309,6 +309,15 @@ These machines had AVX-512, and all five runs shared them. Their hosts took 3 to
 - **What stands in the way** is no longer the total. A third of the CPU is idle, while a missed answer waited 326 ms for its core. All of a machine's answers fall in one fifth of the second.
 - **A wrong guess:** the first look at 48.6% took it for a gain of 45 points. Only the older build on the same machines showed otherwise.
 
+On one quiet machine of 32 cores, the two builds then took turns at 10 devices a core (scale 0.0034, seed 7301, 120 s). These rates include the cold start. No promise broke.
+
+| Three runs each | Any-age rate, % | Sound, % | Devices a core, by CPU | The host's CPU, s |
+|---|---|---|---|---|
+| 2a8cfd6a | 19.4, 21.8, 21.8 | 75.7, 77.5, 78.2 | 15.0, 15.9, 16.1 | 2,484, 2,357, 2,330 |
+| 75618252 | 72.3, 72.5, 72.1 | 88.0, 88.1, 88.1 | 29.3, 30.7, 30.8 | 1,328, 1,267, 1,272 |
+
+The medians' ratio of CPU is 0.54, and the worst run against the best is 0.57.
+
 ## 8092210d at 4.8 devices a core
 
 Devices: 310, for 180 s.
